@@ -1,0 +1,62 @@
+package dev.tidemark.protocol;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.stream.LongStream;
+import java.util.zip.CRC32C;
+
+/**
+ * An object's bytes as they are sent, logged, stored and cached. The committing client computes the
+ * checksum, so it covers every hop.
+ *
+ * <pre>
+ * crc32c:4 (of all that follows)  format:1  referenceCount:varint  oid:varint ...  data
+ * </pre>
+ */
+public final class Envelope {
+  private static final byte FORMAT_PLAIN = 1;
+  private static final int HEADER_BYTES = Integer.BYTES + 1;
+
+  private Envelope() {}
+
+  public static byte[] encode(byte[] data, long[] referencedOids) {
+    ByteBuffer references = ByteBuffer.allocate(Varints.MAX_BYTES * (referencedOids.length + 1));
+    Varints.put(references, referencedOids.length);
+    for (long oid : referencedOids) {
+      Varints.put(references, oid);
+    }
+    ByteBuffer envelope = ByteBuffer.allocate(HEADER_BYTES + references.position() + data.length);
+    envelope.putInt(0).put(FORMAT_PLAIN).put(references.flip()).put(data);
+    return envelope.putInt(0, computeChecksum(envelope.array())).array();
+  }
+
+  public static boolean isIntact(byte[] envelope) {
+    return envelope.length > HEADER_BYTES
+        && envelope[Integer.BYTES] == FORMAT_PLAIN
+        && getChecksum(envelope) == computeChecksum(envelope);
+  }
+
+  public static int getChecksum(byte[] envelope) {
+    return ByteBuffer.wrap(envelope).getInt();
+  }
+
+  /** Returns a copy of the application's bytes from an intact envelope. */
+  public static byte[] getData(byte[] envelope) {
+    ByteBuffer buffer = ByteBuffer.wrap(envelope).position(HEADER_BYTES);
+    for (long remaining = Varints.get(buffer); remaining > 0; remaining--) {
+      Varints.get(buffer);
+    }
+    return Arrays.copyOfRange(envelope, buffer.position(), envelope.length);
+  }
+
+  public static long[] getReferencedOids(byte[] envelope) {
+    ByteBuffer buffer = ByteBuffer.wrap(envelope).position(HEADER_BYTES);
+    return LongStream.range(0, Varints.get(buffer)).map(_ -> Varints.get(buffer)).toArray();
+  }
+
+  private static int computeChecksum(byte[] envelope) {
+    CRC32C crc = new CRC32C();
+    crc.update(envelope, Integer.BYTES, envelope.length - Integer.BYTES);
+    return (int) crc.getValue();
+  }
+}

@@ -1,0 +1,68 @@
+package dev.tidemark.protocol;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.UUID;
+
+/**
+ * The encoding of invalidations, shared by the change log and the wire. Records are self-contained,
+ * so a batch is their concatenation.
+ *
+ * <pre>
+ * commit:      tid:8  oidCount:varint (1 or more)  oidDelta:varint ...
+ * epoch start: tid:8  0                            epochId:16
+ * </pre>
+ */
+public final class InvalidationRecords {
+  /** Receives the records of a batch in TID order. */
+  public interface Visitor {
+    void visitOid(long tid, long oid);
+
+    /** Called after the last OID of the commit {@code tid}. */
+    default void visitCommitEnd(long tid) {}
+
+    default void visitEpochStart(long tid, UUID epochId) {}
+  }
+
+  private InvalidationRecords() {}
+
+  /** Encodes a commit of one or more {@code oids}, given in ascending order. */
+  public static byte[] encodeCommit(long tid, long[] oids) {
+    Invariant.check(oids.length > 0, "a commit changes at least one object");
+    ByteBuffer buffer = ByteBuffer.allocate(Long.BYTES + Varints.MAX_BYTES * (oids.length + 1));
+    Varints.put(buffer.putLong(tid), oids.length);
+    long previousOid = 0;
+    for (long oid : oids) {
+      Varints.put(buffer, oid - previousOid);
+      previousOid = oid;
+    }
+    return Arrays.copyOf(buffer.array(), buffer.position());
+  }
+
+  public static byte[] encodeEpochStart(long tid, UUID epochId) {
+    return ByteBuffer.allocate(3 * Long.BYTES + 1)
+        .putLong(tid)
+        .put((byte) 0)
+        .putLong(epochId.getMostSignificantBits())
+        .putLong(epochId.getLeastSignificantBits())
+        .array();
+  }
+
+  public static void decode(byte[] records, Visitor visitor) {
+    ByteBuffer buffer = ByteBuffer.wrap(records);
+    while (buffer.hasRemaining()) {
+      long tid = buffer.getLong();
+      long oidCount = Varints.get(buffer);
+      if (oidCount == 0) {
+        visitor.visitEpochStart(tid, new UUID(buffer.getLong(), buffer.getLong()));
+        continue;
+      }
+      long oid = 0;
+      for (long index = 0; index < oidCount; index++) {
+        oid += Varints.get(buffer);
+        visitor.visitOid(tid, oid);
+      }
+      visitor.visitCommitEnd(tid);
+    }
+  }
+}

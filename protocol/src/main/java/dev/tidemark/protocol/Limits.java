@@ -1,0 +1,16 @@
+package dev.tidemark.protocol;
+
+/** The stated limits, which clients and servers both enforce. */
+public final class Limits {
+  public static final int MAX_OBJECT_BYTES = 64 << 20;
+  public static final int MAX_COMMIT_BYTES = 256 << 20;
+  public static final int MAX_COMMIT_OBJECTS = 1_000_000;
+  public static final long MAX_OID = (1L << 40) - 1;
+
+  /** The most OIDs in one load, audit or reservation request. */
+  public static final int MAX_REQUEST_OIDS = 4096;
+
+  public static final int MAX_LABEL_CHARS = 256;
+
+  private Limits() {}
+}

@@ -1,0 +1,210 @@
+package dev.tidemark.protocol;
+
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that travels on a connection. A frame pairs a message with a request ID, which a reply
+ * repeats; stream messages and messages without a reply use ID 0.
+ *
+ * <p>Messages arrive in the order sent, except that a large {@link Bulk} message travels in chunks
+ * and later messages may overtake it. Arrays are shared, and nobody modifies one after sending it.
+ */
+public sealed interface Message {
+  /** A message that may be large, and whose position in the stream has no meaning. */
+  sealed interface Bulk extends Message {}
+
+  /** A request that the primary decides. A standby forwards it at most once. */
+  sealed interface PrimaryRequest extends Message {}
+
+  /** The answer to a {@link PrimaryRequest}. */
+  sealed interface PrimaryReply extends Message {
+    /** The reply reaches a client only after every invalidation up to this TID (I6). */
+    default long requiredTid() {
+      return 0;
+    }
+  }
+
+  // Opening and closing.
+
+  /**
+   * Opens a client session. Only pings may precede the {@link Welcome}.
+   *
+   * @param position how far the client's cache is valid, or null if it has none
+   */
+  record Hello(String clientName, @Nullable HistoryPosition position) implements Message {}
+
+  /** Opens a connection without an invalidation stream: another server's or an operator's. */
+  record ControlHello(String name) implements Message {}
+
+  /** What a server found when it compared a cache's position with its own history. */
+  enum Verdict {
+    /** The cache is valid, and the stream continues from its watermark. */
+    RESUME,
+    /** The client has no cache, or the changes since its watermark are no longer retained. */
+    RESET,
+    /** An operator restored a backup after the cache's watermark. */
+    RESTORED,
+    /** The cache belongs to another database, or to commits that this history lacks. */
+    DIVERGED
+  }
+
+  /**
+   * Starts the invalidation stream. The client serves only after its first {@link Pong}.
+   *
+   * @param position where the stream starts; the client's own position for {@code RESUME}
+   * @param serverAddresses the client addresses of the current members
+   */
+  record Welcome(Verdict verdict, HistoryPosition position, List<String> serverAddresses)
+      implements Message {}
+
+  /** The last message of a connection that the sender closes. */
+  record Goodbye(ErrorCode code, String reason) implements Message {}
+
+  // The ordered stream.
+
+  /** The commits in {@code (previousTid, lastTid]}, as {@link InvalidationRecords}. */
+  record Invalidations(long previousTid, long lastTid, byte[] records) implements Message {}
+
+  /**
+   * One part of a superset of the OIDs that changed in {@code (previousTid, lastTid]}. The client
+   * closes the matching entries at {@code previousTid + 1} and moves its watermark after the last
+   * part. Summaries are sent only before a connection's first {@link Pong}.
+   *
+   * @param epochId the epoch of {@code lastTid}
+   * @param oids a {@code Roaring64NavigableMap} in its portable serialization
+   */
+  record ChangeSummary(long previousTid, long lastTid, UUID epochId, byte[] oids, boolean last)
+      implements Message {}
+
+  /**
+   * Asks for a lease renewal.
+   *
+   * @param sendNanos the client's monotonic time, opaque to the server
+   * @param oldestSnapshotTid the oldest open snapshot, or the watermark if there is none
+   * @param urgent whether a caller waits for the answer, so that the server must not delay it
+   */
+  record Ping(long sendNanos, long watermark, long oldestSnapshotTid, boolean urgent)
+      implements Message {}
+
+  /**
+   * Follows every commit that was saved when the ping arrived. It also answers all earlier pings,
+   * which may get no pong of their own.
+   */
+  record Pong(long sendNanos) implements Message {}
+
+  /** Shows that a server which cannot answer a hello or ping yet is running. Renews no lease. */
+  record KeepAlive() implements Message {}
+
+  // Reads.
+
+  /** Asks for the versions at {@code snapshotTid}, which is at most the client's watermark. */
+  record Load(long snapshotTid, long[] oids) implements Message {}
+
+  /**
+   * Answers some OIDs of a {@link Load}. Each OID is answered once, unless a {@link Refused} ends
+   * the request.
+   */
+  record Loaded(List<Version> versions) implements Bulk {}
+
+  /** A sample of cached versions, each with its envelope's checksum, or 0 for an absence. */
+  record Audit(long snapshotTid, long[] oids, long[] startTids, int[] checksums)
+      implements Message {}
+
+  record AuditResult(long[] mismatchedOids) implements Message {}
+
+  /** Reads one batch of the change log after {@code afterTid}, apart from the stream. */
+  record ReadChanges(long afterTid) implements Message {}
+
+  /** Answers {@link ReadChanges}. The batch is empty at the end of the log. */
+  record Changes(Invalidations batch) implements Bulk {}
+
+  // Commits.
+
+  /**
+   * Validates and locks. Answered by {@link Voted}, {@link Conflict} or {@link Refused}; with
+   * {@code finish} set, a successful vote is finished at once and answered as a {@link Finish}.
+   *
+   * @param writes in strictly ascending OID order
+   * @param checkedOids read checks, in strictly ascending order and disjoint from {@code writes}
+   * @param checkedTids for each read check, the {@code startTid} read or {@link Write#BLIND}
+   * @param reservationId the reservation that this vote consumes, or 0
+   */
+  record Vote(
+      CommitId commitId,
+      long snapshotTid,
+      List<Write> writes,
+      long[] checkedOids,
+      long[] checkedTids,
+      String label,
+      long reservationId,
+      boolean finish)
+      implements PrimaryRequest, Bulk {}
+
+  /** Answered by {@link Saved}, {@link Refused} or {@link OutcomeUnknown}. Never sent twice. */
+  record Finish(CommitId commitId) implements PrimaryRequest {}
+
+  /** Releases a granted vote's locks. Answered by {@link Done}. */
+  record Abort(CommitId commitId) implements PrimaryRequest {}
+
+  /**
+   * Fences the ID and reports its outcome: {@link Saved}, {@link Refused} with {@code NOT_SAVED},
+   * or {@link OutcomeUnknown} if it is older than the retained outcomes. Any other refusal says
+   * nothing about the commit, and the query may be repeated.
+   */
+  record QueryOutcome(CommitId commitId) implements PrimaryRequest {}
+
+  /**
+   * Makes other writers of {@code oids} wait until a vote consumes the reservation or it expires.
+   * Answered by {@link Done} once it is held. Replaces an earlier reservation with the same random
+   * ID, so an empty {@code oids} releases it.
+   */
+  record Reserve(long reservationId, long[] oids) implements PrimaryRequest {}
+
+  /**
+   * Answered by an {@link OidBlock} that starts at or above {@code minimumOid}. A {@code count} of
+   * 0 reports the lowest OID not issued yet.
+   */
+  record AllocateOids(int count, long minimumOid) implements PrimaryRequest {}
+
+  /**
+   * Between servers: asks the primary to log {@code nonce}. The server that then applies it holds
+   * every commit saved before it asked. Answered by {@link Done} once proposed.
+   */
+  record Barrier(int memberId, long nonce, long oldestSnapshotTid) implements PrimaryRequest {}
+
+  record Voted() implements PrimaryReply {}
+
+  record Saved(long tid) implements PrimaryReply {
+    @Override
+    public long requiredTid() {
+      return tid;
+    }
+  }
+
+  /**
+   * Lists objects whose current TIDs contradict the vote.
+   *
+   * @param cacheFault whether the vote read a version that was not current at its own snapshot
+   */
+  record Conflict(long[] oids, long[] currentTids, boolean cacheFault, long requiredTid)
+      implements PrimaryReply {}
+
+  /** The request had no effect. */
+  record Refused(ErrorCode code, String reason) implements PrimaryReply {}
+
+  /** The finish may or may not be saved; only a {@link QueryOutcome} can tell. */
+  record OutcomeUnknown() implements PrimaryReply {}
+
+  record OidBlock(long firstOid, int count) implements PrimaryReply {}
+
+  record Done(long requiredTid) implements PrimaryReply {}
+
+  // Administration and store copy, on control connections.
+
+  /** Answered by {@link AdminReply} or {@link Refused}. Each command defines its own body. */
+  record AdminRequest(String command, byte[] body) implements Bulk {}
+
+  record AdminReply(byte[] body) implements Bulk {}
+}

@@ -1,0 +1,18 @@
+package dev.tidemark.protocol;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One object of a commit.
+ *
+ * @param readTid the {@code startTid} of the version that the transaction read, {@link #BLIND} or
+ *     {@link #CREATE}
+ * @param envelope the new bytes, or null to delete the object
+ */
+public record Write(long oid, long readTid, byte @Nullable [] envelope) {
+  /** The transaction read no stored version; a change after its snapshot is a conflict. */
+  public static final long BLIND = 0;
+
+  /** The OID must never have existed. */
+  public static final long CREATE = -1;
+}

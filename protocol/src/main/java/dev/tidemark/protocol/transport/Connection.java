@@ -1,0 +1,27 @@
+package dev.tidemark.protocol.transport;
+
+import dev.tidemark.protocol.Message;
+
+/** One ordered, bidirectional message stream, confined to its {@link #getScheduler() scheduler}. */
+public interface Connection {
+  Scheduler getScheduler();
+
+  String getRemoteAddress();
+
+  /** Returns the role in the remote certificate, or {@code SERVER} without TLS. */
+  Role getRemoteRole();
+
+  /** Buffers a message until {@link #flush}. Does nothing on a closed connection. */
+  void send(long requestId, Message message);
+
+  void flush();
+
+  /** Returns whether the unsent bytes, chunked messages included, are below the buffer's limit. */
+  boolean isWritable();
+
+  /** Stops or resumes delivery of messages, and with it reading from the socket. */
+  void setReading(boolean reading);
+
+  /** Flushes what the socket accepts without waiting, and closes. No message is delivered after. */
+  void close();
+}

@@ -1,0 +1,15 @@
+package dev.tidemark.protocol.transport;
+
+import java.util.concurrent.Executor;
+
+/**
+ * One logical thread with a monotonic clock: an event loop in production, a seeded queue in
+ * simulation. Tasks run one at a time, and those from one submitter run in submission order.
+ */
+public interface Scheduler extends Executor {
+  /** Returns monotonic time. Any thread may call it. */
+  long getNanos();
+
+  /** Runs {@code task} after {@code delayNanos}. The task checks whether it is still needed. */
+  void schedule(long delayNanos, Runnable task);
+}

@@ -1,0 +1,29 @@
+package dev.tidemark.replication;
+
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The state machine that a {@link ReplicatedLog} drives. */
+public interface LogListener {
+  /**
+   * Applies an entry that is durable on a quorum. Calls come in log order, one at a time, and may
+   * block. Indexes have gaps where the log has entries of its own.
+   */
+  void apply(LogPosition position, byte[] entry);
+
+  /**
+   * Reports the leader, or null while none is known. Calls come in order and must not block. When
+   * {@code leader} is this server, the log accepts appends for {@code term}.
+   */
+  void onLeaderChanged(long term, @Nullable Member leader);
+
+  /**
+   * Replaces the state with a copy from {@code source}, because the entries that this server needs
+   * are purged. No entry is applied meanwhile. Completes with the position, at or above {@code
+   * minimumIndex}, of the durably installed state.
+   */
+  CompletableFuture<LogPosition> installSnapshot(Member source, long minimumIndex);
+
+  /** Reports an error, such as a failed fsync, after which the server must stop. */
+  void onFailure(Throwable cause);
+}

@@ -1,0 +1,10 @@
+package dev.tidemark.replication;
+
+/**
+ * One server of the cluster.
+ *
+ * @param clientAddress the {@code host:port} for clients, operators and forwarded commits
+ * @param peerAddress the {@code host:port} of the replicated log
+ * @param voter false for a read replica
+ */
+public record Member(int id, String clientAddress, String peerAddress, boolean voter) {}

@@ -1,0 +1,45 @@
+package dev.tidemark.replication;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A consensus log of opaque entries, with its own files, port and membership. Thread-safe. */
+public interface ReplicatedLog extends AutoCloseable {
+  int MAX_ENTRY_BYTES = 2 << 20;
+
+  /** Starts to deliver the entries after {@code checkpoint}. */
+  void start(LogListener listener, LogPosition checkpoint);
+
+  /**
+   * Proposes an entry without blocking; the caller bounds the entries in flight. Entries proposed
+   * for one term are logged in call order. If one is dropped, this server's leadership of {@code
+   * term} ends. An entry may still be logged in a later term, so the state machine compares terms.
+   */
+  void append(long term, byte[] entry);
+
+  /**
+   * Reports that the state up to {@code checkpoint} is durable. The log may purge those entries,
+   * apart from what it retains for lagging members and what {@link #retainFrom} holds.
+   */
+  void onCheckpoint(LogPosition checkpoint);
+
+  /** Keeps the entries from {@code index} until the returned action runs, for a store copy. */
+  Runnable retainFrom(long index);
+
+  /**
+   * Returns whether this server counts toward quorums, which it does not after a start until it has
+   * proved that it lost nothing. An unverified server serves no client.
+   */
+  boolean isVerified();
+
+  List<Member> getMembers();
+
+  /** On the leader, changes the membership by one added, removed or promoted member. */
+  CompletableFuture<Void> changeMembers(List<Member> members);
+
+  /** On the leader, hands leadership to the voter {@code memberId}. */
+  CompletableFuture<Void> transferLeadership(int memberId);
+
+  @Override
+  void close();
+}

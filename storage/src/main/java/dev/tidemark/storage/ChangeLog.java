@@ -1,0 +1,72 @@
+package dev.tidemark.storage;
+
+import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.InvalidationRecords;
+import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.Message.Invalidations;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The durable sequence of invalidations, which also records each commit's ID and so its outcome.
+ * Its recovery and threading rules are those of {@link ObjectStore}, with {@link #append} as the
+ * single writer. Reads may wait for the disk, and see every append that has returned.
+ */
+public interface ChangeLog extends AutoCloseable {
+  /**
+   * A superset of the OIDs that changed after some TID, up to {@code lastTid}.
+   *
+   * @param parts shared arrays of at most 256 KiB, each as in {@link Message.ChangeSummary#oids}
+   */
+  record Summary(long lastTid, List<byte[]> parts) {}
+
+  /** Returns the last appended TID, or the TID at which the empty log was created. */
+  long getLastTid();
+
+  /** Returns the lowest {@code afterTid} that {@link #read} accepts. */
+  long getExactFloorTid();
+
+  /** Returns the lowest {@code afterTid} from which summaries and records reach the end. */
+  long getSummaryFloorTid();
+
+  /**
+   * Appends one of the {@link InvalidationRecords}.
+   *
+   * @param commitId null for the start of an epoch
+   */
+  void append(long tid, @Nullable CommitId commitId, byte[] record);
+
+  /**
+   * Returns the first records in {@code (afterTid, maxTid]}: about {@code maxBytes}, and at least
+   * one if there is any. Returns null if {@code afterTid} is below the exact floor.
+   */
+  @Nullable Invalidations read(long afterTid, long maxTid, int maxBytes);
+
+  /**
+   * Returns a summary with {@code afterTid < lastTid <= maxTid} if the exact records are gone or
+   * much larger. Returns null if the caller should {@link #read}, or if nothing is retained.
+   */
+  @Nullable Summary readSummary(long afterTid, long maxTid);
+
+  /**
+   * Returns the TID of the commit with this ID, 0 if there is none, or -1 if records after its
+   * {@code baseTid} have been discarded.
+   */
+  long findCommit(CommitId commitId);
+
+  /**
+   * Builds the summaries that are due, then discards records up to {@code exactTid} and summaries
+   * up to {@code summaryTid}. One background thread calls it every few seconds.
+   */
+  void compact(long exactTid, long summaryTid);
+
+  /** See {@link ObjectStore#sync}. */
+  void sync();
+
+  /** See {@link ObjectStore#exportTo}. */
+  void exportTo(Path directory);
+
+  @Override
+  void close();
+}

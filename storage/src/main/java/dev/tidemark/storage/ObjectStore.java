@@ -1,0 +1,67 @@
+package dev.tidemark.storage;
+
+import dev.tidemark.protocol.Version;
+import dev.tidemark.protocol.Write;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The versions of all objects. The replicated log is its write-ahead log: after a crash it opens
+ * with a prefix of whole commits that includes the last {@link #sync}, and the server replays the
+ * rest.
+ *
+ * <p>One thread calls {@link #apply}. Any thread may call the other methods at the same time. I/O
+ * errors are {@link java.io.UncheckedIOException}s.
+ */
+public interface ObjectStore extends AutoCloseable {
+  /** Returns the TID of the last applied commit, or 0. */
+  long getLastTid();
+
+  /** Adds a commit above {@link #getLastTid}. Its versions are loadable when the call returns. */
+  void apply(long tid, List<Write> writes);
+
+  /**
+   * Returns the version at {@code snapshotTid}. Its end is the next version's start if that was
+   * applied before this call, and may be so if it is being applied.
+   *
+   * <p>If {@code snapshotTid} is below the horizon by the time that the call returns, the result is
+   * arbitrary, so callers check the horizon afterwards.
+   *
+   * @throws DamagedRecordException if the record fails its checksum
+   */
+  Version load(long oid, long snapshotTid);
+
+  /** Like {@link #load}, but returns null instead of waiting for the disk. */
+  @Nullable Version loadIfResident(long oid, long snapshotTid);
+
+  /**
+   * Returns the TID of the object's last write, negated if that was a delete, or 0 if the object
+   * never existed. The TID of a delete is kept forever.
+   */
+  long getCurrentTid(long oid);
+
+  /** Allows background reclamation of versions that end at or below {@code horizonTid}. */
+  void setHorizon(long horizonTid);
+
+  /** Replaces a damaged record with an intact copy of the same version from another server. */
+  void repair(Version version);
+
+  /** Makes every commit applied before the call durable, without blocking {@link #apply}. */
+  void sync();
+
+  /**
+   * Fills the new {@code directory} with files, hard links where possible, that open as a store
+   * with every commit applied before the call. The files do not change afterwards.
+   */
+  void exportTo(Path directory);
+
+  /** Returns the disk space in use. */
+  long getSizeBytes();
+
+  /** Estimates the part of {@link #getSizeBytes} held by superseded versions above the horizon. */
+  long getHistoryBytes();
+
+  @Override
+  void close();
+}
