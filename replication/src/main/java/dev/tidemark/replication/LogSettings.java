@@ -1,0 +1,56 @@
+package dev.tidemark.replication;
+
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.TrustManager;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The configuration of one server's {@link ReplicatedLog}.
+ *
+ * @param directory holds the log's files and nothing else; created if missing
+ * @param databaseId identifies the cluster, so that a server of another cluster is refused
+ * @param initialMembers the membership until the log or a leader supplies a newer one
+ * @param listenAddress the address to bind, which may differ from {@link Member#peerAddress}
+ * @param electionTimeout the minimum time without a leader's message before an election starts
+ * @param retainedBytes the entries below the checkpoint that are kept for lagging members
+ * @param bootstrap true only for the first start after {@code tidemark init}; any other start on an
+ *     empty directory joins the existing cluster and never creates one
+ * @param tls the credentials for mutual TLS between servers, or null for plain TCP
+ */
+public record LogSettings(
+    Path directory,
+    UUID databaseId,
+    int memberId,
+    List<Member> initialMembers,
+    InetSocketAddress listenAddress,
+    Duration electionTimeout,
+    long retainedBytes,
+    boolean bootstrap,
+    @Nullable Tls tls) {
+  public static final Duration DEFAULT_ELECTION_TIMEOUT = Duration.ofMillis(400);
+  public static final long DEFAULT_RETAINED_BYTES = 1L << 30;
+
+  /** Credentials whose {@code trustManager} accepts only the certificates of servers. */
+  public record Tls(KeyManager keyManager, TrustManager trustManager) {}
+
+  public LogSettings {
+    initialMembers = List.copyOf(initialMembers);
+    if (initialMembers.stream().noneMatch(member -> member.id() == memberId)) {
+      throw new IllegalArgumentException(
+          "memberId " + memberId + " is not among the initial members " + initialMembers);
+    }
+  }
+
+  /** Returns this server's entry in {@link #initialMembers}. */
+  public Member getSelf() {
+    return initialMembers.stream()
+        .filter(member -> member.id() == memberId)
+        .findFirst()
+        .orElseThrow();
+  }
+}
