@@ -1,0 +1,18 @@
+package dev.tidemark.client;
+
+/**
+ * Receives commits in TID order, the client's own included, after the watermark covers them. A slow
+ * listener delays nothing else; it gets {@link #onGap} when its queue overflows.
+ */
+public interface InvalidationListener {
+  void onCommit(Change change);
+
+  /**
+   * Reports that the commits in {@code (previousTid, lastTid]} are not delivered one by one. {@link
+   * TidemarkClient#changesSince} lists them while the servers retain them.
+   */
+  void onGap(long previousTid, long lastTid);
+
+  /** Reports that the cache was discarded, and that commits now follow {@code lastTid}. */
+  void onReset(long cacheGeneration, long lastTid);
+}

@@ -1,0 +1,24 @@
+package dev.tidemark.client;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of an object over {@code [startTid, endTid)}.
+ *
+ * @param startTid the commit that wrote or deleted the object, 0 before its creation, or {@link
+ *     #UNCOMMITTED}
+ * @param endTid above the snapshot, and at most the next commit that changed the object; {@link
+ *     #OPEN} if the client knows of none
+ * @param data the object's bytes, or null if it does not exist
+ */
+public record ObjectVersion(
+    long oid, long startTid, long endTid, byte @Nullable [] data, long[] referencedOids) {
+  public static final long OPEN = Long.MAX_VALUE;
+
+  /** The {@code startTid} of a transaction's own buffered write. */
+  public static final long UNCOMMITTED = -1;
+
+  public boolean exists() {
+    return data != null;
+  }
+}

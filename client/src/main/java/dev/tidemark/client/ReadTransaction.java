@@ -1,0 +1,55 @@
+package dev.tidemark.client;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A view of the database at one TID. One thread uses it at a time. It pins its snapshot on the
+ * servers and survives a reconnection, so close it when done.
+ *
+ * <p>Every read may throw {@link UnavailableException} or {@link SnapshotTooOldException}. Unless
+ * stated otherwise, reading an absent object throws {@link ObjectNotFoundException}.
+ */
+public interface ReadTransaction extends AutoCloseable {
+  long getSnapshotTid();
+
+  /** Returns the client's cache generation when this transaction began. */
+  long getCacheGeneration();
+
+  /** Returns a copy of the object's bytes. */
+  byte[] load(long oid);
+
+  /** Returns the objects' bytes in the order of {@code oids}; all misses share one round trip. */
+  List<byte[]> loadAll(long... oids);
+
+  /** Returns the object's bytes, references and TID range. An absent object is not an error. */
+  ObjectVersion loadVersion(long oid);
+
+  /** Like {@link #loadVersion} for each of {@code oids}; all misses share one round trip. */
+  List<ObjectVersion> loadVersions(long... oids);
+
+  /** Passes the object's bytes to {@code reader} without copying them, and returns its result. */
+  <R extends @Nullable Object> R read(long oid, ObjectReader<R> reader);
+
+  /**
+   * Returns the TID that wrote the object, or {@link ObjectVersion#UNCOMMITTED} if this transaction
+   * did. It counts as a read; a cache hit touches only the index and allocates nothing.
+   */
+  long getStartTid(long oid);
+
+  /** Returns whether the object exists. It counts as a read. */
+  boolean exists(long oid);
+
+  /** Starts to load the uncached {@code oids} into the cache, and returns without waiting. */
+  void prefetch(long... oids);
+
+  /**
+   * Sets whether later misses enter the cache (the default). A scan turns this off so that it
+   * evicts nothing.
+   */
+  void setCacheAdmission(boolean enabled);
+
+  /** Ends the transaction, and aborts it if it has not committed. */
+  @Override
+  void close();
+}

@@ -1,0 +1,140 @@
+package dev.tidemark.client;
+
+import dev.tidemark.protocol.CommitId;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connection to a Tidemark cluster, with a local cache of objects. It is thread-safe, and its
+ * blocking calls are fit for virtual threads. An application needs one per process.
+ *
+ * <p>The client reconnects by itself. While it cannot prove that its cache is current, calls wait
+ * up to {@code unavailableTimeout} and then throw {@link UnavailableException}.
+ */
+public interface TidemarkClient extends AutoCloseable {
+  /** The OID of the root object. It does not exist until a transaction stores it. */
+  long ROOT_OID = 0;
+
+  static TidemarkClientBuilder builder() {
+    return new TidemarkClientBuilder();
+  }
+
+  /**
+   * Begins a transaction at the watermark, without a round trip. Its snapshot includes this
+   * client's saved commits and every commit saved more than one lease ago.
+   */
+  Transaction begin();
+
+  /** Begins a transaction with the given isolation instead of the client's default. */
+  default Transaction begin(Isolation isolation) {
+    return begin().setIsolation(isolation);
+  }
+
+  /** Begins a transaction whose snapshot includes every commit saved before this call. */
+  Transaction beginLatest();
+
+  /**
+   * Begins a transaction whose snapshot includes the commit {@code tid}.
+   *
+   * @throws IllegalArgumentException if {@code tid} is above the database's last TID
+   */
+  Transaction beginAtLeast(long tid);
+
+  /** Begins a read-only transaction at the watermark. It keeps no record of what it reads. */
+  ReadTransaction beginRead();
+
+  /**
+   * Begins a read-only transaction at exactly {@code tid}. Its loads throw {@link
+   * SnapshotTooOldException} if that snapshot is no longer retained.
+   *
+   * @throws IllegalArgumentException if {@code tid} is above the database's last TID
+   */
+  ReadTransaction beginAt(long tid);
+
+  /**
+   * Runs {@code body} in a transaction, commits it and returns the body's result. An attempt that
+   * was definitely not saved for a transient reason (a conflict, an unavailable cluster, a
+   * reclaimed snapshot) is repeated until {@code retryTimeout}, so <b>the body may run more than
+   * once</b>; put side effects in {@link Transaction#afterCommit}. An unknown outcome is never
+   * retried. The body may commit or abort by itself.
+   */
+  <R extends @Nullable Object> R run(TransactionFunction<Transaction, R> body);
+
+  /** Like {@link #run(TransactionFunction)}, for a block lambda without a result. */
+  default void run(TransactionAction<Transaction> body) {
+    run(
+        transaction -> {
+          body.accept(transaction);
+          return true;
+        });
+  }
+
+  /** Runs {@code body} in a read-only transaction, with the retries of {@code run}. */
+  <R extends @Nullable Object> R read(TransactionFunction<ReadTransaction, R> body);
+
+  /** Like {@link #read(TransactionFunction)}, for a block lambda without a result. */
+  default void read(TransactionAction<ReadTransaction> body) {
+    read(
+        transaction -> {
+          body.accept(transaction);
+          return true;
+        });
+  }
+
+  /** Returns the watermark: the TID up to which this client has applied every invalidation. */
+  long getLastTid();
+
+  /** Returns the identity of the database that the client is attached to. */
+  UUID getDatabaseId();
+
+  /**
+   * Issues {@code count} consecutive OIDs that were never issued before, and returns the first.
+   * {@link Transaction#create(long, byte[], long...)} gives them objects.
+   */
+  long allocateOids(int count);
+
+  /**
+   * Ensures that no later allocation returns an OID at or below {@code highestOid}, for an import
+   * that keeps its OIDs.
+   *
+   * @return the lowest OID that had not been issued before this call
+   */
+  long claimOids(long highestOid);
+
+  /**
+   * Finds the outcome of a commit, and returns its TID, or empty if it was not saved and never will
+   * be. After a TID is returned, new snapshots include that commit.
+   *
+   * @throws CommitOutcomeUnknownException if no server answers within {@code commitTimeout}, or the
+   *     commit is older than the retained outcomes
+   */
+  java.util.OptionalLong resolveCommit(CommitId commitId);
+
+  /**
+   * Returns the commits after {@code tid}, up to the current watermark, in TID order. The stream is
+   * lazy, and throws {@link SnapshotTooOldException} if the change log no longer reaches back.
+   */
+  Stream<Change> changesSince(long tid);
+
+  /**
+   * Reports every commit above the returned TID to {@code listener}, on a thread of its own, until
+   * it is removed.
+   */
+  long addListener(InvalidationListener listener);
+
+  void removeListener(InvalidationListener listener);
+
+  /**
+   * Returns a number that changes whenever the cache is discarded. Anything derived from an {@code
+   * (oid, startTid)} pair is valid only for transactions of the same {@link
+   * ReadTransaction#getCacheGeneration() generation}.
+   */
+  long getCacheGeneration();
+
+  ClientStatistics getStatistics();
+
+  /** Checkpoints the cache and disconnects. Open transactions fail. */
+  @Override
+  void close();
+}

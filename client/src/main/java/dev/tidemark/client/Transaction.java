@@ -1,0 +1,88 @@
+package dev.tidemark.client;
+
+import dev.tidemark.protocol.Limits;
+import java.util.function.LongConsumer;
+
+/**
+ * A snapshot plus buffered writes, which its own reads see. Nothing reaches a server before {@link
+ * #commit} or {@link #vote}. A failed commit ends the transaction.
+ *
+ * <p>A write past a limit in {@link Limits} throws {@link IllegalArgumentException} at once. Writes
+ * copy their arguments. {@code referencedOids} lists the objects that {@code data} points to.
+ */
+public interface Transaction extends ReadTransaction {
+  /** Creates an object and returns its new OID. */
+  long create(byte[] data, long... referencedOids);
+
+  /** Creates an object under an allocated or claimed {@code oid}, which must never have existed. */
+  Transaction create(long oid, byte[] data, long... referencedOids);
+
+  /** Same as {@link TidemarkClient#allocateOids}. */
+  long allocateOids(int count);
+
+  /** Writes an object. The commit conflicts if the object changed after the snapshot. */
+  Transaction store(long oid, byte[] data, long... referencedOids);
+
+  /**
+   * Writes an object that the caller read outside this transaction. The commit conflicts unless the
+   * object's current version starts at {@code readTid}; 0 means that it has never existed.
+   */
+  Transaction storeIfCurrent(long oid, long readTid, byte[] data, long... referencedOids);
+
+  /** Deletes an object. The commit conflicts if the object changed after the snapshot. */
+  Transaction delete(long oid);
+
+  /** Deletes an object under the condition of {@link #storeIfCurrent}. */
+  Transaction deleteIfCurrent(long oid, long readTid);
+
+  /**
+   * Makes the commit conflict if the object changed after the snapshot. Read checks apply only to a
+   * transaction that writes.
+   */
+  Transaction checkCurrent(long oid);
+
+  /** Makes the commit conflict unless the object's current version starts at {@code readTid}. */
+  Transaction checkCurrent(long oid, long readTid);
+
+  /** Sets the isolation; it also covers the reads already made. */
+  Transaction setIsolation(Isolation isolation);
+
+  /** Sets a short description that the servers show in diagnostics. */
+  Transaction setLabel(String label);
+
+  /**
+   * Runs {@code hook} with the commit's TID, on the committing thread, once the commit is saved. An
+   * exception from it is logged and does not fail the commit.
+   */
+  Transaction afterCommit(LongConsumer hook);
+
+  /**
+   * Saves the writes atomically in one round trip, and returns the commit's TID. Without writes it
+   * returns the snapshot's TID.
+   *
+   * @throws ConflictException if another commit changed a written or checked object
+   * @throws UnavailableException if the commit was definitely not saved
+   * @throws CommitOutcomeUnknownException if no server told the outcome within {@code
+   *     commitTimeout}
+   */
+  long commit();
+
+  /**
+   * Validates the writes and locks their objects until {@link #finish}, {@link #abort} or the
+   * vote's expiry (2 s by default).
+   *
+   * @throws ConflictException if another commit changed a written or checked object
+   */
+  void vote();
+
+  /**
+   * Saves a voted transaction and returns its TID.
+   *
+   * @throws UnavailableException if the vote expired or was lost; nothing was saved
+   * @throws CommitOutcomeUnknownException as for {@link #commit}
+   */
+  long finish();
+
+  /** Discards the writes, releases a vote's locks and ends the transaction. */
+  void abort();
+}
