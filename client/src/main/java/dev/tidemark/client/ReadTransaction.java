@@ -37,6 +37,12 @@ public interface ReadTransaction extends AutoCloseable {
    */
   long getStartTid(long oid);
 
+  /**
+   * Like {@link #getStartTid}, but never waits for a load: it returns 0 if the object is uncached
+   * or absent.
+   */
+  long findCachedStartTid(long oid);
+
   /** Returns whether the object exists. It counts as a read. */
   boolean exists(long oid);
 

@@ -96,7 +96,7 @@ public interface TidemarkClient extends AutoCloseable {
 
   /**
    * Ensures that no later allocation returns an OID at or below {@code highestOid}, for an import
-   * that keeps its OIDs.
+   * that keeps its OIDs. {@code claimOids(0)} changes nothing and tells where a scan ends.
    *
    * @return the lowest OID that had not been issued before this call
    */

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -114,6 +115,7 @@ public final class TidemarkClientBuilder {
    * @throws UnavailableException if no server does so within {@code unavailableTimeout}
    */
   public TidemarkClient connect() {
+    Objects.checkIndex(0, servers.size());
     throw new UnsupportedOperationException("This build contains only the client's interfaces");
   }
 }

@@ -50,6 +50,12 @@ public interface Transaction extends ReadTransaction {
   /** Sets a short description that the servers show in diagnostics. */
   Transaction setLabel(String label);
 
+  /** Runs {@code hook} at the start of {@link #commit} or {@link #vote}. It may read and write. */
+  Transaction beforeCommit(Runnable hook);
+
+  /** Makes a later commit or vote fail with a {@link TidemarkException} that has this cause. */
+  void doom(Throwable cause);
+
   /**
    * Runs {@code hook} with the commit's TID, on the committing thread, once the commit is saved. An
    * exception from it is logged and does not fail the commit.
