@@ -1,0 +1,85 @@
+package dev.tidemark.client.cache;
+
+import dev.tidemark.protocol.HistoryPosition;
+import dev.tidemark.protocol.Version;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Versions of objects with their validity ranges (I1). A closed range is a fact; an open one means
+ * "current through the watermark", which the caller keeps.
+ *
+ * <p><b>Lookups</b> take no lock and may run on any thread. Their {@code snapshotTid} must be at
+ * most a watermark that was read earlier with acquire ordering (I4). Any lookup may miss. One that
+ * overlaps {@link #clear} may return a version of either history, so the caller checks afterwards
+ * that its history is still current.
+ *
+ * <p><b>All other methods</b> belong to one writer thread, the connection's event loop, and none of
+ * them but {@link #close} waits for the disk.
+ */
+public interface ObjectCache extends AutoCloseable {
+  /** The result of {@link #getStartTid} for a miss. */
+  long MISS = -1;
+
+  /** Cached versions with their envelopes' checksums, or 0 for an absence. */
+  record Sample(long[] oids, long[] startTids, int[] checksums) {}
+
+  /** Returns a verified copy of the version or absence at {@code snapshotTid}, or null. */
+  @Nullable Version get(long oid, long snapshotTid);
+
+  /**
+   * Like {@link #get}, but pins the bytes instead of copying them where they are in memory. The
+   * caller closes the result promptly, because a pin can prevent installs.
+   */
+  @Nullable PinnedVersion pin(long oid, long snapshotTid);
+
+  /**
+   * Returns the {@code startTid} of the version or absence at {@code snapshotTid}, or {@link
+   * #MISS}, from the index alone. Counts as an access for eviction.
+   */
+  long getStartTid(long oid, long snapshotTid);
+
+  /** Returns whether the index has an entry at {@code snapshotTid}. Does not count as an access. */
+  boolean contains(long oid, long snapshotTid);
+
+  /**
+   * Adds a version whose envelope is intact and whose range already reflects every applied
+   * invalidation (I3). The cache may decline it.
+   */
+  void install(Version version);
+
+  /** Closes at {@code tid} each open entry of {@code oid} that starts below {@code tid}. */
+  void invalidate(long oid, long tid);
+
+  /** Closes at {@code previousTid + 1} each open entry whose OID is in {@code changedOids}. */
+  void applySummary(long previousTid, LongPredicate changedOids);
+
+  /** Drops entries that start above {@code watermark} and ends closed ones by the TID after it. */
+  void clampTo(long watermark);
+
+  /** Drops every entry and the stored checkpoint. */
+  void clear();
+
+  /** Returns up to {@code maxCount} random entries that are valid at {@code snapshotTid}. */
+  CompletableFuture<Sample> takeSample(long snapshotTid, int maxCount);
+
+  /** Returns the position of the checkpoint from which this cache was opened, or null. */
+  @Nullable HistoryPosition getRecoveredPosition();
+
+  /**
+   * Stores the index in the background. Every invalidation up to {@code position} must have been
+   * applied. The result, completed on a background thread, tells whether it was stored.
+   */
+  CompletableFuture<Boolean> checkpoint(HistoryPosition position);
+
+  /** May be called on any thread. */
+  CacheUsage getUsage();
+
+  /**
+   * Waits for background work, including a last {@link #checkpoint}, and releases memory, files and
+   * the slot. Any thread may call it once the writer has stopped. Later lookups miss.
+   */
+  @Override
+  void close();
+}
