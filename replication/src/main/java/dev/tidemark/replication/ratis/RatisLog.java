@@ -38,6 +38,7 @@ import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.jspecify.annotations.Nullable;
@@ -109,6 +110,7 @@ public final class RatisLog implements ReplicatedLog {
               .build();
       division = server.getDivision(groupId);
       server.start();
+      discardEntriesBehind(checkpoint);
     } catch (IOException exception) {
       throw new UncheckedIOException(
           "Cannot start the replicated log in %s on %s"
@@ -208,6 +210,17 @@ public final class RatisLog implements ReplicatedLog {
       started.getRaftServer().close();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Completes a snapshot installation that a stop interrupted; Ratis would stall on the gap. */
+  private void discardEntriesBehind(LogPosition checkpoint) {
+    RaftServer.Division started = getDivision();
+    synchronized (started) {
+      TermIndex lastEntry = started.getRaftLog().getLastEntryTermIndex();
+      if (lastEntry != null && lastEntry.getIndex() < checkpoint.index()) {
+        started.getRaftLog().onSnapshotInstalled(checkpoint.index()).join();
+      }
     }
   }
 
