@@ -1,0 +1,169 @@
+package dev.tidemark.protocol.transport;
+
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.Message.AdminReply;
+import dev.tidemark.protocol.Message.AdminRequest;
+import dev.tidemark.protocol.Message.ControlHello;
+import dev.tidemark.protocol.Message.Goodbye;
+import dev.tidemark.protocol.Message.Load;
+import dev.tidemark.protocol.Message.Loaded;
+import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.Version;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Blocking requests on one control connection, for operator commands and store copy. It does not
+ * reconnect. Thread-safe; never call it on an event loop.
+ */
+public final class ControlClient implements AutoCloseable {
+  private static final String NAME = "control";
+
+  private final Scheduler scheduler;
+  private final String address;
+  private final Duration timeout;
+  private final Runnable closeAction;
+  private final Exchange exchange = new Exchange();
+
+  /** Starts to connect on a thread of its own. {@code timeout} applies to each request. */
+  public static ControlClient connect(String address, Duration timeout) {
+    NettyTransport transport = new NettyTransport("tidemark-control", 1);
+    return new ControlClient(
+        transport, transport.getNextScheduler(), address, timeout, transport::close);
+  }
+
+  /** Starts to connect through an existing transport. */
+  public static ControlClient connect(
+      Connector connector, Scheduler scheduler, String address, Duration timeout) {
+    return new ControlClient(connector, scheduler, address, timeout, () -> {});
+  }
+
+  private ControlClient(
+      Connector connector,
+      Scheduler scheduler,
+      String address,
+      Duration timeout,
+      Runnable closeAction) {
+    this.scheduler = scheduler;
+    this.address = address;
+    this.timeout = timeout;
+    this.closeAction = closeAction;
+    scheduler.execute(() -> exchange.open(connector));
+  }
+
+  /** Runs an administration command and returns the reply's body. */
+  public byte[] runCommand(String command, byte[] body) {
+    return call(new AdminRequest(command, body), AdminReply.class).body();
+  }
+
+  /**
+   * Sends a request and waits for its reply. The parts of the answer to a {@link Load} are joined.
+   *
+   * @throws ControlException if the server refuses, the connection closes or the timeout passes
+   */
+  public <R extends Message> R call(Message request, Class<R> replyType) {
+    PendingRequest pending =
+        new PendingRequest(request, new CompletableFuture<>(), new ArrayList<>());
+    scheduler.execute(() -> exchange.send(pending));
+    Message reply = awaitReply(pending.reply());
+    if (replyType.isInstance(reply)) {
+      return replyType.cast(reply);
+    }
+    throw reply instanceof Refused refused
+        ? new ControlException(refused.code(), address + ": " + refused.reason())
+        : new ControlException(
+            ErrorCode.UNAVAILABLE,
+            address + ": unexpected reply " + reply.getClass().getSimpleName());
+  }
+
+  @Override
+  public void close() {
+    scheduler.execute(exchange::close);
+    closeAction.run();
+  }
+
+  private Message awaitReply(CompletableFuture<Message> reply) {
+    try {
+      return reply.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return new Refused(ErrorCode.UNAVAILABLE, "interrupted");
+    } catch (TimeoutException | ExecutionException _) {
+      return new Refused(ErrorCode.UNAVAILABLE, "no reply within " + timeout.toMillis() + " ms");
+    }
+  }
+
+  private record PendingRequest(
+      Message request, CompletableFuture<Message> reply, List<Version> versions) {}
+
+  /** The state that the scheduler owns. */
+  private final class Exchange implements ConnectionHandler {
+    private final Map<Long, PendingRequest> pendingRequests = new HashMap<>();
+    private @Nullable Connection connection;
+    private @Nullable Refused closure;
+    private long lastRequestId;
+
+    void open(Connector connector) {
+      connection = connector.connect(address, scheduler, this);
+      connection.send(0, new ControlHello(NAME));
+      connection.flush();
+    }
+
+    void send(PendingRequest pending) {
+      if (closure != null) {
+        pending.reply().complete(closure);
+        return;
+      }
+      pendingRequests.put(++lastRequestId, pending);
+      Objects.requireNonNull(connection).send(lastRequestId, pending.request());
+      connection.flush();
+    }
+
+    void close() {
+      Objects.requireNonNull(connection).close();
+    }
+
+    @Override
+    public void onMessage(long requestId, Message message) {
+      if (message instanceof Goodbye goodbye) {
+        failRequests(new Refused(goodbye.code(), goodbye.reason()));
+        return;
+      }
+      PendingRequest pending = pendingRequests.get(requestId);
+      if (pending == null) {
+        return;
+      }
+      Message reply = message;
+      if (message instanceof Loaded part && pending.request() instanceof Load load) {
+        pending.versions().addAll(part.versions());
+        if (pending.versions().size() < load.oids().length) {
+          return;
+        }
+        reply = new Loaded(pending.versions());
+      }
+      pendingRequests.remove(requestId);
+      pending.reply().complete(reply);
+    }
+
+    @Override
+    public void onClosed(String reason) {
+      failRequests(new Refused(ErrorCode.UNAVAILABLE, reason));
+    }
+
+    private void failRequests(Refused refusal) {
+      closure = Objects.requireNonNullElse(closure, refusal);
+      pendingRequests.values().forEach(pending -> pending.reply().complete(refusal));
+      pendingRequests.clear();
+    }
+  }
+}

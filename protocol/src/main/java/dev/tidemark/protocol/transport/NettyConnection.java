@@ -1,0 +1,318 @@
+package dev.tidemark.protocol.transport;
+
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.Message.Goodbye;
+import dev.tidemark.protocol.wire.FrameReader;
+import dev.tidemark.protocol.wire.FrameWriter;
+import dev.tidemark.protocol.wire.MalformedFrameException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.DecoderException;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One TCP connection, confined to its event loop. The handler is created, for an accepted
+ * connection, only when the remote end has sent a valid preamble.
+ */
+// Channel operations report failure through exceptionCaught and the close future.
+@SuppressWarnings("FutureReturnValueIgnored")
+final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NettyConnection.class);
+
+  /** Frames are handed to the channel in buffers of about this size, which the allocator pools. */
+  private static final int MAX_BUFFERED_BYTES = 48 << 10;
+
+  private final Channel channel;
+  private final Scheduler scheduler;
+  private final String remoteAddress;
+  private final FrameReader reader;
+  private final FrameWriter writer;
+  private final Function<Connection, ConnectionHandler> acceptor;
+  private final long stallTimeoutNanos;
+
+  private @Nullable ConnectionHandler handler;
+  private Role remoteRole = Role.SERVER;
+  private ByteBuf input = Unpooled.EMPTY_BUFFER;
+  private boolean preambleReceived;
+  private boolean reading = true;
+  private boolean deliveredSinceReadComplete;
+  private boolean owesWritableEvent;
+  private boolean resumeScheduled;
+  private boolean stallCheckScheduled;
+  private @Nullable String closeReason;
+
+  NettyConnection(
+      Channel channel,
+      Scheduler scheduler,
+      String remoteAddress,
+      FrameReader reader,
+      Function<Connection, ConnectionHandler> acceptor,
+      long stallTimeoutNanos) {
+    this.channel = channel;
+    this.scheduler = scheduler;
+    this.remoteAddress = remoteAddress;
+    this.reader = reader;
+    this.writer = new FrameWriter(channel.alloc());
+    this.acceptor = acceptor;
+    this.stallTimeoutNanos = stallTimeoutNanos;
+  }
+
+  /** Joins the registered channel's pipeline. */
+  void attach() {
+    channel.pipeline().addLast(this);
+    // Closing can complete inside a call from the handler, so the event is a separate task.
+    channel.closeFuture().addListener(_ -> scheduler.execute(this::reportClosed));
+    scheduler.schedule(
+        stallTimeoutNanos,
+        () -> {
+          if (!preambleReceived) {
+            abort(
+                "No protocol preamble within "
+                    + TimeUnit.NANOSECONDS.toMillis(stallTimeoutNanos)
+                    + " ms");
+          }
+        });
+  }
+
+  void createHandler() {
+    if (handler == null) {
+      handler = acceptor.apply(this);
+    }
+  }
+
+  @Override
+  public Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  @Override
+  public String getRemoteAddress() {
+    return remoteAddress;
+  }
+
+  @Override
+  public Role getRemoteRole() {
+    return remoteRole;
+  }
+
+  @Override
+  public void send(long requestId, Message message) {
+    if (closeReason != null) {
+      return;
+    }
+    writer.write(requestId, message);
+    if (writer.getBufferedBytes() >= MAX_BUFFERED_BYTES) {
+      writeBufferedFrames();
+    }
+    owesWritableEvent |= !isWritable();
+  }
+
+  @Override
+  public void flush() {
+    if (closeReason != null || !channel.isActive()) {
+      return;
+    }
+    writeBufferedFrames();
+    while (writer.getChunkedBytes() > 0 && channel.isWritable()) {
+      writer.writeChunk();
+      writeBufferedFrames();
+    }
+    owesWritableEvent |= !isWritable();
+    channel.flush();
+    scheduleResume();
+  }
+
+  @Override
+  public boolean isWritable() {
+    return writer.getBufferedBytes() + writer.getChunkedBytes() < channel.bytesBeforeUnwritable();
+  }
+
+  @Override
+  public void setReading(boolean reading) {
+    if (this.reading == reading || closeReason != null) {
+      return;
+    }
+    this.reading = reading;
+    channel.config().setAutoRead(reading);
+    if (reading && input.isReadable()) {
+      scheduler.execute(
+          () -> {
+            deliverMessages();
+            completeRead();
+          });
+    }
+  }
+
+  @Override
+  public void close() {
+    flush();
+    abort("Closed locally");
+  }
+
+  /** Closes without flushing. The first reason is the one that the handler receives. */
+  void abort(String reason) {
+    if (closeReason == null) {
+      closeReason = reason;
+      channel.close();
+    }
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    flush();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object bytes) {
+    ByteBuf received = (ByteBuf) bytes;
+    if (closeReason != null) {
+      received.release();
+      return;
+    }
+    input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(channel.alloc(), input, received);
+    deliverMessages();
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    completeRead();
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    scheduleResume();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    abort(describeFailure(failure));
+  }
+
+  static String describeFailure(Throwable failure) {
+    Throwable cause =
+        failure instanceof DecoderException && failure.getCause() != null
+            ? failure.getCause()
+            : failure;
+    return cause.getMessage() == null ? cause.toString() : cause.getMessage();
+  }
+
+  private void writeBufferedFrames() {
+    if (writer.getBufferedBytes() > 0) {
+      channel.write(writer.takeBuffer(), channel.voidPromise());
+    }
+  }
+
+  /** Continues in a later task, so that a large message shares the loop with other connections. */
+  private void scheduleResume() {
+    if (!resumeScheduled
+        && (owesWritableEvent || writer.getChunkedBytes() > 0)
+        && channel.isWritable()) {
+      resumeScheduled = true;
+      scheduler.execute(this::resumeWriting);
+    }
+  }
+
+  private void resumeWriting() {
+    resumeScheduled = false;
+    if (writer.getChunkedBytes() > 0) {
+      flush();
+    }
+    if (owesWritableEvent && closeReason == null && handler != null && isWritable()) {
+      owesWritableEvent = false;
+      handler.onWritable();
+    }
+  }
+
+  private void deliverMessages() {
+    try {
+      if (!preambleReceived && closeReason == null && FrameReader.readPreamble(input)) {
+        preambleReceived = true;
+        createHandler();
+      }
+      while (preambleReceived && handler != null && reading && closeReason == null) {
+        Message message = reader.read(input);
+        if (message == null) {
+          break;
+        }
+        deliveredSinceReadComplete = true;
+        handler.onMessage(reader.getRequestId(), message);
+      }
+    } catch (MalformedFrameException failure) {
+      closeWithGoodbye(failure.getCode(), describeFailure(failure));
+    } catch (RuntimeException failure) {
+      LOGGER.error(
+          "Closing the connection with {} after an unexpected failure", remoteAddress, failure);
+      closeWithGoodbye(ErrorCode.UNAVAILABLE, "Unexpected " + failure.getClass().getSimpleName());
+    }
+    if (input.isReadable()) {
+      input.discardSomeReadBytes();
+    } else {
+      releaseInput();
+    }
+    scheduleStallCheck();
+  }
+
+  private void completeRead() {
+    if (deliveredSinceReadComplete && closeReason == null && handler != null) {
+      deliveredSinceReadComplete = false;
+      handler.onReadComplete();
+    }
+  }
+
+  /** Keeps a sender that stops in the middle of a large message from holding its memory. */
+  private void scheduleStallCheck() {
+    if (stallCheckScheduled || !reader.isReassembling()) {
+      return;
+    }
+    stallCheckScheduled = true;
+    long chunkCount = reader.getChunkCount();
+    scheduler.schedule(
+        stallTimeoutNanos,
+        () -> {
+          stallCheckScheduled = false;
+          if (reading && reader.isReassembling() && reader.getChunkCount() == chunkCount) {
+            closeWithGoodbye(
+                ErrorCode.UNAVAILABLE,
+                "No chunk of a partly received message within "
+                    + TimeUnit.NANOSECONDS.toMillis(stallTimeoutNanos)
+                    + " ms");
+          } else {
+            scheduleStallCheck();
+          }
+        });
+  }
+
+  private void closeWithGoodbye(ErrorCode code, String reason) {
+    send(0, new Goodbye(code, reason));
+    flush();
+    abort(reason);
+  }
+
+  private void releaseInput() {
+    input.release();
+    input = Unpooled.EMPTY_BUFFER;
+  }
+
+  private void reportClosed() {
+    String reason = Objects.requireNonNullElse(closeReason, "Closed by the remote end");
+    closeReason = reason;
+    releaseInput();
+    reader.discard();
+    writer.discard();
+    if (handler != null) {
+      handler.onClosed(reason);
+    } else {
+      LOGGER.debug("Refused the connection from {}: {}", remoteAddress, reason);
+    }
+  }
+}

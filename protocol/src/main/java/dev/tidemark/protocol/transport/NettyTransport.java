@@ -1,0 +1,239 @@
+package dev.tidemark.protocol.transport;
+
+import dev.tidemark.protocol.wire.FrameReader;
+import dev.tidemark.protocol.wire.Frames;
+import dev.tidemark.protocol.wire.ReassemblyBudget;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import java.io.UncheckedIOException;
+import java.net.BindException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * TCP connections on a fixed set of event loops: epoll on Linux, NIO elsewhere. Its threads are
+ * daemons. Thread-safe.
+ */
+public final class NettyTransport implements Connector, AutoCloseable {
+  /** A listening socket. Closing it leaves the accepted connections open. */
+  public interface Listener extends AutoCloseable {
+    int getPort();
+
+    @Override
+    void close();
+  }
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(NettyTransport.class);
+  private static final boolean EPOLL = Epoll.isAvailable();
+  private static final WriteBufferWaterMark WRITE_BUFFER_LIMIT =
+      new WriteBufferWaterMark(128 << 10, 256 << 10);
+  private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
+  private static final int ACCEPT_BACKLOG = 4096;
+
+  private final EventLoopGroup group;
+  private final List<Scheduler> schedulers;
+  private final AtomicInteger nextSchedulerIndex = new AtomicInteger();
+  private final long stallTimeoutNanos;
+
+  /** Decoding copies a message once, so reassembly may take a third of the heap. */
+  private final ReassemblyBudget budget =
+      new ReassemblyBudget(Runtime.getRuntime().maxMemory() / 3);
+
+  /** Creates a transport that logs the exceptions of scheduler tasks. */
+  public NettyTransport(String threadName, int threadCount) {
+    this(threadName, threadCount, failure -> LOGGER.error("An event loop task failed", failure));
+  }
+
+  /**
+   * Creates a transport that passes the exceptions of scheduler tasks to {@code failureHandler}.
+   */
+  public NettyTransport(String threadName, int threadCount, Consumer<Throwable> failureHandler) {
+    this(threadName, threadCount, failureHandler, Duration.ofSeconds(20));
+  }
+
+  NettyTransport(
+      String threadName,
+      int threadCount,
+      Consumer<Throwable> failureHandler,
+      Duration stallTimeout) {
+    stallTimeoutNanos = stallTimeout.toNanos();
+    group =
+        new MultiThreadIoEventLoopGroup(
+            threadCount,
+            new DefaultThreadFactory(threadName, true),
+            EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    List<Scheduler> created = new ArrayList<>();
+    for (EventExecutor loop : group) {
+      created.add(new EventLoopScheduler((EventLoop) loop, failureHandler));
+    }
+    schedulers = List.copyOf(created);
+  }
+
+  /** Returns one scheduler for each event loop. Connections report these same instances. */
+  public List<Scheduler> getSchedulers() {
+    return schedulers;
+  }
+
+  /** Returns the schedulers in turn. */
+  public Scheduler getNextScheduler() {
+    return schedulers.get(Math.floorMod(nextSchedulerIndex.getAndIncrement(), schedulers.size()));
+  }
+
+  @Override
+  public Connection connect(String address, Scheduler scheduler, ConnectionHandler handler) {
+    SocketChannel channel = EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
+    configureChannel(channel);
+    var _ = ((EventLoopScheduler) scheduler).loop().register(channel);
+    NettyConnection connection =
+        new NettyConnection(
+            channel,
+            scheduler,
+            address,
+            new FrameReader(Frames.MAX_FRAME_BYTES_TO_CLIENT, budget),
+            _ -> handler,
+            stallTimeoutNanos);
+    connection.createHandler();
+    connection.attach();
+    // A name lookup blocks, so it stays off the event loop.
+    Thread.startVirtualThread(() -> resolveAndConnect(channel, connection));
+    return connection;
+  }
+
+  /**
+   * Accepts connections on {@code address}; port 0 selects a free port. {@code acceptor} runs on
+   * each new connection's scheduler.
+   *
+   * @throws UncheckedIOException if the address cannot be bound
+   */
+  public Listener listen(String address, Function<Connection, ConnectionHandler> acceptor) {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(group)
+            .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+            .childHandler(
+                new ChannelInitializer<SocketChannel>() {
+                  @Override
+                  protected void initChannel(SocketChannel channel) {
+                    acceptChannel(channel, acceptor);
+                  }
+                })
+            .bind(Addresses.resolve(address))
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      String message =
+          "Cannot listen on " + address + ": " + NettyConnection.describeFailure(bound.cause());
+      throw new UncheckedIOException(message, new BindException(message));
+    }
+    return new Listener() {
+      @Override
+      public int getPort() {
+        return ((InetSocketAddress) bound.channel().localAddress()).getPort();
+      }
+
+      @Override
+      public void close() {
+        if (bound.channel().isOpen()) {
+          bound.channel().close().awaitUninterruptibly();
+        }
+      }
+    };
+  }
+
+  /** Closes every connection and stops the threads. Waits for that unless called on one of them. */
+  @Override
+  public void close() {
+    var terminated = group.shutdownGracefully(0, 2, TimeUnit.SECONDS);
+    if (schedulers.stream()
+        .noneMatch(scheduler -> ((EventLoopScheduler) scheduler).loop().inEventLoop())) {
+      terminated.awaitUninterruptibly(5, TimeUnit.SECONDS);
+    }
+  }
+
+  private void acceptChannel(
+      SocketChannel channel, Function<Connection, ConnectionHandler> acceptor) {
+    configureChannel(channel);
+    Scheduler scheduler =
+        schedulers.stream()
+            .filter(candidate -> ((EventLoopScheduler) candidate).loop().inEventLoop())
+            .findFirst()
+            .orElseThrow();
+    new NettyConnection(
+            channel,
+            scheduler,
+            Addresses.format(channel.remoteAddress()),
+            new FrameReader(Frames.MAX_FRAME_BYTES_TO_SERVER, budget),
+            acceptor,
+            stallTimeoutNanos)
+        .attach();
+  }
+
+  private static void configureChannel(SocketChannel channel) {
+    channel
+        .config()
+        .setTcpNoDelay(true)
+        .setKeepAlive(true)
+        .setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS)
+        .setWriteBufferWaterMark(WRITE_BUFFER_LIMIT)
+        // Most messages fit the minimum, so that one system call reads them.
+        .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(32 << 10, 32 << 10, 256 << 10));
+  }
+
+  private static void resolveAndConnect(Channel channel, NettyConnection connection) {
+    String address = connection.getRemoteAddress();
+    Consumer<String> fail =
+        reason -> connection.abort("Cannot connect to " + address + ": " + reason);
+    try {
+      InetSocketAddress resolved = Addresses.resolve(address);
+      connection
+          .getScheduler()
+          .execute(
+              () -> {
+                if (resolved.isUnresolved()) {
+                  fail.accept("unknown host");
+                  return;
+                }
+                var _ =
+                    channel
+                        .connect(resolved)
+                        .addListener(
+                            result -> {
+                              if (!result.isSuccess()) {
+                                fail.accept(NettyConnection.describeFailure(result.cause()));
+                              }
+                            });
+              });
+    } catch (IllegalArgumentException invalid) {
+      connection
+          .getScheduler()
+          .execute(() -> fail.accept(NettyConnection.describeFailure(invalid)));
+    }
+  }
+}

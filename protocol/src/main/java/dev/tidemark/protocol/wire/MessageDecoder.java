@@ -1,0 +1,160 @@
+package dev.tidemark.protocol.wire;
+
+import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.Limits;
+import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.Message.Abort;
+import dev.tidemark.protocol.Message.AdminReply;
+import dev.tidemark.protocol.Message.AdminRequest;
+import dev.tidemark.protocol.Message.AllocateOids;
+import dev.tidemark.protocol.Message.Audit;
+import dev.tidemark.protocol.Message.AuditResult;
+import dev.tidemark.protocol.Message.Barrier;
+import dev.tidemark.protocol.Message.ChangeSummary;
+import dev.tidemark.protocol.Message.Changes;
+import dev.tidemark.protocol.Message.Conflict;
+import dev.tidemark.protocol.Message.ControlHello;
+import dev.tidemark.protocol.Message.Done;
+import dev.tidemark.protocol.Message.Finish;
+import dev.tidemark.protocol.Message.Goodbye;
+import dev.tidemark.protocol.Message.Hello;
+import dev.tidemark.protocol.Message.Invalidations;
+import dev.tidemark.protocol.Message.KeepAlive;
+import dev.tidemark.protocol.Message.Load;
+import dev.tidemark.protocol.Message.Loaded;
+import dev.tidemark.protocol.Message.OidBlock;
+import dev.tidemark.protocol.Message.OutcomeUnknown;
+import dev.tidemark.protocol.Message.Ping;
+import dev.tidemark.protocol.Message.Pong;
+import dev.tidemark.protocol.Message.QueryOutcome;
+import dev.tidemark.protocol.Message.ReadChanges;
+import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.Message.Reserve;
+import dev.tidemark.protocol.Message.Saved;
+import dev.tidemark.protocol.Message.Verdict;
+import dev.tidemark.protocol.Message.Vote;
+import dev.tidemark.protocol.Message.Voted;
+import dev.tidemark.protocol.Message.Welcome;
+import dev.tidemark.protocol.Version;
+import dev.tidemark.protocol.Write;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The inverse of {@link MessageEncoder}. It checks structure only; whether values make sense is for
+ * the session to decide, which can refuse one request without closing the connection.
+ */
+final class MessageDecoder {
+  private static final MessageType[] TYPES = MessageType.values();
+  private static final ErrorCode[] ERROR_CODES = ErrorCode.values();
+  private static final Verdict[] VERDICTS = Verdict.values();
+  private static final int MAX_SERVER_ADDRESSES = 1024;
+
+  /** Above the stated limit, so that a commit just over it is refused with the limit's name. */
+  private static final int MAX_ELEMENTS = 2 * Limits.MAX_COMMIT_OBJECTS;
+
+  private MessageDecoder() {}
+
+  static MessageType decodeType(FieldReader in) {
+    return in.getEnum(TYPES);
+  }
+
+  /** Decodes the rest of {@code in}. */
+  static Message decode(MessageType type, FieldReader in) {
+    Message message = decodeFields(type, in);
+    if (in.getRemainingBytes() != 0) {
+      throw new MalformedFrameException(
+          in.getRemainingBytes() + " bytes follow the " + type + " message");
+    }
+    return message;
+  }
+
+  private static Message decodeFields(MessageType type, FieldReader in) {
+    return switch (type) {
+      case GOODBYE -> new Goodbye(in.getEnum(ERROR_CODES), in.getString());
+      case CHUNK -> throw new MalformedFrameException("A chunked message contains a chunk");
+      case HELLO -> new Hello(in.getString(), in.getBoolean() ? in.getPosition() : null);
+      case CONTROL_HELLO -> new ControlHello(in.getString());
+      case WELCOME -> new Welcome(in.getEnum(VERDICTS), in.getPosition(), decodeAddresses(in));
+      case INVALIDATIONS -> decodeInvalidations(in);
+      case CHANGE_SUMMARY ->
+          new ChangeSummary(
+              in.getLong(), in.getLong(), in.getUuid(), in.getBytes(), in.getBoolean());
+      case PING -> new Ping(in.getLong(), in.getLong(), in.getLong(), in.getBoolean());
+      case PONG -> new Pong(in.getLong());
+      case KEEP_ALIVE -> new KeepAlive();
+      case LOAD -> new Load(in.getLong(), in.getLongs(MAX_ELEMENTS));
+      case LOADED -> decodeLoaded(in);
+      case AUDIT -> decodeAudit(in);
+      case AUDIT_RESULT -> new AuditResult(in.getLongs(MAX_ELEMENTS));
+      case READ_CHANGES -> new ReadChanges(in.getLong());
+      case CHANGES -> new Changes(decodeInvalidations(in));
+      case VOTE -> decodeVote(in);
+      case FINISH -> new Finish(in.getCommitId());
+      case ABORT -> new Abort(in.getCommitId());
+      case QUERY_OUTCOME -> new QueryOutcome(in.getCommitId());
+      case RESERVE -> new Reserve(in.getLong(), in.getLongs(MAX_ELEMENTS));
+      case ALLOCATE_OIDS -> new AllocateOids(in.getInt(), in.getLong());
+      case BARRIER -> new Barrier(in.getInt(), in.getLong(), in.getLong());
+      case VOTED -> new Voted();
+      case SAVED -> new Saved(in.getLong());
+      case CONFLICT -> {
+        long[] oids = in.getLongs(MAX_ELEMENTS);
+        yield new Conflict(oids, in.getParallelLongs(oids), in.getBoolean(), in.getLong());
+      }
+      case REFUSED -> new Refused(in.getEnum(ERROR_CODES), in.getString());
+      case OUTCOME_UNKNOWN -> new OutcomeUnknown();
+      case OID_BLOCK -> new OidBlock(in.getLong(), in.getInt());
+      case DONE -> new Done(in.getLong());
+      case ADMIN_REQUEST -> new AdminRequest(in.getString(), in.getBytes());
+      case ADMIN_REPLY -> new AdminReply(in.getBytes());
+    };
+  }
+
+  private static List<String> decodeAddresses(FieldReader in) {
+    return Stream.generate(in::getString)
+        .limit(in.getCount(Integer.BYTES, MAX_SERVER_ADDRESSES))
+        .toList();
+  }
+
+  private static Invalidations decodeInvalidations(FieldReader in) {
+    return new Invalidations(in.getLong(), in.getLong(), in.getBytes());
+  }
+
+  private static Loaded decodeLoaded(FieldReader in) {
+    int count = in.getCount(3 * Long.BYTES + Integer.BYTES, MAX_ELEMENTS);
+    List<Version> versions = new ArrayList<>(count);
+    for (int index = 0; index < count; index++) {
+      versions.add(new Version(in.getLong(), in.getLong(), in.getLong(), in.getNullableBytes()));
+    }
+    return new Loaded(versions);
+  }
+
+  private static Audit decodeAudit(FieldReader in) {
+    long snapshotTid = in.getLong();
+    long[] oids = in.getLongs(MAX_ELEMENTS);
+    return new Audit(snapshotTid, oids, in.getParallelLongs(oids), in.getParallelInts(oids));
+  }
+
+  private static Vote decodeVote(FieldReader in) {
+    CommitId commitId = in.getCommitId();
+    long snapshotTid = in.getLong();
+    int count = in.getCount(2 * Long.BYTES + Integer.BYTES, MAX_ELEMENTS);
+    List<Write> writes = new ArrayList<>(count);
+    for (int index = 0; index < count; index++) {
+      writes.add(new Write(in.getLong(), in.getLong(), in.getNullableBytes()));
+    }
+    long[] checkedOids = in.getLongs(MAX_ELEMENTS);
+    return new Vote(
+        commitId,
+        snapshotTid,
+        writes,
+        checkedOids,
+        in.getParallelLongs(checkedOids),
+        in.getString(),
+        in.getLong(),
+        in.getBoolean());
+  }
+}

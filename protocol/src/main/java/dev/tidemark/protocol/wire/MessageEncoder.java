@@ -1,0 +1,171 @@
+package dev.tidemark.protocol.wire;
+
+import dev.tidemark.protocol.HistoryPosition;
+import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.Message.Abort;
+import dev.tidemark.protocol.Message.AdminReply;
+import dev.tidemark.protocol.Message.AdminRequest;
+import dev.tidemark.protocol.Message.AllocateOids;
+import dev.tidemark.protocol.Message.Audit;
+import dev.tidemark.protocol.Message.AuditResult;
+import dev.tidemark.protocol.Message.Barrier;
+import dev.tidemark.protocol.Message.Bulk;
+import dev.tidemark.protocol.Message.ChangeSummary;
+import dev.tidemark.protocol.Message.Changes;
+import dev.tidemark.protocol.Message.Conflict;
+import dev.tidemark.protocol.Message.ControlHello;
+import dev.tidemark.protocol.Message.Done;
+import dev.tidemark.protocol.Message.Finish;
+import dev.tidemark.protocol.Message.Goodbye;
+import dev.tidemark.protocol.Message.Hello;
+import dev.tidemark.protocol.Message.Invalidations;
+import dev.tidemark.protocol.Message.KeepAlive;
+import dev.tidemark.protocol.Message.Load;
+import dev.tidemark.protocol.Message.Loaded;
+import dev.tidemark.protocol.Message.OidBlock;
+import dev.tidemark.protocol.Message.OutcomeUnknown;
+import dev.tidemark.protocol.Message.Ping;
+import dev.tidemark.protocol.Message.Pong;
+import dev.tidemark.protocol.Message.QueryOutcome;
+import dev.tidemark.protocol.Message.ReadChanges;
+import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.Message.Reserve;
+import dev.tidemark.protocol.Message.Saved;
+import dev.tidemark.protocol.Message.Vote;
+import dev.tidemark.protocol.Message.Voted;
+import dev.tidemark.protocol.Message.Welcome;
+import dev.tidemark.protocol.Version;
+import dev.tidemark.protocol.Write;
+import org.jspecify.annotations.Nullable;
+
+/** Writes a message as its type byte and its record's fields, in declaration order. */
+final class MessageEncoder {
+  /** The most bytes that a write or a version takes beside its envelope. */
+  private static final int OBJECT_OVERHEAD_BYTES = 3 * Long.BYTES + Integer.BYTES;
+
+  private MessageEncoder() {}
+
+  /** Returns the encoded size of a message, give or take its few short fields. */
+  static long estimateBytes(Bulk message) {
+    return switch (message) {
+      case Loaded loaded -> {
+        long bytes = 0;
+        for (Version version : loaded.versions()) {
+          bytes += estimateObjectBytes(version.envelope());
+        }
+        yield bytes;
+      }
+      case Vote vote -> {
+        long bytes = 2L * Long.BYTES * vote.checkedOids().length;
+        for (Write write : vote.writes()) {
+          bytes += estimateObjectBytes(write.envelope());
+        }
+        yield bytes;
+      }
+      case Changes changes -> changes.batch().records().length;
+      case AdminRequest request -> request.body().length;
+      case AdminReply reply -> reply.body().length;
+    };
+  }
+
+  static void encode(Message message, FieldWriter out) {
+    switch (message) {
+      case Load m -> out.putEnum(MessageType.LOAD).putLong(m.snapshotTid()).putLongs(m.oids());
+      case Loaded m -> encodeLoaded(m, out.putEnum(MessageType.LOADED));
+      case Invalidations m -> encodeInvalidations(m, out.putEnum(MessageType.INVALIDATIONS));
+      case Vote m -> encodeVote(m, out.putEnum(MessageType.VOTE));
+      case Saved m -> out.putEnum(MessageType.SAVED).putLong(m.tid());
+      case Ping m ->
+          out.putEnum(MessageType.PING)
+              .putLong(m.sendNanos())
+              .putLong(m.watermark())
+              .putLong(m.oldestSnapshotTid())
+              .putBoolean(m.urgent());
+      case Pong m -> out.putEnum(MessageType.PONG).putLong(m.sendNanos());
+      case Hello m -> encodeHello(m, out.putEnum(MessageType.HELLO));
+      case ControlHello m -> out.putEnum(MessageType.CONTROL_HELLO).putString(m.name());
+      case Welcome m -> {
+        out.putEnum(MessageType.WELCOME).putEnum(m.verdict()).putPosition(m.position());
+        out.putInt(m.serverAddresses().size());
+        m.serverAddresses().forEach(out::putString);
+      }
+      case Goodbye m -> out.putEnum(MessageType.GOODBYE).putEnum(m.code()).putString(m.reason());
+      case ChangeSummary m ->
+          out.putEnum(MessageType.CHANGE_SUMMARY)
+              .putLong(m.previousTid())
+              .putLong(m.lastTid())
+              .putUuid(m.epochId())
+              .putBytes(m.oids())
+              .putBoolean(m.last());
+      case KeepAlive _ -> out.putEnum(MessageType.KEEP_ALIVE);
+      case Audit m ->
+          out.putEnum(MessageType.AUDIT)
+              .putLong(m.snapshotTid())
+              .putLongs(m.oids())
+              .putLongs(m.startTids())
+              .putInts(m.checksums());
+      case AuditResult m -> out.putEnum(MessageType.AUDIT_RESULT).putLongs(m.mismatchedOids());
+      case ReadChanges m -> out.putEnum(MessageType.READ_CHANGES).putLong(m.afterTid());
+      case Changes m -> encodeInvalidations(m.batch(), out.putEnum(MessageType.CHANGES));
+      case Finish m -> out.putEnum(MessageType.FINISH).putCommitId(m.commitId());
+      case Abort m -> out.putEnum(MessageType.ABORT).putCommitId(m.commitId());
+      case QueryOutcome m -> out.putEnum(MessageType.QUERY_OUTCOME).putCommitId(m.commitId());
+      case Reserve m ->
+          out.putEnum(MessageType.RESERVE).putLong(m.reservationId()).putLongs(m.oids());
+      case AllocateOids m ->
+          out.putEnum(MessageType.ALLOCATE_OIDS).putInt(m.count()).putLong(m.minimumOid());
+      case Barrier m ->
+          out.putEnum(MessageType.BARRIER)
+              .putInt(m.memberId())
+              .putLong(m.nonce())
+              .putLong(m.oldestSnapshotTid());
+      case Voted _ -> out.putEnum(MessageType.VOTED);
+      case Conflict m ->
+          out.putEnum(MessageType.CONFLICT)
+              .putLongs(m.oids())
+              .putLongs(m.currentTids())
+              .putBoolean(m.cacheFault())
+              .putLong(m.requiredTid());
+      case Refused m -> out.putEnum(MessageType.REFUSED).putEnum(m.code()).putString(m.reason());
+      case OutcomeUnknown _ -> out.putEnum(MessageType.OUTCOME_UNKNOWN);
+      case OidBlock m -> out.putEnum(MessageType.OID_BLOCK).putLong(m.firstOid()).putInt(m.count());
+      case Done m -> out.putEnum(MessageType.DONE).putLong(m.requiredTid());
+      case AdminRequest m ->
+          out.putEnum(MessageType.ADMIN_REQUEST).putString(m.command()).putBytes(m.body());
+      case AdminReply m -> out.putEnum(MessageType.ADMIN_REPLY).putBytes(m.body());
+    }
+  }
+
+  private static long estimateObjectBytes(byte @Nullable [] envelope) {
+    return OBJECT_OVERHEAD_BYTES + (envelope == null ? 0L : envelope.length);
+  }
+
+  private static void encodeHello(Hello hello, FieldWriter out) {
+    HistoryPosition position = hello.position();
+    out.putString(hello.clientName()).putBoolean(position != null);
+    if (position != null) {
+      out.putPosition(position);
+    }
+  }
+
+  private static void encodeInvalidations(Invalidations batch, FieldWriter out) {
+    out.putLong(batch.previousTid()).putLong(batch.lastTid()).putBytes(batch.records());
+  }
+
+  private static void encodeLoaded(Loaded loaded, FieldWriter out) {
+    out.putInt(loaded.versions().size());
+    for (Version version : loaded.versions()) {
+      out.putLong(version.oid()).putLong(version.startTid()).putLong(version.endTid());
+      out.putBytes(version.envelope());
+    }
+  }
+
+  private static void encodeVote(Vote vote, FieldWriter out) {
+    out.putCommitId(vote.commitId()).putLong(vote.snapshotTid()).putInt(vote.writes().size());
+    for (Write write : vote.writes()) {
+      out.putLong(write.oid()).putLong(write.readTid()).putBytes(write.envelope());
+    }
+    out.putLongs(vote.checkedOids()).putLongs(vote.checkedTids());
+    out.putString(vote.label()).putLong(vote.reservationId()).putBoolean(vote.finish());
+  }
+}

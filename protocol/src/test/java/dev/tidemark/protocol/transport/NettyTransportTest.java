@@ -1,0 +1,154 @@
+package dev.tidemark.protocol.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.Message.AdminReply;
+import dev.tidemark.protocol.Message.KeepAlive;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class NettyTransportTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  private final NettyTransport transport = new NettyTransport("test", 2);
+  private final NettyTransport.Listener listener =
+      transport.listen("127.0.0.1:0", EchoHandler::new);
+  private final String address = "127.0.0.1:" + listener.getPort();
+
+  @AfterEach
+  void closeTransport() {
+    transport.close();
+  }
+
+  @Test
+  void messagesOfEverySizeReturnIntact() {
+    try (ControlClient client = ControlClient.connect(address, TIMEOUT)) {
+      for (int size : new int[] {0, 1, 65_531, 65_536, 65_537, 131_067, 20 << 20}) {
+        byte[] body = new byte[size];
+        new Random(size).nextBytes(body);
+        assertThat(client.runCommand("echo", body)).isEqualTo(body);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "474554202f20485454502f312e31, does not speak the Tidemark protocol",
+    "54444d4b0063, Protocol version 99 is not supported",
+    "54444d4b00017fffffff, Frame length 2147483647 exceeds the limit",
+    "54444d4b0001000000090000000000000001ee, Unknown MessageType 238",
+    "54444d4b00010000000900000000000000010a, The message ends inside a field"
+  })
+  void badBytesCloseOnlyTheirConnection(String hex, String expectedReason) throws IOException {
+    try (ControlClient other = ControlClient.connect(address, TIMEOUT);
+        Socket socket = new Socket(InetAddress.getLoopbackAddress(), listener.getPort())) {
+      socket.getOutputStream().write(HexFormat.of().parseHex(hex));
+      assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1))
+          .contains(expectedReason);
+      assertThat(other.runCommand("echo", new byte[] {1})).containsExactly(1);
+    }
+  }
+
+  @Test
+  void aSilentConnectionIsClosed() throws IOException {
+    try (NettyTransport strict = new NettyTransport("strict", 1, _ -> {}, Duration.ofMillis(100));
+        Socket socket =
+            new Socket(
+                InetAddress.getLoopbackAddress(),
+                strict.listen("127.0.0.1:0", EchoHandler::new).getPort())) {
+      socket.setSoTimeout((int) TIMEOUT.toMillis());
+      assertThat(socket.getInputStream().readAllBytes())
+          .startsWith("TDMK".getBytes(StandardCharsets.US_ASCII));
+    }
+  }
+
+  @Test
+  void aClosedPortFailsTheRequest() {
+    listener.close();
+    try (ControlClient client = ControlClient.connect(address, TIMEOUT)) {
+      assertThatThrownBy(() -> client.runCommand("echo", new byte[0]))
+          .hasMessageContaining("Cannot connect to " + address);
+    }
+  }
+
+  @Test
+  void aPortInUseIsReported() {
+    assertThatThrownBy(() -> transport.listen(address, EchoHandler::new))
+        .hasMessageContaining("Cannot listen on " + address)
+        .hasMessageContaining("in use");
+  }
+
+  @Test
+  void aPausedReaderStopsTheSenderAndThenReceivesEverythingInOrder() {
+    long messageCount = 4_000;
+    AtomicLong sentCount = new AtomicLong();
+    AtomicLong receivedCount = new AtomicLong();
+    int port =
+        transport
+            .listen(
+                "127.0.0.1:0",
+                connection ->
+                    new EchoHandler(connection) {
+                      @Override
+                      public void onMessage(long requestId, Message message) {
+                        onWritable();
+                      }
+
+                      @Override
+                      public void onWritable() {
+                        while (sentCount.get() < messageCount && connection.isWritable()) {
+                          connection.send(
+                              sentCount.getAndIncrement(), new AdminReply(new byte[20_000]));
+                        }
+                        connection.flush();
+                      }
+                    })
+            .getPort();
+    Scheduler scheduler = transport.getNextScheduler();
+    Connection client =
+        CompletableFuture.supplyAsync(
+                () -> {
+                  Connection connection =
+                      transport.connect(
+                          "127.0.0.1:" + port,
+                          scheduler,
+                          new ConnectionHandler() {
+                            @Override
+                            public void onMessage(long requestId, Message message) {
+                              receivedCount.compareAndSet(requestId, requestId + 1);
+                            }
+
+                            @Override
+                            public void onClosed(String reason) {}
+                          });
+                  connection.setReading(false);
+                  connection.send(0, new KeepAlive());
+                  connection.flush();
+                  return connection;
+                },
+                scheduler)
+            .join();
+
+    await()
+        .atMost(TIMEOUT)
+        .during(Duration.ofMillis(300))
+        .until(() -> sentCount.get() > 0 && sentCount.get() < messageCount);
+    assertThat(receivedCount).hasValue(0);
+    scheduler.execute(() -> client.setReading(true));
+    await().atMost(TIMEOUT).until(() -> receivedCount.get() == messageCount);
+  }
+}

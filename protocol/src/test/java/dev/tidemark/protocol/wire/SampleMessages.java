@@ -1,0 +1,100 @@
+package dev.tidemark.protocol.wire;
+
+import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.HistoryPosition;
+import dev.tidemark.protocol.InvalidationRecords;
+import dev.tidemark.protocol.Limits;
+import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.Message.Abort;
+import dev.tidemark.protocol.Message.AdminReply;
+import dev.tidemark.protocol.Message.AdminRequest;
+import dev.tidemark.protocol.Message.AllocateOids;
+import dev.tidemark.protocol.Message.Audit;
+import dev.tidemark.protocol.Message.AuditResult;
+import dev.tidemark.protocol.Message.Barrier;
+import dev.tidemark.protocol.Message.ChangeSummary;
+import dev.tidemark.protocol.Message.Changes;
+import dev.tidemark.protocol.Message.Conflict;
+import dev.tidemark.protocol.Message.ControlHello;
+import dev.tidemark.protocol.Message.Done;
+import dev.tidemark.protocol.Message.Finish;
+import dev.tidemark.protocol.Message.Goodbye;
+import dev.tidemark.protocol.Message.Hello;
+import dev.tidemark.protocol.Message.Invalidations;
+import dev.tidemark.protocol.Message.KeepAlive;
+import dev.tidemark.protocol.Message.Load;
+import dev.tidemark.protocol.Message.Loaded;
+import dev.tidemark.protocol.Message.OidBlock;
+import dev.tidemark.protocol.Message.OutcomeUnknown;
+import dev.tidemark.protocol.Message.Ping;
+import dev.tidemark.protocol.Message.Pong;
+import dev.tidemark.protocol.Message.QueryOutcome;
+import dev.tidemark.protocol.Message.ReadChanges;
+import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.Message.Reserve;
+import dev.tidemark.protocol.Message.Saved;
+import dev.tidemark.protocol.Message.Verdict;
+import dev.tidemark.protocol.Message.Vote;
+import dev.tidemark.protocol.Message.Voted;
+import dev.tidemark.protocol.Message.Welcome;
+import dev.tidemark.protocol.Version;
+import dev.tidemark.protocol.Write;
+import java.util.List;
+import java.util.UUID;
+
+/** One or more instances of every message type. */
+public final class SampleMessages {
+  private SampleMessages() {}
+
+  public static List<Message> createAll() {
+    UUID epochId = new UUID(3, -4);
+    HistoryPosition position = new HistoryPosition(new UUID(1, 2), epochId, 5);
+    CommitId commitId = new CommitId(6, -7, 8);
+    long[] oids = {1, 2, Limits.MAX_OID};
+    long[] tids = {9, 10, 11};
+    byte[] bytes = {1, -2, 3};
+    Invalidations batch = new Invalidations(1, 2, InvalidationRecords.encodeCommit(2, oids));
+    return List.of(
+        new Hello("cliënt", position),
+        new Hello("", null),
+        new ControlHello("operator"),
+        new Welcome(Verdict.RESTORED, position, List.of("a:1", "b:2")),
+        new Goodbye(ErrorCode.OVERLOADED, "reason"),
+        batch,
+        new ChangeSummary(1, 2, epochId, bytes, true),
+        new Ping(-1, 2, 3, true),
+        new Pong(-4),
+        new KeepAlive(),
+        new Load(1, oids),
+        new Loaded(List.of(new Version(1, 2, 3, bytes), new Version(4, 0, Version.OPEN, null))),
+        new Audit(1, oids, tids, new int[] {-1, 0, 1}),
+        new AuditResult(oids),
+        new ReadChanges(1),
+        new Changes(batch),
+        new Vote(
+            commitId,
+            1,
+            List.of(new Write(1, Write.CREATE, bytes), new Write(2, 3, null)),
+            oids,
+            tids,
+            "label",
+            4,
+            true),
+        new Finish(commitId),
+        new Abort(commitId),
+        new QueryOutcome(commitId),
+        new Reserve(1, oids),
+        new AllocateOids(1, 2),
+        new Barrier(1, 2, 3),
+        new Voted(),
+        new Saved(1),
+        new Conflict(oids, tids, true, 12),
+        new Refused(ErrorCode.DISK_FULL, "reason"),
+        new OutcomeUnknown(),
+        new OidBlock(1, 2),
+        new Done(1),
+        new AdminRequest("status", bytes),
+        new AdminReply(bytes));
+  }
+}
