@@ -1,0 +1,83 @@
+package dev.tidemark.storage;
+
+import dev.tidemark.protocol.io.DurableFiles;
+import dev.tidemark.storage.ChangeBlock.Header;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file of consecutive {@link ChangeBlock}s, named for the TID that they follow. Its sparse index
+ * is built by the writer, or from the file at first use. Its monitor guards the index.
+ */
+final class ChangeSegment {
+  static final String SUFFIX = ".changes";
+
+  private final Path path;
+  private final long afterTid;
+  private @Nullable List<Header> headers;
+
+  ChangeSegment(Path directory, long afterTid) {
+    path = directory.resolve("%016x%s".formatted(afterTid, SUFFIX));
+    this.afterTid = afterTid;
+  }
+
+  static long parseAfterTid(String name) {
+    return Long.parseLong(name.replace(SUFFIX, ""), 16);
+  }
+
+  Path getPath() {
+    return path;
+  }
+
+  long getAfterTid() {
+    return afterTid;
+  }
+
+  /** Creates the file, which must not exist. */
+  synchronized FileChannel createFile() throws IOException {
+    headers = new ArrayList<>();
+    return FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+  }
+
+  synchronized void addHeader(Header header) {
+    Objects.requireNonNull(headers).add(header);
+  }
+
+  /** Returns the headers of the blocks that precede the first damaged one. */
+  synchronized List<Header> getHeaders() throws IOException {
+    if (headers == null) {
+      headers = scanFile();
+    }
+    return List.copyOf(headers);
+  }
+
+  private List<Header> scanFile() throws IOException {
+    List<Header> intactHeaders = new ArrayList<>();
+    try (FileChannel channel = FileChannel.open(path)) {
+      long fileBytes = channel.size();
+      ByteBuffer buffer = ByteBuffer.allocate(ChangeBlock.HEADER_BYTES);
+      long offset = 0;
+      long tid = afterTid;
+      while (DurableFiles.readFully(channel, buffer.clear(), offset)) {
+        Header header = Header.parse(offset, buffer);
+        if (header.afterTid() != tid
+            || header.length() < ChangeBlock.HEADER_BYTES
+            || header.getEndOffset() > fileBytes
+            || ChangeBlock.readBlock(channel, header) == null) {
+          break;
+        }
+        intactHeaders.add(header);
+        offset = header.getEndOffset();
+        tid = header.lastTid();
+      }
+    }
+    return intactHeaders;
+  }
+}

@@ -1,0 +1,176 @@
+package dev.tidemark.storage;
+
+import dev.tidemark.protocol.Invariant;
+import dev.tidemark.protocol.Version;
+import dev.tidemark.protocol.Write;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** A deterministic store on the heap, for tests and simulation. Its monitor guards all state. */
+public final class MemoryObjectStore implements ObjectStore {
+  private record Commit(long tid, List<Write> writes) {}
+
+  private final Map<Long, NavigableMap<Long, Write>> versionsByOid = new HashMap<>();
+
+  /** The commits whose predecessors have not been reclaimed, which includes all unsynced ones. */
+  private final Deque<Commit> recentCommits = new ArrayDeque<>();
+
+  private long lastTid;
+  private long syncedTid;
+  private long horizonTid;
+  private int unsyncedCommitCount;
+  private long sizeBytes;
+
+  @Override
+  public synchronized long getLastTid() {
+    return lastTid;
+  }
+
+  @Override
+  public synchronized void apply(long tid, List<Write> writes) {
+    Invariant.check(tid > lastTid, "TIDs increase", lastTid, tid);
+    for (Write write : writes) {
+      getVersions(write.oid()).put(tid, write);
+      sizeBytes += getLength(write);
+    }
+    recentCommits.add(new Commit(tid, List.copyOf(writes)));
+    unsyncedCommitCount++;
+    lastTid = tid;
+  }
+
+  @Override
+  public synchronized Version load(long oid, long snapshotTid) {
+    NavigableMap<Long, Write> versions = findVersions(oid);
+    Map.Entry<Long, Write> version = versions.floorEntry(snapshotTid);
+    long endTid = Objects.requireNonNullElse(versions.higherKey(snapshotTid), Version.OPEN);
+    return version == null
+        ? new Version(oid, 0, endTid, null)
+        : new Version(oid, version.getKey(), endTid, version.getValue().envelope());
+  }
+
+  @Override
+  public Version loadIfResident(long oid, long snapshotTid) {
+    return load(oid, snapshotTid);
+  }
+
+  @Override
+  public synchronized long getCurrentTid(long oid) {
+    Map.Entry<Long, Write> current = findVersions(oid).lastEntry();
+    if (current == null) {
+      return 0;
+    }
+    return current.getValue().envelope() == null ? -current.getKey() : current.getKey();
+  }
+
+  @Override
+  public synchronized void setHorizon(long horizonTid) {
+    this.horizonTid = Math.max(this.horizonTid, horizonTid);
+    reclaimVersions();
+  }
+
+  @Override
+  public synchronized void repair(Version version) {
+    Write write = new Write(version.oid(), Write.BLIND, version.envelope());
+    Write damaged = getVersions(version.oid()).replace(version.startTid(), write);
+    if (damaged != null) {
+      sizeBytes += getLength(write) - getLength(damaged);
+    }
+  }
+
+  @Override
+  public synchronized void sync() {
+    syncedTid = lastTid;
+    unsyncedCommitCount = 0;
+    reclaimVersions();
+  }
+
+  /** Returns the number of commits applied since the last {@link #sync}. */
+  public synchronized int getUnsyncedCount() {
+    return unsyncedCommitCount;
+  }
+
+  /** Crashes and reopens. At most the first {@code survivorCount} unsynced commits survive. */
+  public synchronized void simulateCrash(int survivorCount) {
+    for (; unsyncedCommitCount > survivorCount; unsyncedCommitCount--) {
+      Commit commit = recentCommits.removeLast();
+      for (Write write : commit.writes()) {
+        getVersions(write.oid()).remove(commit.tid());
+        sizeBytes -= getLength(write);
+      }
+    }
+    lastTid = unsyncedCommitCount == 0 ? syncedTid : recentCommits.getLast().tid();
+    horizonTid = 0;
+    sync();
+  }
+
+  /** Returns an independent, synced store with the same content; it replaces {@link #exportTo}. */
+  public synchronized MemoryObjectStore createCopy() {
+    MemoryObjectStore copy = new MemoryObjectStore();
+    versionsByOid.forEach((oid, versions) -> copy.versionsByOid.put(oid, new TreeMap<>(versions)));
+    copy.recentCommits.addAll(recentCommits);
+    copy.lastTid = lastTid;
+    copy.syncedTid = lastTid;
+    copy.sizeBytes = sizeBytes;
+    return copy;
+  }
+
+  @Override
+  public void exportTo(Path directory) {
+    throw new UnsupportedOperationException("A memory store has no files; use createCopy");
+  }
+
+  @Override
+  public synchronized long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  @Override
+  public synchronized long getHistoryBytes() {
+    long historyBytes = 0;
+    for (Commit commit : recentCommits) {
+      for (Write write : commit.writes()) {
+        Map.Entry<Long, Write> previous = findVersions(write.oid()).lowerEntry(commit.tid());
+        if (previous != null && commit.tid() > horizonTid) {
+          historyBytes += getLength(previous.getValue());
+        }
+      }
+    }
+    return historyBytes;
+  }
+
+  @Override
+  public void close() {}
+
+  /** Keeps the predecessors of unsynced commits, because a crash makes them current again. */
+  private void reclaimVersions() {
+    long limitTid = Math.min(horizonTid, syncedTid);
+    while (!recentCommits.isEmpty() && recentCommits.getFirst().tid() <= limitTid) {
+      Commit commit = recentCommits.removeFirst();
+      for (Write write : commit.writes()) {
+        Map<Long, Write> superseded = getVersions(write.oid()).headMap(commit.tid());
+        superseded.values().forEach(previous -> sizeBytes -= getLength(previous));
+        superseded.clear();
+      }
+    }
+  }
+
+  private NavigableMap<Long, Write> getVersions(long oid) {
+    return versionsByOid.computeIfAbsent(oid, _ -> new TreeMap<>());
+  }
+
+  private NavigableMap<Long, Write> findVersions(long oid) {
+    return versionsByOid.getOrDefault(oid, Collections.emptyNavigableMap());
+  }
+
+  private static int getLength(Write write) {
+    return write.envelope() == null ? 0 : write.envelope().length;
+  }
+}

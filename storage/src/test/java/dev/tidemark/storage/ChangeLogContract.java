@@ -1,0 +1,228 @@
+package dev.tidemark.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.InvalidationRecords;
+import dev.tidemark.protocol.Limits;
+import dev.tidemark.protocol.Message.Invalidations;
+import dev.tidemark.storage.ChangeLog.Summary;
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.roaringbitmap.longlong.Roaring64NavigableMap;
+
+/** The behaviour that every {@link ChangeLog} must have, with buckets of 2^16 TIDs. */
+abstract class ChangeLogContract {
+  static final long INITIAL_TID = 1_800_000_000_000_000L;
+
+  @TempDir Path directory;
+  ChangeLog log;
+  final NavigableMap<Long, long[]> commits = new TreeMap<>();
+  final RandomGenerator random = new SplittableRandom(1);
+
+  abstract ChangeLog openLog(Path logDirectory) throws IOException;
+
+  /** Returns what {@link #log} would be after a crash now. */
+  abstract ChangeLog openAfterCrash(Path scratchDirectory) throws IOException;
+
+  abstract ChangeLog openExport(Path exportDirectory) throws IOException;
+
+  @BeforeEach
+  void createLog() throws IOException {
+    log = openLog(directory.resolve("log"));
+  }
+
+  @AfterEach
+  void closeLog() {
+    log.close();
+  }
+
+  static CommitId getCommitId(long tid) {
+    return new CommitId(Math.max(INITIAL_TID, tid - 5000), -7, tid);
+  }
+
+  void appendCommits(int commitCount) {
+    for (int index = 0; index < commitCount; index++) {
+      long tid = log.getLastTid() + random.nextInt(1, 4000);
+      long limit = random.nextInt(50) == 0 ? Limits.MAX_OID : 1_000_000;
+      commits.put(tid, random.longs(random.nextInt(1, 9), 0, limit).sorted().distinct().toArray());
+      log.append(tid, getCommitId(tid), InvalidationRecords.encodeCommit(tid, commits.get(tid)));
+    }
+  }
+
+  Set<Long> getChangedOids(long afterTid, long lastTid) {
+    Set<Long> oids = new HashSet<>();
+    for (long[] changed : commits.subMap(afterTid, false, lastTid, true).values()) {
+      Arrays.stream(changed).forEach(oids::add);
+    }
+    return oids;
+  }
+
+  static Set<Long> decodeSummary(Summary summary) throws IOException {
+    Set<Long> oids = new HashSet<>();
+    for (byte[] part : summary.parts()) {
+      assertThat(part.length).isLessThanOrEqualTo(256 << 10);
+      Roaring64NavigableMap bitmap = new Roaring64NavigableMap();
+      bitmap.deserializePortable(new DataInputStream(new ByteArrayInputStream(part)));
+      bitmap.forEach(oids::add);
+    }
+    return oids;
+  }
+
+  /** Checks that {@code source} returns exactly the commits from {@code afterTid} to its end. */
+  void verifyRecords(ChangeLog source, long afterTid) {
+    List<Long> expected = new ArrayList<>();
+    commits
+        .subMap(afterTid, false, source.getLastTid(), true)
+        .forEach(
+            (tid, oids) ->
+                Arrays.stream(oids).forEach(oid -> Collections.addAll(expected, tid, oid)));
+    List<Long> actual = new ArrayList<>();
+    for (long tid = afterTid; tid < source.getLastTid(); ) {
+      Invalidations batch = source.read(tid, Long.MAX_VALUE, 5000);
+      assertThat(batch.previousTid()).isEqualTo(tid);
+      assertThat(batch.records().length).isBetween(1, 5200);
+      InvalidationRecords.decode(
+          batch.records(), (commitTid, oid) -> Collections.addAll(actual, commitTid, oid));
+      tid = batch.lastTid();
+    }
+    assertThat(actual).isEqualTo(expected);
+  }
+
+  @Test
+  void emptyLogStartsAtItsInitialTid() {
+    assertThat(log.getLastTid()).isEqualTo(INITIAL_TID);
+    assertThat(log.getSummaryFloorTid()).isEqualTo(INITIAL_TID);
+    assertThat(log.read(INITIAL_TID, Long.MAX_VALUE, 100).records()).isEmpty();
+    assertThat(log.read(INITIAL_TID - 1, Long.MAX_VALUE, 100)).isNull();
+    assertThat(log.readSummary(INITIAL_TID - 1, Long.MAX_VALUE)).isNull();
+  }
+
+  @Test
+  void readsFromAnyTidUpToMaxTid() {
+    appendCommits(5000);
+    for (int round = 0; round < 10; round++) {
+      verifyRecords(log, random.nextLong(INITIAL_TID, log.getLastTid()));
+    }
+    long maxTid = INITIAL_TID + 1_000_000;
+    assertThat(log.read(INITIAL_TID, maxTid, 1 << 20).lastTid())
+        .isEqualTo(commits.floorKey(maxTid));
+  }
+
+  @Test
+  void findsOutcomeOnlyWhileRecordsAreRetained() {
+    appendCommits(5000);
+    for (int round = 0; round < 50; round++) {
+      long tid = commits.ceilingKey(random.nextLong(INITIAL_TID, log.getLastTid()));
+      assertThat(log.findCommit(getCommitId(tid))).isEqualTo(tid);
+      assertThat(log.findCommit(new CommitId(getCommitId(tid).baseTid(), 8, tid))).isZero();
+    }
+    assertThat(log.findCommit(getCommitId(log.getLastTid()))).isEqualTo(log.getLastTid());
+    log.compact(INITIAL_TID + 100_000, 0);
+    assertThat(log.findCommit(getCommitId(commits.firstKey()))).isEqualTo(-1);
+  }
+
+  @Test
+  void summaryIsExactWhileRecordsExist() throws IOException {
+    appendCommits(4000);
+    log.compact(0, 0);
+    assertThat(log.readSummary(log.getLastTid() - 5000, Long.MAX_VALUE)).isNull();
+    for (int round = 0; round < 20; round++) {
+      long afterTid = INITIAL_TID + random.nextLong(4_000_000);
+      long maxTid = log.getLastTid() - random.nextLong(1_000_000);
+      Summary summary = log.readSummary(afterTid, maxTid);
+      assertThat(summary.lastTid()).isBetween(maxTid - (1 << 17), maxTid);
+      assertThat(decodeSummary(summary)).isEqualTo(getChangedOids(afterTid, summary.lastTid()));
+    }
+  }
+
+  @Test
+  void summaryAddsAtMostOneBucketAfterRecordsAreDiscarded() throws IOException {
+    for (int round = 0; round < 8; round++) {
+      appendCommits(500);
+      log.compact(log.getLastTid() - 50_000, INITIAL_TID + 500_000);
+    }
+    assertThat(log.getExactFloorTid()).isGreaterThan(log.getLastTid() - 60_000);
+    assertThat(log.getSummaryFloorTid()).isLessThanOrEqualTo(INITIAL_TID + 500_000);
+    for (int round = 0; round < 20; round++) {
+      long afterTid = random.nextLong(INITIAL_TID + 500_000, log.getExactFloorTid());
+      assertThat(log.read(afterTid, Long.MAX_VALUE, 100)).isNull();
+      Summary summary = log.readSummary(afterTid, log.getLastTid());
+      Set<Long> oids = decodeSummary(summary);
+      assertThat(oids.containsAll(getChangedOids(afterTid, summary.lastTid()))).isTrue();
+      assertThat(getChangedOids(afterTid - 70_000, summary.lastTid()).containsAll(oids)).isTrue();
+      verifyRecords(log, summary.lastTid());
+    }
+    log.compact(log.getLastTid(), log.getLastTid());
+    assertThat(log.getSummaryFloorTid()).isEqualTo(log.getLastTid());
+    assertThat(log.readSummary(INITIAL_TID, Long.MAX_VALUE)).isNull();
+  }
+
+  @Test
+  void largeSummaryIsSplitAndShared() throws IOException {
+    long[] oids = random.longs(400_000, 0, 300_000_000).sorted().distinct().toArray();
+    long tid = INITIAL_TID + 1;
+    log.append(tid, getCommitId(tid), InvalidationRecords.encodeCommit(tid, oids));
+    log.compact(tid, 0);
+    Summary summary = log.readSummary(INITIAL_TID, tid);
+    assertThat(decodeSummary(summary).size()).isEqualTo(oids.length);
+    assertThat(log.readSummary(INITIAL_TID, tid).parts().get(2)).isSameAs(summary.parts().get(2));
+  }
+
+  @Test
+  void summaryOfEpochStartIsEmpty() throws IOException {
+    long tid = INITIAL_TID + 1;
+    log.append(tid, null, InvalidationRecords.encodeEpochStart(tid, new UUID(1, 2)));
+    log.compact(tid, 0);
+    Summary summary = log.readSummary(INITIAL_TID, tid);
+    assertThat(summary.parts()).hasSize(1);
+    assertThat(decodeSummary(summary)).isEmpty();
+  }
+
+  @Test
+  void crashKeepsPrefixThatIncludesLastSync() throws IOException {
+    appendCommits(2000);
+    log.sync();
+    long syncedTid = log.getLastTid();
+    appendCommits(2000);
+    log.compact(0, 0);
+    try (ChangeLog reopened = openAfterCrash(directory.resolve("crash"))) {
+      assertThat(reopened.getLastTid()).isGreaterThanOrEqualTo(syncedTid);
+      verifyRecords(reopened, INITIAL_TID);
+      assertThat(reopened.readSummary(INITIAL_TID, Long.MAX_VALUE).lastTid())
+          .isLessThanOrEqualTo(reopened.getLastTid());
+    }
+  }
+
+  @Test
+  void exportHasRecordsAndSummaries() throws IOException {
+    appendCommits(2000);
+    log.compact(INITIAL_TID + 2_000_000, 0);
+    try (ChangeLog export = openExport(directory.resolve("export"))) {
+      long exportedTid = log.getLastTid();
+      appendCommits(2000);
+      log.compact(log.getLastTid(), log.getLastTid());
+      assertThat(export.getLastTid()).isEqualTo(exportedTid);
+      Summary summary = export.readSummary(INITIAL_TID, exportedTid);
+      assertThat(decodeSummary(summary)).isEqualTo(getChangedOids(INITIAL_TID, summary.lastTid()));
+      verifyRecords(export, summary.lastTid());
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package dev.tidemark.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.protocol.InvalidationRecords;
+import dev.tidemark.storage.ChangeLog.Summary;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+final class FileChangeLogTest extends ChangeLogContract {
+  @Override
+  ChangeLog openLog(Path logDirectory) throws IOException {
+    return new FileChangeLog(logDirectory, INITIAL_TID, 50_000, 16, 1024);
+  }
+
+  @Override
+  ChangeLog openAfterCrash(Path scratchDirectory) throws IOException {
+    return openLog(TestFiles.copyDirectory(directory.resolve("log"), scratchDirectory));
+  }
+
+  @Override
+  ChangeLog openExport(Path exportDirectory) throws IOException {
+    log.exportTo(exportDirectory);
+    return openLog(exportDirectory);
+  }
+
+  private static List<Path> listFiles(Path logDirectory, String suffix) throws IOException {
+    return StoreFiles.listNames(logDirectory, suffix).stream().map(logDirectory::resolve).toList();
+  }
+
+  @Test
+  void powerLossInAnyUnsyncedFileLeavesPrefixThatCanGrow() throws IOException {
+    appendCommits(1000);
+    log.sync();
+    long syncedTid = log.getLastTid();
+    Map<Path, Long> syncedSizes = new HashMap<>();
+    for (Path file : listFiles(directory.resolve("log"), ".changes")) {
+      syncedSizes.put(file.getFileName(), Files.size(file));
+    }
+    appendCommits(6000);
+    for (int round = 0; round < 20; round++) {
+      Path copy = TestFiles.copyDirectory(directory.resolve("log"), directory.resolve("c" + round));
+      for (Path file : listFiles(copy, ".changes")) {
+        long syncedSize = syncedSizes.getOrDefault(file.getFileName(), 0L);
+        if (syncedSize < Files.size(file)) {
+          long offset = random.nextLong(syncedSize, Files.size(file));
+          int fault = random.nextInt(6);
+          if (fault == 0) {
+            TestFiles.truncateFile(file, offset);
+          } else if (fault == 1) {
+            TestFiles.flipByte(file, offset);
+          } else if (fault == 2 && syncedSize == 0) {
+            Files.delete(file);
+          }
+        }
+      }
+      try (ChangeLog reopened = openLog(copy)) {
+        assertThat(reopened.getLastTid()).isGreaterThanOrEqualTo(syncedTid);
+        commits
+            .tailMap(reopened.getLastTid(), false)
+            .forEach(
+                (tid, oids) ->
+                    reopened.append(tid, null, InvalidationRecords.encodeCommit(tid, oids)));
+        verifyRecords(reopened, INITIAL_TID);
+      }
+      try (ChangeLog reopened = openLog(copy)) {
+        assertThat(reopened.getLastTid()).isEqualTo(log.getLastTid());
+        verifyRecords(reopened, INITIAL_TID);
+      }
+    }
+  }
+
+  @Test
+  void damagedRecordsRaiseFloorAndAreNeverServed() throws IOException {
+    appendCommits(6000);
+    log.sync();
+    TestFiles.flipByte(listFiles(directory.resolve("log"), ".changes").get(1), 100);
+    try (ChangeLog reopened = openAfterCrash(directory.resolve("crash"))) {
+      for (ChangeLog source : List.of(log, reopened)) {
+        assertThat(source.read(INITIAL_TID, Long.MAX_VALUE, 1 << 20)).isNull();
+        assertThat(source.findCommit(getCommitId(commits.firstKey()))).isEqualTo(-1);
+        assertThat(source.getExactFloorTid()).isLessThan(log.getLastTid());
+        verifyRecords(source, source.getExactFloorTid());
+      }
+    }
+  }
+
+  @Test
+  void damagedSummaryIsReplacedByCoarserOneOrRaisesFloor() throws IOException {
+    appendCommits(2000);
+    log.compact(log.getLastTid(), 0);
+    for (Path file : listFiles(directory.resolve("log"), ".summary").subList(0, 20)) {
+      TestFiles.flipByte(file, 40);
+    }
+    long afterTid = INITIAL_TID + 100_000;
+    Summary summary = log.readSummary(afterTid, Long.MAX_VALUE);
+    assertThat(decodeSummary(summary).containsAll(getChangedOids(afterTid, log.getLastTid())))
+        .isTrue();
+    for (Path file : listFiles(directory.resolve("log"), ".summary")) {
+      TestFiles.flipByte(file, 41);
+    }
+    assertThat(log.readSummary(afterTid + 1, Long.MAX_VALUE)).isNull();
+    assertThat(log.getSummaryFloorTid()).isGreaterThan(afterTid + 1);
+  }
+}
