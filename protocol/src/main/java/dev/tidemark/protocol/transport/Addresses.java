@@ -1,6 +1,8 @@
 package dev.tidemark.protocol.transport;
 
 import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** Parses {@code host:port} addresses, with IPv6 literals in brackets. */
 public final class Addresses {
@@ -22,6 +24,11 @@ public final class Addresses {
     }
     return InetSocketAddress.createUnresolved(
         host.replaceAll("[\\[\\]]", ""), Integer.parseInt(port));
+  }
+
+  /** Splits and validates comma-separated addresses. */
+  public static List<String> parseList(String addresses) {
+    return Stream.of(addresses.split(",", -1)).map(address -> format(parse(address))).toList();
   }
 
   /** Parses an address and looks its host up, which may block. */

@@ -10,6 +10,7 @@ import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.Message.Loaded;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Version;
+import dev.tidemark.protocol.tls.TlsCredentials;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,9 +38,19 @@ public final class ControlClient implements AutoCloseable {
 
   /** Starts to connect on a thread of its own. {@code timeout} applies to each request. */
   public static ControlClient connect(String address, Duration timeout) {
+    return connect(address, null, timeout);
+  }
+
+  /** Like {@link #connect(String, Duration)}, with TLS unless {@code credentials} is null. */
+  public static ControlClient connect(
+      String address, @Nullable TlsCredentials credentials, Duration timeout) {
     NettyTransport transport = new NettyTransport("tidemark-control", 1);
     return new ControlClient(
-        transport, transport.getNextScheduler(), address, timeout, transport::close);
+        transport.createConnector(credentials),
+        transport.getNextScheduler(),
+        address,
+        timeout,
+        transport::close);
   }
 
   /** Starts to connect through an existing transport. */
@@ -157,7 +168,9 @@ public final class ControlClient implements AutoCloseable {
 
     @Override
     public void onClosed(String reason) {
-      failRequests(new Refused(ErrorCode.UNAVAILABLE, reason));
+      boolean refusedByTls = reason.startsWith(NettyTransport.TLS_FAILURE_PREFIX);
+      failRequests(
+          new Refused(refusedByTls ? ErrorCode.PERMISSION_DENIED : ErrorCode.UNAVAILABLE, reason));
     }
 
     private void failRequests(Refused refusal) {

@@ -3,6 +3,7 @@ package dev.tidemark.protocol.transport;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Goodbye;
+import dev.tidemark.protocol.tls.CertificateRoles;
 import dev.tidemark.protocol.wire.FrameReader;
 import dev.tidemark.protocol.wire.FrameWriter;
 import dev.tidemark.protocol.wire.MalformedFrameException;
@@ -13,9 +14,17 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.NotSslRecordException;
+import io.netty.handler.ssl.SslClosedEngineException;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.handler.ssl.SslHandshakeTimeoutException;
+import java.security.cert.CertificateException;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,7 +50,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private final long stallTimeoutNanos;
 
   private @Nullable ConnectionHandler handler;
-  private Role remoteRole = Role.SERVER;
+  private Role remoteRole = Role.READ;
   private ByteBuf input = Unpooled.EMPTY_BUFFER;
   private boolean preambleReceived;
   private boolean reading = true;
@@ -198,16 +207,38 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     abort(describeFailure(failure));
   }
 
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    // The TLS handler closes the channel itself, after it has sent its alert.
+    if (event instanceof SslHandshakeCompletionEvent handshake
+        && !handshake.isSuccess()
+        && closeReason == null) {
+      closeReason = describeFailure(handshake.cause());
+      scheduler.execute(channel::close);
+    }
+  }
+
   static String describeFailure(Throwable failure) {
     Throwable cause =
         failure instanceof DecoderException && failure.getCause() != null
             ? failure.getCause()
             : failure;
-    return cause.getMessage() == null ? cause.toString() : cause.getMessage();
+    if (cause instanceof NotSslRecordException) {
+      return NettyTransport.TLS_FAILURE_PREFIX + "the remote end does not use TLS";
+    }
+    String message = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+    if (cause instanceof SSLException
+        && !(cause instanceof SslHandshakeTimeoutException
+            || cause instanceof SslClosedEngineException)) {
+      return NettyTransport.TLS_FAILURE_PREFIX
+          + (cause.getCause() == null ? message : describeFailure(cause.getCause()));
+    }
+    return message;
   }
 
+  /** Until the channel is active, its pipeline may still lack the TLS handler. */
   private void writeBufferedFrames() {
-    if (writer.getBufferedBytes() > 0) {
+    if (writer.getBufferedBytes() > 0 && channel.isActive()) {
       channel.write(writer.takeBuffer(), channel.voidPromise());
     }
   }
@@ -236,6 +267,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private void deliverMessages() {
     try {
       if (!preambleReceived && closeReason == null && FrameReader.readPreamble(input)) {
+        SslHandler tls = channel.pipeline().get(SslHandler.class);
+        remoteRole =
+            tls == null ? Role.SERVER : CertificateRoles.getRemoteRole(tls.engine().getSession());
         preambleReceived = true;
         createHandler();
       }
@@ -247,6 +281,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         deliveredSinceReadComplete = true;
         handler.onMessage(reader.getRequestId(), message);
       }
+    } catch (SSLPeerUnverifiedException | CertificateException failure) {
+      closeWithGoodbye(ErrorCode.PERMISSION_DENIED, describeFailure(failure));
     } catch (MalformedFrameException failure) {
       closeWithGoodbye(failure.getCode(), describeFailure(failure));
     } catch (RuntimeException failure) {

@@ -1,5 +1,6 @@
 package dev.tidemark.protocol.transport;
 
+import dev.tidemark.protocol.tls.TlsCredentials;
 import dev.tidemark.protocol.wire.FrameReader;
 import dev.tidemark.protocol.wire.Frames;
 import dev.tidemark.protocol.wire.ReassemblyBudget;
@@ -21,6 +22,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.UncheckedIOException;
@@ -33,6 +35,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,6 +51,11 @@ public final class NettyTransport implements Connector, AutoCloseable {
     @Override
     void close();
   }
+
+  /**
+   * Starts the reason of {@link ConnectionHandler#onClosed} if either end refused a certificate.
+   */
+  public static final String TLS_FAILURE_PREFIX = "TLS failed: ";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyTransport.class);
   private static final boolean EPOLL = Epoll.isAvailable();
@@ -105,8 +113,24 @@ public final class NettyTransport implements Connector, AutoCloseable {
     return schedulers.get(Math.floorMod(nextSchedulerIndex.getAndIncrement(), schedulers.size()));
   }
 
+  /**
+   * Returns a connector that uses these event loops, with TLS unless {@code credentials} is null.
+   */
+  public Connector createConnector(@Nullable TlsCredentials credentials) {
+    return (address, scheduler, handler) -> connect(address, credentials, scheduler, handler);
+  }
+
+  /** Connects without TLS. */
   @Override
   public Connection connect(String address, Scheduler scheduler, ConnectionHandler handler) {
+    return connect(address, null, scheduler, handler);
+  }
+
+  private Connection connect(
+      String address,
+      @Nullable TlsCredentials credentials,
+      Scheduler scheduler,
+      ConnectionHandler handler) {
     SocketChannel channel = EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
     configureChannel(channel);
     var _ = ((EventLoopScheduler) scheduler).loop().register(channel);
@@ -120,8 +144,8 @@ public final class NettyTransport implements Connector, AutoCloseable {
             stallTimeoutNanos);
     connection.createHandler();
     connection.attach();
-    // A name lookup blocks, so it stays off the event loop.
-    Thread.startVirtualThread(() -> resolveAndConnect(channel, connection));
+    // The name lookup and the certificate files can block, so they stay off the event loop.
+    Thread.startVirtualThread(() -> resolveAndConnect(channel, connection, credentials));
     return connection;
   }
 
@@ -132,6 +156,14 @@ public final class NettyTransport implements Connector, AutoCloseable {
    * @throws UncheckedIOException if the address cannot be bound
    */
   public Listener listen(String address, Function<Connection, ConnectionHandler> acceptor) {
+    return listen(address, null, acceptor);
+  }
+
+  /** Like {@link #listen(String, Function)}, with mutual TLS unless {@code credentials} is null. */
+  public Listener listen(
+      String address,
+      @Nullable TlsCredentials credentials,
+      Function<Connection, ConnectionHandler> acceptor) {
     ChannelFuture bound =
         new ServerBootstrap()
             .group(group)
@@ -142,6 +174,11 @@ public final class NettyTransport implements Connector, AutoCloseable {
                 new ChannelInitializer<SocketChannel>() {
                   @Override
                   protected void initChannel(SocketChannel channel) {
+                    if (credentials != null) {
+                      channel
+                          .pipeline()
+                          .addLast(credentials.getServerContext().newHandler(channel.alloc()));
+                    }
                     acceptChannel(channel, acceptor);
                   }
                 })
@@ -206,12 +243,14 @@ public final class NettyTransport implements Connector, AutoCloseable {
         .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(32 << 10, 32 << 10, 256 << 10));
   }
 
-  private static void resolveAndConnect(Channel channel, NettyConnection connection) {
+  private static void resolveAndConnect(
+      Channel channel, NettyConnection connection, @Nullable TlsCredentials credentials) {
     String address = connection.getRemoteAddress();
     Consumer<String> fail =
         reason -> connection.abort("Cannot connect to " + address + ": " + reason);
     try {
       InetSocketAddress resolved = Addresses.resolve(address);
+      SslContext tls = credentials == null ? null : credentials.getClientContext();
       connection
           .getScheduler()
           .execute(
@@ -219,6 +258,13 @@ public final class NettyTransport implements Connector, AutoCloseable {
                 if (resolved.isUnresolved()) {
                   fail.accept("unknown host");
                   return;
+                }
+                if (tls != null && channel.isOpen()) {
+                  channel
+                      .pipeline()
+                      .addFirst(
+                          tls.newHandler(
+                              channel.alloc(), resolved.getHostString(), resolved.getPort()));
                 }
                 var _ =
                     channel
@@ -230,7 +276,7 @@ public final class NettyTransport implements Connector, AutoCloseable {
                               }
                             });
               });
-    } catch (IllegalArgumentException invalid) {
+    } catch (IllegalArgumentException | UncheckedIOException invalid) {
       connection
           .getScheduler()
           .execute(() -> fail.accept(NettyConnection.describeFailure(invalid)));

@@ -1,0 +1,142 @@
+package dev.tidemark.protocol.tls;
+
+import dev.tidemark.protocol.transport.Role;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.time.Instant;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.X509ExtendedKeyManager;
+import javax.net.ssl.X509ExtendedTrustManager;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One identity for mutual TLS, read from a directory with {@value #AUTHORITIES_FILE}, {@value
+ * #CERTIFICATE_FILE} and {@value #KEY_FILE}. Each handshake uses the files as they were at most a
+ * second earlier; while they are unreadable or inconsistent, the last valid ones stay in use.
+ * Thread-safe.
+ */
+public final class TlsCredentials {
+  public static final String AUTHORITIES_FILE = "ca.crt";
+  public static final String CERTIFICATE_FILE = "tls.crt";
+  public static final String KEY_FILE = "tls.key";
+  public static final String PROTOCOL = "TLSv1.3";
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(TlsCredentials.class);
+  private static final long RELOAD_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final Path directory;
+  private TlsMaterial material;
+  private long lastReloadNanos = System.nanoTime();
+  private String lastReloadError = "";
+  private @Nullable SslContext clientContext;
+  private @Nullable SslContext serverContext;
+
+  private TlsCredentials(Path directory, TlsMaterial material) {
+    this.directory = directory;
+    this.material = material;
+  }
+
+  /**
+   * Reads a certificate directory.
+   *
+   * @throws IllegalArgumentException if a file is missing or invalid, or every user can read the
+   *     key
+   */
+  public static TlsCredentials load(Path directory) {
+    try {
+      return new TlsCredentials(directory, TlsMaterial.parse(TlsMaterial.readFiles(directory)));
+    } catch (IOException | GeneralSecurityException failure) {
+      throw new IllegalArgumentException(
+          "Cannot use the certificates in " + directory + ": " + failure.getMessage(), failure);
+    }
+  }
+
+  /** Returns the role in this identity's own certificate. */
+  public Role getRole() {
+    return getMaterial().role();
+  }
+
+  /** Returns when this identity's own certificate expires. */
+  public Instant getExpiry() {
+    return getMaterial().chain()[0].getNotAfter().toInstant();
+  }
+
+  public X509ExtendedKeyManager getKeyManager() {
+    return new ReloadingKeyManager(this::getMaterial);
+  }
+
+  /**
+   * Returns a trust manager that accepts clients with {@code minimumClientRole} or above, and
+   * servers with the role {@code SERVER}.
+   */
+  public X509ExtendedTrustManager getTrustManager(Role minimumClientRole) {
+    return new RoleTrustManager(this::getMaterial, minimumClientRole);
+  }
+
+  /** Returns the context for outgoing connections, which also verifies host names. */
+  public synchronized SslContext getClientContext() {
+    reloadIfDue();
+    if (clientContext == null) {
+      clientContext =
+          buildContext(
+              SslContextBuilder.forClient()
+                  .keyManager(getKeyManager())
+                  .endpointIdentificationAlgorithm("HTTPS"));
+    }
+    return clientContext;
+  }
+
+  /** Returns the context for accepted connections. */
+  public synchronized SslContext getServerContext() {
+    reloadIfDue();
+    if (serverContext == null) {
+      serverContext =
+          buildContext(SslContextBuilder.forServer(getKeyManager()).clientAuth(ClientAuth.REQUIRE));
+    }
+    return serverContext;
+  }
+
+  private SslContext buildContext(SslContextBuilder builder) {
+    try {
+      return builder.protocols(PROTOCOL).trustManager(getTrustManager(Role.READ)).build();
+    } catch (SSLException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private synchronized TlsMaterial getMaterial() {
+    reloadIfDue();
+    return material;
+  }
+
+  private void reloadIfDue() {
+    if (System.nanoTime() - lastReloadNanos < RELOAD_INTERVAL_NANOS) {
+      return;
+    }
+    lastReloadNanos = System.nanoTime();
+    try {
+      TlsMaterial.PemFiles files = TlsMaterial.readFiles(directory);
+      if (!files.equals(material.files())) {
+        material = TlsMaterial.parse(files);
+        // A new context forgets the sessions that the old authorities admitted.
+        clientContext = null;
+        serverContext = null;
+        LOGGER.info("Reloaded the certificates in {}", directory);
+      }
+      lastReloadError = "";
+    } catch (IOException | GeneralSecurityException failure) {
+      if (!lastReloadError.equals(failure.toString())) {
+        lastReloadError = failure.toString();
+        LOGGER.warn("Keeping the previous certificates of {}: {}", directory, failure.getMessage());
+      }
+    }
+  }
+}

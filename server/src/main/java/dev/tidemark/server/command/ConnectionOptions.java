@@ -1,0 +1,69 @@
+package dev.tidemark.server.command;
+
+import dev.tidemark.protocol.tls.TlsCredentials;
+import dev.tidemark.protocol.transport.Addresses;
+import dev.tidemark.protocol.transport.ControlClient;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The mixin for commands that talk to a running cluster. */
+// Picocli sets the fields.
+@SuppressWarnings("NullAway.Init")
+public final class ConnectionOptions {
+  @Option(
+      names = "--servers",
+      paramLabel = "HOST:PORT,...",
+      defaultValue = "${env:TIDEMARK_SERVERS:-127.0.0.1:7400}",
+      description =
+          "Client addresses of the servers. Default: TIDEMARK_SERVERS, or 127.0.0.1:7400.")
+  private String servers;
+
+  @Option(
+      names = "--certificates",
+      paramLabel = "DIRECTORY",
+      defaultValue = "${env:TIDEMARK_CERTIFICATES}",
+      description =
+          "Directory with ca.crt, tls.crt and tls.key. Default: TIDEMARK_CERTIFICATES, or no TLS.")
+  private @Nullable Path certificates;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      defaultValue = "10s",
+      description = "Timeout of each request. Default: 10s.")
+  private Duration timeout;
+
+  /** Returns the validated addresses. */
+  public List<String> getServers() {
+    try {
+      return Addresses.parseList(servers);
+    } catch (IllegalArgumentException invalid) {
+      throw new CommandException(ExitCode.USAGE, "--servers: " + invalid.getMessage(), invalid);
+    }
+  }
+
+  public @Nullable Path getCertificates() {
+    return certificates;
+  }
+
+  public Duration getTimeout() {
+    return timeout;
+  }
+
+  /** Opens a control connection to one server. */
+  public ControlClient connect(String address) {
+    return ControlClient.connect(address, loadCredentials(certificates), timeout);
+  }
+
+  /** Reads a certificate directory, if there is one, and reports a bad one as a usage error. */
+  public static @Nullable TlsCredentials loadCredentials(@Nullable Path directory) {
+    try {
+      return directory == null ? null : TlsCredentials.load(directory);
+    } catch (IllegalArgumentException invalid) {
+      throw new CommandException(ExitCode.USAGE, String.valueOf(invalid.getMessage()), invalid);
+    }
+  }
+}
