@@ -171,8 +171,11 @@ public sealed interface Message {
   /**
    * Between servers: asks the primary to log {@code nonce}. The server that then applies it holds
    * every commit saved before it asked. Answered by {@link Done} once proposed.
+   *
+   * @param diskFull whether the sender is a voter that has too little space for more commits
    */
-  record Barrier(int memberId, long nonce, long oldestSnapshotTid) implements PrimaryRequest {}
+  record Barrier(int memberId, long nonce, long oldestSnapshotTid, boolean diskFull)
+      implements PrimaryRequest {}
 
   record Voted() implements PrimaryReply {}
 

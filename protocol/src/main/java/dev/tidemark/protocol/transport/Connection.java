@@ -19,6 +19,15 @@ public interface Connection {
   /** Returns whether the unsent bytes, chunked messages included, are below the buffer's limit. */
   boolean isWritable();
 
+  /**
+   * Like {@link #isWritable}, but a large {@link Message.Bulk} message does not make it false, so
+   * that invalidations and pongs pass it. If it is false, {@link ConnectionHandler#onWritable}
+   * follows.
+   */
+  default boolean isOrderedWritable() {
+    return isWritable();
+  }
+
   /** Stops or resumes delivery of messages, and with it reading from the socket. */
   void setReading(boolean reading);
 

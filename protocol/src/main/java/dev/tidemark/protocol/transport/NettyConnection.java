@@ -147,6 +147,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   @Override
+  public boolean isOrderedWritable() {
+    // Chunks fill the channel to its high water mark and one chunk more; this limit is above that.
+    return writer.getBufferedBytes() + channel.bytesBeforeWritable()
+        < channel.config().getWriteBufferHighWaterMark();
+  }
+
+  @Override
   public void setReading(boolean reading) {
     if (this.reading == reading || closeReason != null) {
       return;

@@ -118,7 +118,8 @@ final class MessageEncoder {
           out.putEnum(MessageType.BARRIER)
               .putInt(m.memberId())
               .putLong(m.nonce())
-              .putLong(m.oldestSnapshotTid());
+              .putLong(m.oldestSnapshotTid())
+              .putBoolean(m.diskFull());
       case Voted _ -> out.putEnum(MessageType.VOTED);
       case Conflict m ->
           out.putEnum(MessageType.CONFLICT)

@@ -1,0 +1,16 @@
+package dev.tidemark.server;
+
+import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.Message.AdminRequest;
+import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.transport.Role;
+import java.util.concurrent.CompletableFuture;
+
+/** Executes the commands of control connections. */
+public interface AdminHandler {
+  /**
+   * Checks {@code role} and starts the command, without blocking. Completes with an {@link
+   * AdminReply} or a {@link Refused}.
+   */
+  CompletableFuture<Message> handle(Role role, AdminRequest request);
+}

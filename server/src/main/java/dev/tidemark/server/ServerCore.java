@@ -1,0 +1,238 @@
+package dev.tidemark.server;
+
+import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.Message.Barrier;
+import dev.tidemark.protocol.transport.Connection;
+import dev.tidemark.protocol.transport.ConnectionHandler;
+import dev.tidemark.protocol.transport.Scheduler;
+import dev.tidemark.replication.LogListener;
+import dev.tidemark.replication.LogPosition;
+import dev.tidemark.replication.Member;
+import dev.tidemark.server.commit.CommitContext;
+import dev.tidemark.server.commit.ConflictStatistics;
+import dev.tidemark.server.commit.PrimaryRouter;
+import dev.tidemark.server.session.Barriers;
+import dev.tidemark.server.session.CatchUpReader;
+import dev.tidemark.server.session.ClientStatus;
+import dev.tidemark.server.session.SessionContext;
+import dev.tidemark.server.session.SessionGroup;
+import dev.tidemark.server.state.Command;
+import dev.tidemark.server.state.Entry;
+import dev.tidemark.server.state.ReplicatedState;
+import dev.tidemark.server.state.StateMachine;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One server's protocol logic, with no thread, socket, file or clock of its own. Its owner passes
+ * on the replicated log's events and the accepted connections. Thread-safe.
+ *
+ * <pre>
+ * sessions -- votes --&gt; router --&gt; coordinator (or link to it) --&gt; replicated log
+ *    ^  ^                                                                 |
+ *    |  +-- loads -- object store &lt;--+                                    |
+ *    +-- cursors -- change log &lt;-----+---------- state machine &lt;----------+
+ * </pre>
+ */
+public final class ServerCore {
+  private final ServerSettings settings;
+  private final ServerEnvironment environment;
+  private final GuardedScheduler scheduler;
+  private final ServerCounters counters = new ServerCounters();
+  private final ConflictStatistics conflicts = new ConflictStatistics();
+  private final Map<Scheduler, SessionGroup> groupsByScheduler = new HashMap<>();
+  private final List<SessionGroup> groups = new CopyOnWriteArrayList<>();
+  private final StateMachine stateMachine;
+  private final Barriers barriers;
+  private final PrimaryRouter router;
+  private final Maintenance maintenance;
+  private final SessionContext sessionContext;
+  private volatile boolean draining;
+  private volatile @Nullable Member leader;
+
+  /**
+   * Creates a server at {@code checkpoint}. The log must deliver the entries after its position.
+   *
+   * @throws DamagedRecordException if the store or the change log ends before the checkpoint
+   */
+  public ServerCore(
+      ServerSettings settings, ServerEnvironment environment, ReplicatedState checkpoint) {
+    this.settings = settings;
+    this.environment = environment;
+    scheduler = new GuardedScheduler(environment.commitScheduler(), environment.failureHandler());
+    stateMachine =
+        new StateMachine(
+            checkpoint,
+            environment.store(),
+            environment.changeLog(),
+            settings.changeTailBytes(),
+            counters,
+            this::onEntryApplied);
+    Supplier<ReplicatedState> state = stateMachine::getState;
+    Executor catchUpExecutor = scheduler.guard(environment.catchUpExecutor());
+    barriers = new Barriers(scheduler, environment.random().nextLong(), this::sendBarrier);
+    router =
+        new PrimaryRouter(
+            new CommitContext(
+                settings, environment, scheduler, catchUpExecutor, state, counters, conflicts),
+            () -> barriers.request(true));
+    maintenance =
+        new Maintenance(
+            settings, environment, stateMachine, () -> findMinimum(SessionGroup::getNeededTid));
+    sessionContext =
+        new SessionContext(
+            settings,
+            environment,
+            scheduler.guard(environment.loadExecutor()),
+            catchUpExecutor,
+            state,
+            stateMachine.getTail(),
+            new CatchUpReader(environment.changeLog(), stateMachine.getTail(), state, counters),
+            barriers,
+            router,
+            () -> draining,
+            counters);
+  }
+
+  /** Starts the timers. */
+  public void start() {
+    barriers.start();
+    maintenance.start(scheduler, scheduler.guard(environment.maintenanceExecutor()));
+  }
+
+  /** Serves a new connection. Call it on that connection's scheduler. */
+  public ConnectionHandler accept(Connection connection) {
+    return getGroup(connection.getScheduler()).accept(connection);
+  }
+
+  /** See {@link LogListener#apply}. An exception goes to the failure handler. */
+  public void apply(LogPosition position, byte[] entry) {
+    scheduler.guard(() -> stateMachine.apply(position, entry)).run();
+  }
+
+  /** See {@link LogListener#onLeaderChanged}. */
+  public void onLeaderChanged(long term, @Nullable Member leader) {
+    this.leader = leader;
+    router.onLeaderChanged(term, leader);
+  }
+
+  /** Returns the primary as this server knows it, or null during an election. */
+  public @Nullable Member getLeader() {
+    return leader;
+  }
+
+  /** Takes a checkpoint now, and returns its state. Blocks. */
+  public ReplicatedState takeCheckpoint() {
+    return maintenance.takeCheckpoint();
+  }
+
+  /** While set, clients are sent to other servers. Replication and forwarding continue. */
+  public void setDraining(boolean draining) {
+    this.draining = draining;
+  }
+
+  public boolean isDraining() {
+    return draining;
+  }
+
+  /** Returns whether this server has recently confirmed that it is current, and takes clients. */
+  public boolean isServing() {
+    return barriers.isCurrent() && !draining;
+  }
+
+  public boolean isPrimary() {
+    return router.isPrimary();
+  }
+
+  public ReplicatedState getState() {
+    return stateMachine.getState();
+  }
+
+  public ServerCounters getCounters() {
+    return counters;
+  }
+
+  public ConflictStatistics getConflicts() {
+    return conflicts;
+  }
+
+  public int getClientCount() {
+    return groups.stream().mapToInt(SessionGroup::getClientCount).sum();
+  }
+
+  public CompletableFuture<List<ClientStatus>> getClients() {
+    CompletableFuture<Stream<ClientStatus>> all = CompletableFuture.completedFuture(Stream.of());
+    for (SessionGroup group : groups) {
+      all = all.thenCombine(group.getClients(), (head, tail) -> Stream.concat(head, tail.stream()));
+    }
+    return all.thenApply(Stream::toList);
+  }
+
+  /**
+   * Closes all connections and stops the timers. After the returned future completes, the core
+   * starts no new task; the owner awaits its executors and then closes the store and change log.
+   */
+  public CompletableFuture<Void> close() {
+    draining = true;
+    scheduler.stop();
+    groups.forEach(SessionGroup::close);
+    CompletableFuture<Void> closed =
+        CompletableFuture.runAsync(router::close, environment.commitScheduler());
+    // Each group answers this query behind its close task.
+    return closed.thenCombine(getClients(), (_, _) -> null);
+  }
+
+  private synchronized SessionGroup getGroup(Scheduler eventLoop) {
+    return groupsByScheduler.computeIfAbsent(
+        eventLoop,
+        _ -> {
+          SessionGroup group = new SessionGroup(eventLoop, sessionContext);
+          groups.add(group);
+          return group;
+        });
+  }
+
+  private void onEntryApplied(Entry entry, Set<CommitId> rejectedCommits) {
+    router.onEntryApplied(entry, rejectedCommits);
+    boolean confirmed = false;
+    for (Command command : entry.commands()) {
+      if (command instanceof Command.Confirm(int memberId, long nonce)
+          && memberId == environment.memberId()
+          && environment.log().isVerified()
+          && barriers.isOpenRound(nonce)) {
+        stateMachine.checkReplayIsComplete();
+        barriers.complete(nonce, getState().getLastTid());
+        confirmed = true;
+      }
+    }
+    for (SessionGroup group : groups) {
+      group.onPublished();
+      if (confirmed) {
+        group.onConfirmed();
+      }
+    }
+  }
+
+  private void sendBarrier(long nonce) {
+    int memberId = environment.memberId();
+    boolean diskFull =
+        environment.diskSpace().get().freeBytes() < settings.minFreeBytes()
+            && environment.log().getMembers().stream()
+                .anyMatch(member -> member.id() == memberId && member.voter());
+    router.submitBarrier(
+        new Barrier(memberId, nonce, findMinimum(SessionGroup::getPinnedTid), diskFull));
+  }
+
+  private long findMinimum(ToLongFunction<SessionGroup> tid) {
+    return groups.stream().mapToLong(tid).min().orElse(Long.MAX_VALUE);
+  }
+}

@@ -1,0 +1,42 @@
+package dev.tidemark.server;
+
+import dev.tidemark.protocol.transport.Connector;
+import dev.tidemark.protocol.transport.Scheduler;
+import dev.tidemark.replication.ReplicatedLog;
+import dev.tidemark.server.state.ReplicatedState;
+import dev.tidemark.storage.ChangeLog;
+import dev.tidemark.storage.ObjectStore;
+import java.time.InstantSource;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * Everything outside a {@link ServerCore}: real in a server process, simulated in tests.
+ *
+ * @param checkpointWriter durably and atomically replaces the stored checkpoint
+ * @param commitScheduler runs the coordinator and forwarding; it belongs to {@code connector}
+ * @param loadExecutor runs loads that wait for the disk
+ * @param catchUpExecutor runs change log reads; its thread count is their share of the server
+ * @param maintenanceExecutor runs checkpoints and change log compaction; it needs two threads
+ * @param clock only makes TIDs resemble timestamps; no promise depends on it
+ * @param random must differ between starts; used on {@code commitScheduler} and at construction
+ * @param failureHandler stops the server
+ */
+public record ServerEnvironment(
+    int memberId,
+    ObjectStore store,
+    ChangeLog changeLog,
+    ReplicatedLog log,
+    Consumer<ReplicatedState> checkpointWriter,
+    Supplier<DiskSpace> diskSpace,
+    Connector connector,
+    Scheduler commitScheduler,
+    Executor loadExecutor,
+    Executor catchUpExecutor,
+    Executor maintenanceExecutor,
+    InstantSource clock,
+    RandomGenerator random,
+    AdminHandler adminHandler,
+    Consumer<Throwable> failureHandler) {}

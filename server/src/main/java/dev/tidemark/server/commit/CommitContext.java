@@ -1,0 +1,19 @@
+package dev.tidemark.server.commit;
+
+import dev.tidemark.protocol.transport.Scheduler;
+import dev.tidemark.server.ServerCounters;
+import dev.tidemark.server.ServerEnvironment;
+import dev.tidemark.server.ServerSettings;
+import dev.tidemark.server.state.ReplicatedState;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/** What outlives a term and is shared by the coordinators of all terms. */
+public record CommitContext(
+    ServerSettings settings,
+    ServerEnvironment environment,
+    Scheduler scheduler,
+    Executor catchUpExecutor,
+    Supplier<ReplicatedState> state,
+    ServerCounters counters,
+    ConflictStatistics conflicts) {}

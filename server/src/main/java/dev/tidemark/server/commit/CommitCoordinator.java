@@ -1,0 +1,205 @@
+package dev.tidemark.server.commit;
+
+import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.Limits;
+import dev.tidemark.protocol.Message.Abort;
+import dev.tidemark.protocol.Message.AllocateOids;
+import dev.tidemark.protocol.Message.Barrier;
+import dev.tidemark.protocol.Message.Done;
+import dev.tidemark.protocol.Message.Finish;
+import dev.tidemark.protocol.Message.OidBlock;
+import dev.tidemark.protocol.Message.OutcomeUnknown;
+import dev.tidemark.protocol.Message.PrimaryReply;
+import dev.tidemark.protocol.Message.PrimaryRequest;
+import dev.tidemark.protocol.Message.QueryOutcome;
+import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.Message.Reserve;
+import dev.tidemark.protocol.Message.Saved;
+import dev.tidemark.protocol.Message.Vote;
+import dev.tidemark.protocol.transport.Scheduler;
+import dev.tidemark.server.ServerEnvironment;
+import dev.tidemark.server.state.Command;
+import dev.tidemark.server.state.Entry;
+import dev.tidemark.server.state.ReplicatedState;
+import dev.tidemark.server.state.Timeline;
+import dev.tidemark.storage.DamagedRecordException;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * The primary for one term: it decides every {@link PrimaryRequest}. It is ready once its own epoch
+ * is applied, because only then does its store hold every commit of earlier terms. The commit
+ * scheduler owns it.
+ */
+final class CommitCoordinator implements PrimaryEndpoint {
+  static final Refused DEPOSED = new Refused(ErrorCode.UNAVAILABLE, "The primary has changed");
+  private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** How long one report of a full disk refuses commits; servers report every second. */
+  private static final long DISK_FULL_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private final long term;
+  private final CommitContext context;
+  private final Scheduler scheduler;
+  private final Proposer proposer;
+  private final Votes votes;
+  private final HorizonPolicy horizonPolicy;
+  private boolean ready;
+  private long nextOid;
+  private long lastTickNanos;
+  private long diskFullUntilNanos;
+  private int fullMemberId;
+
+  CommitCoordinator(long term, CommitContext context, Runnable onReady) {
+    this.term = term;
+    this.context = context;
+    this.scheduler = context.scheduler();
+    this.proposer =
+        new Proposer(
+            term, context.environment(), scheduler, context.settings().maxInlineCommitBytes());
+    this.votes = new Votes(context, proposer);
+    this.lastTickNanos = scheduler.getNanos();
+    this.diskFullUntilNanos = lastTickNanos;
+    this.horizonPolicy = new HorizonPolicy(context.settings(), lastTickNanos);
+    RandomGenerator random = context.environment().random();
+    proposer.proposeEpoch(
+        new UUID(random.nextLong(), random.nextLong()), whenApplied(() -> start(onReady), _ -> {}));
+  }
+
+  long getTerm() {
+    return term;
+  }
+
+  @Override
+  public boolean isReady() {
+    return ready;
+  }
+
+  @Override
+  public void submit(PrimaryRequest request, Consumer<PrimaryReply> reply) {
+    switch (request) {
+      case Vote _ when scheduler.getNanos() - diskFullUntilNanos < 0 ->
+          reply.accept(
+              new Refused(
+                  ErrorCode.DISK_FULL,
+                  "The disk of server %d is nearly full; commits resume when it has space"
+                      .formatted(fullMemberId)));
+      case Vote vote -> votes.vote(vote, reply);
+      case Finish finish -> votes.finish(finish.commitId(), reply);
+      case Abort abort -> {
+        votes.abort(abort.commitId());
+        reply.accept(new Done(0));
+      }
+      case Reserve reserve -> votes.reserve(reserve, reply);
+      case QueryOutcome query -> queryOutcome(query.commitId(), reply);
+      case AllocateOids allocation -> allocateOids(allocation, reply);
+      case Barrier barrier -> {
+        logBarrier(barrier);
+        reply.accept(new Done(0));
+      }
+    }
+  }
+
+  void onEntryApplied(Entry entry, Set<CommitId> rejectedCommits) {
+    proposer.onEntryApplied(entry, rejectedCommits);
+  }
+
+  @Override
+  public void close() {
+    ready = false;
+    votes.close(DEPOSED);
+    proposer.close();
+  }
+
+  private void start(Runnable onReady) {
+    ReplicatedState state = context.state().get();
+    proposer.continueAfter(state.getLastTid());
+    nextOid = state.getNextOid();
+    ready = true;
+    scheduler.schedule(TICK_NANOS, this::tick);
+    onReady.run();
+  }
+
+  /** After the fence is applied, the change log's answer can never change (P7). */
+  private void queryOutcome(CommitId commitId, Consumer<PrimaryReply> reply) {
+    votes.abort(commitId);
+    Runnable search = () -> reply.accept(findOutcome(commitId));
+    proposer.propose(
+        new Command.Fence(commitId),
+        whenApplied(() -> context.catchUpExecutor().execute(search), reply));
+  }
+
+  private PrimaryReply findOutcome(CommitId commitId) {
+    long tid;
+    try {
+      tid = context.environment().changeLog().findCommit(commitId);
+    } catch (DamagedRecordException e) {
+      context.counters().damagedRecords.increment();
+      return new Refused(ErrorCode.DAMAGED_RECORD, e.toString());
+    }
+    if (tid == 0) {
+      return new Refused(ErrorCode.NOT_SAVED, "The commit was not saved");
+    }
+    return tid > 0 ? new Saved(tid) : new OutcomeUnknown();
+  }
+
+  private void allocateOids(AllocateOids allocation, Consumer<PrimaryReply> reply) {
+    OidBlock block = new OidBlock(Math.max(nextOid, allocation.minimumOid()), allocation.count());
+    long endOid = block.firstOid() + block.count();
+    if (endOid > Limits.MAX_OID + 1) {
+      reply.accept(new Refused(ErrorCode.INVALID_REQUEST, "OIDs end at " + Limits.MAX_OID));
+      return;
+    }
+    nextOid = endOid;
+    proposer.propose(new Command.IssueOids(endOid), whenApplied(() -> reply.accept(block), reply));
+  }
+
+  private void logBarrier(Barrier barrier) {
+    long nowNanos = scheduler.getNanos();
+    horizonPolicy.pin(barrier.oldestSnapshotTid(), nowNanos);
+    if (barrier.diskFull()) {
+      diskFullUntilNanos = nowNanos + DISK_FULL_NANOS;
+      fullMemberId = barrier.memberId();
+    }
+    proposer.propose(new Command.Confirm(barrier.memberId(), barrier.nonce()), null);
+  }
+
+  private void tick() {
+    if (!ready) {
+      return;
+    }
+    long nowNanos = scheduler.getNanos();
+    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - lastTickNanos);
+    lastTickNanos = nowNanos;
+    ServerEnvironment environment = context.environment();
+    Timeline timeline = context.state().get().getTimeline();
+    long horizonTid =
+        horizonPolicy.computeHorizon(
+            timeline,
+            environment.store().getHistoryBytes(),
+            environment.diskSpace().get(),
+            nowNanos);
+    long commitFloorTid = timeline.getTidBefore(context.settings().commitIdLifetime());
+    proposer.propose(new Command.Tick(elapsedMillis, horizonTid, commitFloorTid), null);
+    scheduler.schedule(TICK_NANOS, this::tick);
+  }
+
+  /** For commands that are safe to repeat, so that the end of the term is a plain refusal. */
+  private static Proposer.Completion whenApplied(Runnable action, Consumer<PrimaryReply> reply) {
+    return new Proposer.Completion() {
+      @Override
+      public void onApplied(long tid) {
+        action.run();
+      }
+
+      @Override
+      public void onAbandoned(boolean appended) {
+        reply.accept(DEPOSED);
+      }
+    };
+  }
+}

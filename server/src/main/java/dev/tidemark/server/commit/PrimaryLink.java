@@ -1,0 +1,159 @@
+package dev.tidemark.server.commit;
+
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.Message.AllocateOids;
+import dev.tidemark.protocol.Message.ControlHello;
+import dev.tidemark.protocol.Message.Finish;
+import dev.tidemark.protocol.Message.OidBlock;
+import dev.tidemark.protocol.Message.OutcomeUnknown;
+import dev.tidemark.protocol.Message.PrimaryReply;
+import dev.tidemark.protocol.Message.PrimaryRequest;
+import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.Message.Vote;
+import dev.tidemark.protocol.transport.Connection;
+import dev.tidemark.protocol.transport.ConnectionHandler;
+import dev.tidemark.protocol.transport.Scheduler;
+import dev.tidemark.server.ServerEnvironment;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A standby's connection to the primary, which it reopens until it is closed. A request is sent at
+ * most once: when the connection breaks, a finish in flight has an unknown outcome. The commit
+ * scheduler owns it.
+ */
+final class PrimaryLink implements PrimaryEndpoint {
+  private static final long RECONNECT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** Barriers are answered at once and sent every second, so a longer silence is a failure. */
+  private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private static final Refused BROKEN =
+      new Refused(ErrorCode.UNAVAILABLE, "The connection to the primary broke");
+
+  private record Forwarded(boolean mayCommit, Consumer<PrimaryReply> reply) {}
+
+  private final String address;
+  private final ServerEnvironment environment;
+  private final Scheduler scheduler;
+  private final Runnable onReady;
+  private @Nullable Attempt attempt;
+  private boolean closed;
+
+  PrimaryLink(String address, CommitContext context, Runnable onReady) {
+    this.address = address;
+    this.environment = context.environment();
+    this.scheduler = context.scheduler();
+    this.onReady = onReady;
+    scheduler.execute(this::connect);
+  }
+
+  @Override
+  public boolean isReady() {
+    return attempt != null && attempt.ready;
+  }
+
+  @Override
+  public void submit(PrimaryRequest request, Consumer<PrimaryReply> reply) {
+    Objects.requireNonNull(attempt).forward(request, reply);
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    if (attempt != null) {
+      attempt.fail();
+    }
+  }
+
+  private void connect() {
+    if (!closed) {
+      attempt = new Attempt();
+      attempt.start();
+    }
+  }
+
+  private final class Attempt implements ConnectionHandler {
+    private final Map<Long, Forwarded> forwarded = new LinkedHashMap<>();
+    private final Connection connection =
+        environment.connector().connect(address, environment.commitScheduler(), this);
+    private long lastRequestId;
+    private long lastReceiveNanos = scheduler.getNanos();
+    private boolean flushScheduled;
+    private boolean ready;
+    private boolean failed;
+
+    /** Only a ready primary answers the probe, so no commit is sent into a dead connection. */
+    void start() {
+      connection.send(0, new ControlHello("server " + environment.memberId()));
+      forward(
+          new AllocateOids(0, 0),
+          reply -> {
+            if (reply instanceof OidBlock) {
+              ready = true;
+              onReady.run();
+            } else {
+              fail();
+            }
+          });
+      checkSilence();
+    }
+
+    void forward(PrimaryRequest request, Consumer<PrimaryReply> reply) {
+      boolean mayCommit =
+          request instanceof Finish || (request instanceof Vote vote && vote.finish());
+      forwarded.put(++lastRequestId, new Forwarded(mayCommit, reply));
+      connection.send(lastRequestId, request);
+      if (!flushScheduled) {
+        flushScheduled = true;
+        scheduler.execute(
+            () -> {
+              flushScheduled = false;
+              connection.flush();
+            });
+      }
+    }
+
+    @Override
+    public void onMessage(long requestId, Message message) {
+      lastReceiveNanos = scheduler.getNanos();
+      if (message instanceof PrimaryReply reply && forwarded.containsKey(requestId)) {
+        Objects.requireNonNull(forwarded.remove(requestId)).reply().accept(reply);
+      } else {
+        fail();
+      }
+    }
+
+    @Override
+    public void onClosed(String reason) {
+      fail();
+    }
+
+    private void checkSilence() {
+      if (scheduler.getNanos() - lastReceiveNanos > SILENCE_TIMEOUT_NANOS) {
+        fail();
+      } else if (!failed) {
+        scheduler.schedule(SILENCE_TIMEOUT_NANOS / 4, this::checkSilence);
+      }
+    }
+
+    void fail() {
+      if (failed) {
+        return;
+      }
+      failed = true;
+      ready = false;
+      connection.close();
+      for (Forwarded request : forwarded.values()) {
+        request.reply().accept(request.mayCommit() ? new OutcomeUnknown() : BROKEN);
+      }
+      forwarded.clear();
+      scheduler.schedule(RECONNECT_NANOS, PrimaryLink.this::connect);
+    }
+  }
+}

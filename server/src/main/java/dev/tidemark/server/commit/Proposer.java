@@ -1,0 +1,190 @@
+package dev.tidemark.server.commit;
+
+import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.Invariant;
+import dev.tidemark.protocol.Write;
+import dev.tidemark.protocol.transport.Scheduler;
+import dev.tidemark.replication.ReplicatedLog;
+import dev.tidemark.server.ServerEnvironment;
+import dev.tidemark.server.state.Command;
+import dev.tidemark.server.state.Entry;
+import dev.tidemark.server.state.EntryCodec;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Packs one term's commands into log entries and assigns TIDs in log order. While the window of
+ * entries in flight is full, commands accumulate and then share an entry: that is group commit. A
+ * large commit adds one part to each entry, so small ones pass it. The commit scheduler owns it.
+ */
+final class Proposer {
+  private static final int MAX_ENTRIES_IN_FLIGHT = 4;
+
+  /** The party that waits for a command. Exactly one method is called, once. */
+  interface Completion {
+    /** {@code tid} is the command's TID; it is 0 if it has none, or if its commit was fenced. */
+    void onApplied(long tid);
+
+    /** The term ended. If {@code appended}, the command may have taken effect. */
+    void onAbandoned(boolean appended);
+  }
+
+  /** A command that is made when its entry is, which is when its TID is known. */
+  private record Queued(Supplier<Command> factory, @Nullable Completion completion) {}
+
+  private record LargeCommit(CommitId commitId, ByteBuffer writes, Completion completion) {}
+
+  private final long term;
+  private final ReplicatedLog log;
+  private final Scheduler scheduler;
+  private final InstantSource clock;
+  private final int maxInlineBytes;
+  private final Queue<Queued> queue = new ArrayDeque<>();
+  private final Queue<LargeCommit> largeCommits = new ArrayDeque<>();
+  private final Queue<List<@Nullable Completion>> entriesInFlight = new ArrayDeque<>();
+  private long nextSequence;
+  private long lastAssignedTid;
+  private boolean flushScheduled;
+
+  Proposer(long term, ServerEnvironment environment, Scheduler scheduler, int maxInlineBytes) {
+    this.term = term;
+    this.log = environment.log();
+    this.clock = environment.clock();
+    this.scheduler = scheduler;
+    this.maxInlineBytes = maxInlineBytes;
+  }
+
+  void proposeEpoch(UUID epochId, Completion completion) {
+    enqueue(() -> new Command.StartEpoch(assignTid(), epochId), completion);
+  }
+
+  /** Sets the TID that commits must exceed, which is known once the epoch is applied. */
+  void continueAfter(long epochTid) {
+    lastAssignedTid = epochTid;
+  }
+
+  void propose(Command command, @Nullable Completion completion) {
+    enqueue(() -> command, completion);
+  }
+
+  void proposeCommit(CommitId commitId, List<Write> writes, Completion completion) {
+    int size = EntryCodec.getSize(writes);
+    if (size <= maxInlineBytes) {
+      enqueue(() -> new Command.Commit(assignTid(), commitId, writes), completion);
+      return;
+    }
+    ByteBuffer encoded = ByteBuffer.allocate(size);
+    EntryCodec.putWrites(encoded, writes);
+    largeCommits.add(new LargeCommit(commitId, encoded.flip(), completion));
+    scheduleFlush();
+  }
+
+  /** Completes the oldest entry in flight; the state machine accepts them only in sequence. */
+  void onEntryApplied(Entry entry, Set<CommitId> rejectedCommits) {
+    long expectedSequence = nextSequence - entriesInFlight.size();
+    Invariant.check(
+        entry.sequence() == expectedSequence,
+        "entries are applied in sequence",
+        entry.sequence(),
+        expectedSequence);
+    List<@Nullable Completion> completions = entriesInFlight.remove();
+    for (int index = 0; index < completions.size(); index++) {
+      Completion completion = completions.get(index);
+      if (completion != null) {
+        completion.onApplied(getAppliedTid(entry.commands().get(index), rejectedCommits));
+      }
+    }
+    flush();
+  }
+
+  void close() {
+    entriesInFlight.stream().flatMap(List::stream).forEach(completion -> abandon(completion, true));
+    queue.forEach(queued -> abandon(queued.completion(), false));
+    largeCommits.forEach(commit -> abandon(commit.completion(), false));
+    entriesInFlight.clear();
+    queue.clear();
+    largeCommits.clear();
+  }
+
+  private static void abandon(@Nullable Completion completion, boolean appended) {
+    if (completion != null) {
+      completion.onAbandoned(appended);
+    }
+  }
+
+  private static long getAppliedTid(Command command, Set<CommitId> rejectedCommits) {
+    return switch (command) {
+      case Command.Commit commit when !rejectedCommits.contains(commit.commitId()) -> commit.tid();
+      case Command.CommitStaged commit when !rejectedCommits.contains(commit.commitId()) ->
+          commit.tid();
+      default -> 0;
+    };
+  }
+
+  private long assignTid() {
+    Instant now = clock.instant();
+    long nowMicros = now.getEpochSecond() * 1_000_000 + now.getNano() / 1000;
+    lastAssignedTid = Math.max(lastAssignedTid + 1, nowMicros);
+    return lastAssignedTid;
+  }
+
+  private void enqueue(Supplier<Command> factory, @Nullable Completion completion) {
+    queue.add(new Queued(factory, completion));
+    scheduleFlush();
+  }
+
+  /** Flushes behind the tasks already submitted, so that their commands share the entry. */
+  private void scheduleFlush() {
+    if (!flushScheduled && entriesInFlight.size() < MAX_ENTRIES_IN_FLIGHT) {
+      flushScheduled = true;
+      scheduler.execute(
+          () -> {
+            flushScheduled = false;
+            flush();
+          });
+    }
+  }
+
+  private void flush() {
+    while (entriesInFlight.size() < MAX_ENTRIES_IN_FLIGHT
+        && !(queue.isEmpty() && largeCommits.isEmpty())) {
+      List<Command> commands = new ArrayList<>();
+      List<@Nullable Completion> completions = new ArrayList<>();
+      for (int size = 0; size < maxInlineBytes && !queue.isEmpty(); ) {
+        Queued queued = queue.remove();
+        commands.add(queued.factory().get());
+        completions.add(queued.completion());
+        size += EntryCodec.getSize(commands.getLast());
+      }
+      addNextPart(commands, completions);
+      entriesInFlight.add(completions);
+      log.append(term, EntryCodec.encode(new Entry(term, nextSequence++, commands)));
+    }
+  }
+
+  /** An entry never starts a commit after ending one, so a checkpoint fits between any two. */
+  private void addNextPart(List<Command> commands, List<@Nullable Completion> completions) {
+    LargeCommit commit = largeCommits.peek();
+    if (commit == null) {
+      return;
+    }
+    byte[] part = new byte[Math.min(commit.writes().remaining(), maxInlineBytes)];
+    commit.writes().get(part);
+    commands.add(new Command.Stage(part));
+    completions.add(null);
+    if (!commit.writes().hasRemaining()) {
+      largeCommits.remove();
+      commands.add(new Command.CommitStaged(assignTid(), commit.commitId()));
+      completions.add(commit.completion());
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package dev.tidemark.server.commit;
+
+import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.Limits;
+import dev.tidemark.protocol.Message.AllocateOids;
+import dev.tidemark.protocol.Message.PrimaryRequest;
+import dev.tidemark.protocol.Message.Reserve;
+import dev.tidemark.protocol.Message.Vote;
+import dev.tidemark.protocol.Write;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** The checks of a request that need no state, made on the thread that received it. */
+final class RequestChecks {
+  /** An envelope adds its header and reference list to an object's bytes. */
+  private static final long ENVELOPE_ALLOWANCE_BYTES = 16L << 20;
+
+  private RequestChecks() {}
+
+  /** Returns what is wrong with {@code request}, or null. */
+  static @Nullable String findError(PrimaryRequest request) {
+    return switch (request) {
+      case Vote vote -> findVoteError(vote);
+      case Reserve reserve when reserve.oids().length > Limits.MAX_REQUEST_OIDS ->
+          "A reservation is limited to " + Limits.MAX_REQUEST_OIDS + " objects";
+      case Reserve reserve when reserve.reservationId() == 0 -> "reservationId must not be 0";
+      case AllocateOids(int count, long minimumOid)
+          when count < 0 || minimumOid < 0 || minimumOid > Limits.MAX_OID ->
+          "Cannot allocate %d OIDs from %d; OIDs range from 0 to %d"
+              .formatted(count, minimumOid, Limits.MAX_OID);
+      default -> null;
+    };
+  }
+
+  private static @Nullable String findVoteError(Vote vote) {
+    long[] checkedOids = vote.checkedOids();
+    if (vote.writes().isEmpty() && checkedOids.length == 0) {
+      return "A vote needs a write or a read check";
+    }
+    if (Math.max(vote.writes().size(), checkedOids.length) > Limits.MAX_COMMIT_OBJECTS) {
+      return "A commit is limited to " + Limits.MAX_COMMIT_OBJECTS + " objects";
+    }
+    if (checkedOids.length != vote.checkedTids().length) {
+      return "checkedOids and checkedTids differ in length";
+    }
+    long[] writtenOids = getWrittenOids(vote);
+    if (!isAscending(writtenOids) || !isAscending(checkedOids)) {
+      return "The OIDs of a vote must ascend strictly, from 0 to " + Limits.MAX_OID;
+    }
+    long commitBytes = 0;
+    for (Write write : vote.writes()) {
+      if (Arrays.binarySearch(checkedOids, write.oid()) >= 0) {
+        return "Object " + write.oid() + " is both written and checked";
+      }
+      byte[] envelope = write.envelope();
+      if (envelope == null) {
+        continue;
+      }
+      if (envelope.length > Limits.MAX_OBJECT_BYTES + ENVELOPE_ALLOWANCE_BYTES) {
+        return "Object " + write.oid() + " exceeds " + Limits.MAX_OBJECT_BYTES + " bytes";
+      }
+      if (!Envelope.isIntact(envelope)) {
+        return "Object " + write.oid() + " fails its checksum";
+      }
+      commitBytes += envelope.length;
+    }
+    return commitBytes > Limits.MAX_COMMIT_BYTES + ENVELOPE_ALLOWANCE_BYTES
+        ? "A commit is limited to " + Limits.MAX_COMMIT_BYTES + " bytes"
+        : null;
+  }
+
+  static long[] getWrittenOids(Vote vote) {
+    long[] oids = new long[vote.writes().size()];
+    Arrays.setAll(oids, index -> vote.writes().get(index).oid());
+    return oids;
+  }
+
+  private static boolean isAscending(long[] oids) {
+    long previousOid = -1;
+    for (long oid : oids) {
+      if (oid <= previousOid) {
+        return false;
+      }
+      previousOid = oid;
+    }
+    return previousOid <= Limits.MAX_OID;
+  }
+}

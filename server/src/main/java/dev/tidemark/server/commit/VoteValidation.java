@@ -1,0 +1,83 @@
+package dev.tidemark.server.commit;
+
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.Limits;
+import dev.tidemark.protocol.Message.Conflict;
+import dev.tidemark.protocol.Message.PrimaryReply;
+import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.Message.Vote;
+import dev.tidemark.protocol.Write;
+import dev.tidemark.server.state.ReplicatedState;
+import dev.tidemark.storage.ObjectStore;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares one vote with the store while its locks are held. It trusts no claim of the client's
+ * cache, so even a faulty cache cannot get a stale object written back (P4).
+ */
+final class VoteValidation {
+  private final Vote vote;
+  private final ObjectStore store;
+  private final LongArrayList conflictOids = new LongArrayList();
+  private final LongArrayList conflictTids = new LongArrayList();
+  private long winnerTid;
+  private boolean cacheFault;
+
+  private VoteValidation(Vote vote, ObjectStore store) {
+    this.vote = vote;
+    this.store = store;
+  }
+
+  /** Returns the {@link Conflict} or {@link Refused} that rejects {@code vote}, or null. */
+  static @Nullable PrimaryReply findRejection(Vote vote, ObjectStore store, ReplicatedState state) {
+    Refused tooOld = state.findSnapshotError(vote.snapshotTid());
+    return tooOld != null ? tooOld : new VoteValidation(vote, store).validate(state);
+  }
+
+  private @Nullable PrimaryReply validate(ReplicatedState state) {
+    Refused refusal = null;
+    for (Write write : vote.writes()) {
+      long oid = write.oid();
+      if (oid >= state.getNextOid()) {
+        return new Refused(ErrorCode.INVALID_REQUEST, "OID " + oid + " was never allocated");
+      }
+      long currentTid = store.getCurrentTid(oid);
+      compareRead(oid, write.readTid(), Math.abs(currentTid));
+      if (currentTid < 0) {
+        refusal =
+            new Refused(
+                ErrorCode.OBJECT_DELETED, "Object " + oid + " was deleted at TID " + -currentTid);
+      }
+    }
+    for (int index = 0; index < vote.checkedOids().length; index++) {
+      long oid = vote.checkedOids()[index];
+      compareRead(oid, vote.checkedTids()[index], Math.abs(store.getCurrentTid(oid)));
+    }
+    // A deposed primary may lack commits that the client has seen; that proves no fault.
+    cacheFault &= vote.snapshotTid() <= state.getLastTid();
+    return conflictOids.isEmpty()
+        ? refusal
+        : new Conflict(
+            conflictOids.toLongArray(), conflictTids.toLongArray(), cacheFault, winnerTid);
+  }
+
+  private void compareRead(long oid, long readTid, long currentTid) {
+    boolean current;
+    if (readTid == Write.CREATE) {
+      current = currentTid == 0;
+    } else if (readTid == Write.BLIND) {
+      current = currentTid <= vote.snapshotTid();
+    } else {
+      current = currentTid == readTid;
+      cacheFault |= !current && currentTid <= vote.snapshotTid();
+    }
+    if (!current) {
+      winnerTid = Math.max(winnerTid, currentTid);
+      if (conflictOids.size() < Limits.MAX_REQUEST_OIDS) {
+        conflictOids.add(oid);
+        conflictTids.add(currentTid);
+      }
+    }
+  }
+}

@@ -1,0 +1,205 @@
+package dev.tidemark.server.commit;
+
+import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.Message.Conflict;
+import dev.tidemark.protocol.Message.OutcomeUnknown;
+import dev.tidemark.protocol.Message.PrimaryReply;
+import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.Message.Reserve;
+import dev.tidemark.protocol.Message.Saved;
+import dev.tidemark.protocol.Message.Vote;
+import dev.tidemark.protocol.Message.Voted;
+import dev.tidemark.server.state.Command;
+import dev.tidemark.server.state.EntryCodec;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Takes each commit of one term through vote and finish. The commit scheduler owns it.
+ *
+ * <pre>
+ * waiting for locks -&gt; validated -&gt; granted -&gt; finishing -&gt; applied
+ *                        |             |
+ *                        rejected      aborted or expired
+ * </pre>
+ *
+ * <p>A finishing commit keeps its locks until it is applied. A validation therefore always finds
+ * the real current TIDs of its objects in the store, however many commits are in flight.
+ */
+final class Votes {
+  private final Map<CommitId, PendingCommit> commits = new LinkedHashMap<>();
+  private final LockTable lockTable = new LockTable();
+  private final Reservations reservations;
+  private final CommitContext context;
+  private final Proposer proposer;
+  private long grantedBytes;
+
+  Votes(CommitContext context, Proposer proposer) {
+    this.context = context;
+    this.proposer = proposer;
+    this.reservations =
+        new Reservations(
+            lockTable,
+            context.scheduler(),
+            context.settings().reservationTimeout(),
+            () -> context.state().get().getLastTid());
+  }
+
+  void reserve(Reserve request, Consumer<PrimaryReply> reply) {
+    reservations.reserve(request, reply);
+  }
+
+  void vote(Vote vote, Consumer<PrimaryReply> reply) {
+    if (commits.containsKey(vote.commitId())) {
+      reply.accept(new OutcomeUnknown());
+      return;
+    }
+    LockTable.Request reserved = reservations.take(vote.reservationId());
+    long ticket = reserved == null ? lockTable.issueTicket() : reserved.getTicket();
+    PendingCommit commit = new PendingCommit(vote, ticket, reply);
+    commits.put(vote.commitId(), commit);
+    if (reserved == null) {
+      lockTable.acquire(commit.locks);
+    } else {
+      lockTable.replace(reserved, commit.locks);
+    }
+  }
+
+  void finish(CommitId commitId, Consumer<PrimaryReply> reply) {
+    PendingCommit commit = commits.get(commitId);
+    if (commit == null) {
+      reply.accept(
+          new Refused(
+              ErrorCode.VOTE_EXPIRED,
+              "The vote expired after %d ms, or its primary was replaced"
+                  .formatted(context.settings().voteTimeout().toMillis())));
+    } else if (commit.leaveGranted()) {
+      commit.reply = reply;
+      commit.finish();
+    } else {
+      reply.accept(new OutcomeUnknown());
+    }
+  }
+
+  /** Releases a granted vote. A commit in any other stage is left to end by itself. */
+  void abort(CommitId commitId) {
+    PendingCommit commit = commits.get(commitId);
+    if (commit != null && commit.leaveGranted()) {
+      commit.release();
+    }
+  }
+
+  /** Refuses the waiting requests. The proposer answers the finishing commits. */
+  void close(Refused refusal) {
+    reservations.close(refusal);
+    for (PendingCommit commit : commits.values()) {
+      if (commit.stage == Stage.WAITING) {
+        commit.reply.accept(refusal);
+      }
+    }
+    commits.clear();
+  }
+
+  private enum Stage {
+    WAITING,
+    GRANTED,
+    FINISHING
+  }
+
+  private final class PendingCommit implements Proposer.Completion {
+    final Vote vote;
+    final LockTable.Request locks;
+    Consumer<PrimaryReply> reply;
+    Stage stage = Stage.WAITING;
+
+    PendingCommit(Vote vote, long ticket, Consumer<PrimaryReply> reply) {
+      this.vote = vote;
+      this.reply = reply;
+      this.locks =
+          new LockTable.Request(
+              ticket, RequestChecks.getWrittenOids(vote), vote.checkedOids(), this::validate);
+    }
+
+    private void validate() {
+      PrimaryReply rejection =
+          VoteValidation.findRejection(vote, context.environment().store(), context.state().get());
+      if (rejection instanceof Conflict conflict) {
+        context.counters().conflicts.increment();
+        context.counters().cacheFaults.add(conflict.cacheFault() ? 1 : 0);
+        context.conflicts().recordConflict(conflict, vote.label());
+      }
+      if (rejection != null) {
+        end(rejection);
+      } else if (vote.finish()) {
+        finish();
+      } else {
+        grant();
+      }
+    }
+
+    /** A granted vote has no open request, so the router's limit no longer counts its bytes. */
+    private void grant() {
+      if (grantedBytes > PrimaryRouter.MAX_PENDING_BYTES) {
+        end(new Refused(ErrorCode.OVERLOADED, "Unfinished votes hold " + grantedBytes + " bytes"));
+        return;
+      }
+      stage = Stage.GRANTED;
+      grantedBytes += EntryCodec.getSize(vote.writes());
+      expireLater(vote.commitId());
+      reply.accept(new Voted());
+    }
+
+    boolean leaveGranted() {
+      if (stage != Stage.GRANTED) {
+        return false;
+      }
+      stage = Stage.FINISHING;
+      grantedBytes -= EntryCodec.getSize(vote.writes());
+      return true;
+    }
+
+    void finish() {
+      stage = Stage.FINISHING;
+      if (vote.writes().isEmpty()) {
+        // Read checks alone change nothing, but they hold only if this is still the primary.
+        proposer.propose(new Command.Confirm(-1, 0), this);
+      } else {
+        proposer.proposeCommit(vote.commitId(), vote.writes(), this);
+      }
+    }
+
+    @Override
+    public void onApplied(long tid) {
+      if (vote.writes().isEmpty()) {
+        end(new Saved(context.state().get().getLastTid()));
+      } else if (tid == 0) {
+        end(new Refused(ErrorCode.NOT_SAVED, "The commit ID was fenced or had expired"));
+      } else {
+        context.conflicts().recordCommit(tid, vote.label());
+        end(new Saved(tid));
+      }
+    }
+
+    @Override
+    public void onAbandoned(boolean appended) {
+      reply.accept(appended ? new OutcomeUnknown() : CommitCoordinator.DEPOSED);
+    }
+
+    private void end(PrimaryReply outcome) {
+      reply.accept(outcome);
+      release();
+    }
+
+    void release() {
+      commits.remove(vote.commitId());
+      lockTable.release(locks);
+    }
+  }
+
+  /** The timer holds only the ID, so that a finished commit's bytes are freed at once. */
+  private void expireLater(CommitId commitId) {
+    context.scheduler().schedule(context.settings().voteTimeout().toNanos(), () -> abort(commitId));
+  }
+}

@@ -1,0 +1,110 @@
+package dev.tidemark.server.session;
+
+import dev.tidemark.protocol.transport.Scheduler;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+
+/**
+ * Confirms that this server is current, for handshakes and leases (P6). A round sends a fresh nonce
+ * through the replicated log; when this server applies it, it has applied every commit that was
+ * saved before the round began. A deposed primary or an isolated standby completes no round, and no
+ * clock is involved. One round serves every request made before it began.
+ *
+ * <p>Any thread may call it. Rounds start on the commit scheduler.
+ */
+public final class Barriers {
+  private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** Rounds also carry this server's pins and disk state, so they never stop. */
+  private static final long IDLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Longer than an election, and short enough that clients move before their leases end. */
+  private static final long STALL_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+  /** Rounds up to {@code round} are complete, and covered by the commits up to {@code tid}. */
+  record Confirmation(long round, long tid) {}
+
+  private final Scheduler scheduler;
+  private final long nonceBase;
+  private final LongConsumer sender;
+  private volatile Confirmation confirmation = new Confirmation(0, 0);
+  private long startedRound;
+  private long requestedRound;
+  private long lastStartNanos;
+  private long waitingSinceNanos;
+  private boolean startScheduled;
+
+  /** {@code sender} submits a barrier with the given nonce; {@code nonceBase} is random. */
+  public Barriers(Scheduler scheduler, long nonceBase, LongConsumer sender) {
+    this.scheduler = scheduler;
+    this.nonceBase = nonceBase;
+    this.sender = sender;
+  }
+
+  public void start() {
+    request(true);
+    scheduler.schedule(ROUND_INTERVAL_NANOS, this::tick);
+  }
+
+  /** Returns the round whose completion covers every commit saved before this call. */
+  public synchronized long request(boolean urgent) {
+    requestedRound = startedRound + 1;
+    if (urgent && !startScheduled) {
+      startScheduled = true;
+      scheduler.execute(this::startRound);
+    }
+    return requestedRound;
+  }
+
+  /** Returns whether {@code nonce} belongs to an incomplete round of this process. */
+  public synchronized boolean isOpenRound(long nonce) {
+    long round = nonce - nonceBase;
+    return round > confirmation.round() && round <= startedRound;
+  }
+
+  /** Completes the open round whose nonce was applied, and all earlier ones. */
+  public synchronized void complete(long nonce, long lastTid) {
+    confirmation = new Confirmation(nonce - nonceBase, lastTid);
+    waitingSinceNanos = scheduler.getNanos();
+  }
+
+  Confirmation getConfirmation() {
+    return confirmation;
+  }
+
+  /** Returns whether rounds have stopped completing, so that clients should use another server. */
+  public synchronized boolean isStalled() {
+    return startedRound > confirmation.round()
+        && scheduler.getNanos() - waitingSinceNanos > STALL_TIMEOUT_NANOS;
+  }
+
+  public boolean isCurrent() {
+    return confirmation.round() > 0 && !isStalled();
+  }
+
+  private void tick() {
+    if (isRoundDue()) {
+      startRound();
+    }
+    scheduler.schedule(ROUND_INTERVAL_NANOS, this::tick);
+  }
+
+  /** A lost round is not resent: the next one replaces it. */
+  private synchronized boolean isRoundDue() {
+    return Math.max(requestedRound, startedRound) > confirmation.round()
+        || scheduler.getNanos() - lastStartNanos >= IDLE_INTERVAL_NANOS;
+  }
+
+  private void startRound() {
+    long round;
+    synchronized (this) {
+      startScheduled = false;
+      lastStartNanos = scheduler.getNanos();
+      if (startedRound == confirmation.round()) {
+        waitingSinceNanos = lastStartNanos;
+      }
+      round = ++startedRound;
+    }
+    sender.accept(nonceBase + round);
+  }
+}

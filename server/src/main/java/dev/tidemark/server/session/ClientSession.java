@@ -1,0 +1,263 @@
+package dev.tidemark.server.session;
+
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.HistoryPosition;
+import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.Message.AllocateOids;
+import dev.tidemark.protocol.Message.Audit;
+import dev.tidemark.protocol.Message.Barrier;
+import dev.tidemark.protocol.Message.Changes;
+import dev.tidemark.protocol.Message.Hello;
+import dev.tidemark.protocol.Message.Invalidations;
+import dev.tidemark.protocol.Message.KeepAlive;
+import dev.tidemark.protocol.Message.Load;
+import dev.tidemark.protocol.Message.Ping;
+import dev.tidemark.protocol.Message.Pong;
+import dev.tidemark.protocol.Message.PrimaryReply;
+import dev.tidemark.protocol.Message.PrimaryRequest;
+import dev.tidemark.protocol.Message.ReadChanges;
+import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.Message.Verdict;
+import dev.tidemark.protocol.Message.Vote;
+import dev.tidemark.protocol.Message.Welcome;
+import dev.tidemark.protocol.transport.Connection;
+import dev.tidemark.protocol.transport.Role;
+import dev.tidemark.replication.Member;
+import dev.tidemark.server.state.ReplicatedState;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves one client: its handshake, invalidation stream, lease, loads and commits.
+ *
+ * <p>The handshake waits for a barrier, so that only a current server judges a cache. The {@link
+ * #cursor} exists from then on.
+ */
+final class ClientSession extends Session {
+  private static final int MAX_OPEN_REQUESTS = 1024;
+
+  /** A write costs far more than its bytes, so load replies take pending invalidations along. */
+  private static final long PIGGYBACK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
+  /** Such a client is gone or stopped. If it returns, it reconnects and misses nothing. */
+  private static final long IDLE_TIMEOUT_NANOS = TimeUnit.HOURS.toNanos(1);
+
+  private static final int MAX_PENDING_PINGS = 64;
+
+  private record PendingPing(long round, long sendNanos) {}
+
+  private final SessionGroup group;
+  private final Hello hello;
+  private final long helloRound;
+  private final Deque<PendingPing> pings = new ArrayDeque<>();
+  private @Nullable InvalidationCursor cursor;
+  private Ping lastPing = new Ping(0, 0, Long.MAX_VALUE, false);
+  private long lastPingNanos;
+  private long lastStreamNanos;
+  private long waitingSinceNanos;
+
+  ClientSession(Connection connection, SessionContext context, SessionGroup group, Hello hello) {
+    super(connection, context, MAX_OPEN_REQUESTS);
+    this.group = group;
+    this.hello = hello;
+    this.helloRound = context.barriers().request(true);
+    this.lastPingNanos = getNanos();
+    this.lastStreamNanos = lastPingNanos;
+    this.waitingSinceNanos = lastPingNanos;
+  }
+
+  @Override
+  public void onMessage(long requestId, Message message) {
+    InvalidationCursor stream = cursor;
+    if (message instanceof Ping ping) {
+      onPing(ping);
+    } else if (stream == null) {
+      closeOnUnexpected(message);
+    } else {
+      onRequest(requestId, message, stream.getSentTid());
+    }
+  }
+
+  private void onRequest(long requestId, Message message, long sentTid) {
+    switch (message) {
+      case Load load -> loads.add(requestId, load, sentTid);
+      case Audit audit ->
+          answerOn(
+              context.loadExecutor(),
+              requestId,
+              () -> CacheAudit.run(audit, hello.clientName(), context, sentTid));
+      case ReadChanges(long afterTid) ->
+          answerOn(context.catchUpExecutor(), requestId, () -> readChanges(afterTid));
+      case Barrier _ -> closeOnUnexpected(message);
+      case Vote vote when vote.snapshotTid() > sentTid || vote.commitId().baseTid() > sentTid ->
+          connection.send(
+              requestId,
+              new Refused(ErrorCode.INVALID_REQUEST, "The vote names a TID above " + sentTid));
+      case PrimaryRequest request -> {
+        boolean readOnly = request.equals(new AllocateOids(0, 0));
+        if (checkRole(requestId, readOnly ? Role.READ : Role.WRITE)) {
+          context.router().submit(request, openRequest(requestId));
+        }
+      }
+      default -> closeOnUnexpected(message);
+    }
+  }
+
+  private void answerOn(Executor executor, long requestId, Supplier<Message> task) {
+    Consumer<Message> reply = openRequest(requestId);
+    executor.execute(() -> reply.accept(task.get()));
+  }
+
+  private Message readChanges(long afterTid) {
+    for (Message message : context.catchUpReader().read(afterTid, false)) {
+      if (message instanceof Invalidations batch) {
+        return new Changes(batch);
+      }
+    }
+    return new Refused(
+        ErrorCode.CHANGES_EXPIRED, "The changes after TID " + afterTid + " are not retained");
+  }
+
+  private void onPing(Ping ping) {
+    lastPing = ping;
+    lastPingNanos = getNanos();
+    // The first pong ends a client's outage, so it is always urgent.
+    long round = context.barriers().request(ping.urgent() || cursor == null);
+    if (pings.isEmpty() && cursor != null) {
+      waitingSinceNanos = lastPingNanos;
+    } else if (!pings.isEmpty()
+        && (pings.getLast().round() == round || pings.size() == MAX_PENDING_PINGS)) {
+      pings.removeLast();
+    }
+    pings.add(new PendingPing(round, ping.sendNanos()));
+    group.awaitBarrier(this);
+  }
+
+  /** Answers what the confirmation covers, and returns whether anything still waits for one. */
+  boolean onConfirmed(Barriers.Confirmation confirmation) {
+    long awaitedRound = cursor == null || pings.isEmpty() ? helloRound : pings.getFirst().round();
+    if (confirmation.round() < awaitedRound) {
+      return true;
+    }
+    InvalidationCursor stream = cursor == null ? welcome() : cursor;
+    PendingPing answered = null;
+    while (!pings.isEmpty() && pings.getFirst().round() <= confirmation.round()) {
+      answered = pings.removeFirst();
+    }
+    if (answered != null) {
+      stream.sendAfter(confirmation.tid(), 0, new Pong(answered.sendNanos()));
+      waitingSinceNanos = getNanos();
+    }
+    flushStream();
+    return !pings.isEmpty();
+  }
+
+  private InvalidationCursor welcome() {
+    long lastTid = context.tail().getLastTid();
+    ReplicatedState state = context.state().get();
+    HistoryPosition position = hello.position();
+    Verdict verdict = position == null ? Verdict.RESET : state.verifyCache(position);
+    if (position != null
+        && verdict == Verdict.RESUME
+        && !context.catchUpReader().canResumeFrom(position.tid())) {
+      verdict = Verdict.RESET;
+    }
+    if (position == null || verdict != Verdict.RESUME) {
+      position = state.getHistoryPosition(lastTid);
+    }
+    List<String> addresses =
+        context.environment().log().getMembers().stream().map(Member::clientAddress).toList();
+    connection.send(0, new Welcome(verdict, position, addresses));
+    cursor = new InvalidationCursor(connection, context, position.tid(), this::flushStream);
+    return cursor;
+  }
+
+  /** Keeps a client that waits for a barrier from taking this server for dead. */
+  void sendKeepAliveIfWaiting(long delayNanos) {
+    if (getNanos() - waitingSinceNanos >= delayNanos && connection.isOrderedWritable()) {
+      connection.send(0, new KeepAlive());
+      connection.flush();
+    }
+  }
+
+  /** Sends pending invalidations, or returns false if it sent some within {@code recentNanos}. */
+  boolean fanOut(long lastTid, long recentNanos) {
+    if (cursor == null || cursor.getSentTid() >= lastTid) {
+      return true;
+    }
+    if (getNanos() - lastStreamNanos < recentNanos) {
+      return false;
+    }
+    flushStream();
+    return true;
+  }
+
+  private void flushStream() {
+    lastStreamNanos = getNanos() - PIGGYBACK_INTERVAL_NANOS;
+    flush();
+  }
+
+  @Override
+  int advance() {
+    InvalidationCursor stream = cursor;
+    if (stream == null) {
+      return 0;
+    }
+    long nowNanos = getNanos();
+    if (stream.getDeferredCount() > 0
+        || stream.isBlocked()
+        || nowNanos - lastStreamNanos >= PIGGYBACK_INTERVAL_NANOS) {
+      lastStreamNanos = nowNanos;
+      stream.advance();
+    }
+    if (stream.isExpired()) {
+      close(ErrorCode.CHANGES_EXPIRED, "No changes after TID " + stream.getSentTid() + " remain");
+    } else if (stream.getDeferredCount() > 0 && !stream.isBlocked()) {
+      group.awaitPublication(this, stream.getSentTid());
+    }
+    return stream.getDeferredCount();
+  }
+
+  @Override
+  void sendReply(long requestId, Message reply) {
+    if (cursor != null && reply instanceof PrimaryReply outcome && outcome.requiredTid() > 0) {
+      cursor.sendAfter(outcome.requiredTid(), requestId, reply);
+    } else {
+      connection.send(requestId, reply);
+    }
+  }
+
+  /** Returns the snapshot that this client pins, or {@code Long.MAX_VALUE}. */
+  long getPinnedTid() {
+    boolean recent = getNanos() - lastPingNanos <= context.settings().pinGrace().toNanos();
+    return recent ? lastPing.oldestSnapshotTid() : Long.MAX_VALUE;
+  }
+
+  boolean isIdleTooLong() {
+    return getNanos() - lastPingNanos > IDLE_TIMEOUT_NANOS;
+  }
+
+  /** Returns the TID after which this client needs exact invalidations. */
+  long getNeededTid() {
+    return cursor == null ? Long.MAX_VALUE : cursor.getSentTid();
+  }
+
+  ClientStatus getStatus() {
+    return new ClientStatus(
+        hello.clientName(),
+        connection.getRemoteAddress(),
+        cursor == null ? 0 : cursor.getSentTid(),
+        lastPing.watermark(),
+        Math.min(lastPing.oldestSnapshotTid(), lastPing.watermark()));
+  }
+
+  private long getNanos() {
+    return connection.getScheduler().getNanos();
+  }
+}

@@ -1,0 +1,10 @@
+package dev.tidemark.server.session;
+
+/**
+ * One connected client.
+ *
+ * @param sentTid the last invalidation written to its socket
+ * @param watermark the last one that it reported as applied
+ */
+public record ClientStatus(
+    String name, String address, long sentTid, long watermark, long oldestSnapshotTid) {}

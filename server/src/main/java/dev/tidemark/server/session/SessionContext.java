@@ -1,0 +1,25 @@
+package dev.tidemark.server.session;
+
+import dev.tidemark.server.ServerCounters;
+import dev.tidemark.server.ServerEnvironment;
+import dev.tidemark.server.ServerSettings;
+import dev.tidemark.server.commit.PrimaryRouter;
+import dev.tidemark.server.state.ChangeTail;
+import dev.tidemark.server.state.ReplicatedState;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/** What all the sessions of a server share. Every part is thread-safe. */
+public record SessionContext(
+    ServerSettings settings,
+    ServerEnvironment environment,
+    Executor loadExecutor,
+    Executor catchUpExecutor,
+    Supplier<ReplicatedState> state,
+    ChangeTail tail,
+    CatchUpReader catchUpReader,
+    Barriers barriers,
+    PrimaryRouter router,
+    BooleanSupplier draining,
+    ServerCounters counters) {}

@@ -1,0 +1,256 @@
+package dev.tidemark.server.session;
+
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.Message.ControlHello;
+import dev.tidemark.protocol.Message.Hello;
+import dev.tidemark.protocol.transport.Connection;
+import dev.tidemark.protocol.transport.ConnectionHandler;
+import dev.tidemark.protocol.transport.Scheduler;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sessions of one event loop, which owns it, and their fan-out. A socket write costs about 10
+ * microseconds, so invalidations are coalesced for longer the more clients there are. Only a reply
+ * that waits for a commit wakes the loop at once.
+ */
+public final class SessionGroup {
+  private static final long FAN_OUT_DELAY_PER_CLIENT_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final long HELLO_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final Scheduler scheduler;
+  private final SessionContext context;
+  private final Set<Handler> handlers = new LinkedHashSet<>();
+  private final Set<ClientSession> clients = new LinkedHashSet<>();
+  private final Set<ClientSession> awaitingBarrier = new LinkedHashSet<>();
+  private final Set<ClientSession> awaitingPublication = new LinkedHashSet<>();
+
+  /** Whether the next publication must wake this loop. */
+  private final AtomicBoolean listening = new AtomicBoolean(true);
+
+  private boolean fanOutScheduled;
+  private long lastFanOutNanos;
+  private boolean closed;
+  private volatile long pinnedTid = Long.MAX_VALUE;
+  private volatile long neededTid = Long.MAX_VALUE;
+  private volatile int clientCount;
+
+  public SessionGroup(Scheduler scheduler, SessionContext context) {
+    this.scheduler = scheduler;
+    this.context = context;
+    this.lastFanOutNanos = scheduler.getNanos();
+    scheduler.schedule(TICK_NANOS, this::tick);
+  }
+
+  /** Call it on the group's scheduler. */
+  public ConnectionHandler accept(Connection connection) {
+    Handler handler = new Handler(connection);
+    handlers.add(handler);
+    return handler;
+  }
+
+  // The remaining public methods are for any thread.
+
+  public void onPublished() {
+    if (listening.get() && listening.compareAndSet(true, false)) {
+      scheduler.execute(this::servePublication);
+    }
+  }
+
+  public void onConfirmed() {
+    scheduler.execute(this::serveConfirmation);
+  }
+
+  /** Returns the oldest snapshot that these clients pin, or {@code Long.MAX_VALUE}. */
+  public long getPinnedTid() {
+    return pinnedTid;
+  }
+
+  /** Returns the TID after which these clients need exact invalidations. */
+  public long getNeededTid() {
+    return neededTid;
+  }
+
+  public int getClientCount() {
+    return clientCount;
+  }
+
+  public CompletableFuture<List<ClientStatus>> getClients() {
+    return CompletableFuture.supplyAsync(
+        () -> clients.stream().map(ClientSession::getStatus).toList(), scheduler);
+  }
+
+  public void close() {
+    scheduler.execute(
+        () -> {
+          closed = true;
+          List.copyOf(handlers).forEach(handler -> handler.refuse("The server is stopping"));
+        });
+  }
+
+  void awaitBarrier(ClientSession client) {
+    awaitingBarrier.add(client);
+  }
+
+  /** Flushes {@code client} again once a commit after {@code sentTid} is published. */
+  void awaitPublication(ClientSession client, long sentTid) {
+    awaitingPublication.add(client);
+    listenAfter(sentTid);
+  }
+
+  private void listenAfter(long seenTid) {
+    listening.set(true);
+    if (context.tail().getLastTid() > seenTid) {
+      onPublished();
+    }
+  }
+
+  private void servePublication() {
+    List<ClientSession> waiting = List.copyOf(awaitingPublication);
+    awaitingPublication.clear();
+    waiting.forEach(ClientSession::flush);
+    scheduleFanOut();
+  }
+
+  private void serveConfirmation() {
+    Barriers.Confirmation confirmation = context.barriers().getConfirmation();
+    awaitingBarrier.removeIf(client -> !client.onConfirmed(confirmation));
+  }
+
+  private long getFanOutDelayNanos() {
+    return Math.min(
+        clients.size() * FAN_OUT_DELAY_PER_CLIENT_NANOS,
+        context.settings().maxFanOutDelay().toNanos());
+  }
+
+  private void scheduleFanOut() {
+    if (!fanOutScheduled) {
+      fanOutScheduled = true;
+      long dueNanos = lastFanOutNanos + getFanOutDelayNanos();
+      scheduler.schedule(Math.max(0, dueNanos - scheduler.getNanos()), this::fanOut);
+    }
+  }
+
+  private void fanOut() {
+    fanOutScheduled = false;
+    lastFanOutNanos = scheduler.getNanos();
+    long lastTid = context.tail().getLastTid();
+    long recentNanos = getFanOutDelayNanos() / 2;
+    boolean complete = true;
+    for (ClientSession client : clients) {
+      complete &= client.fanOut(lastTid, recentNanos);
+    }
+    if (complete) {
+      listenAfter(lastTid);
+    } else {
+      scheduleFanOut();
+    }
+  }
+
+  private void tick() {
+    if (closed) {
+      return;
+    }
+    String unavailability = findUnavailability();
+    for (Handler handler : List.copyOf(handlers)) {
+      if (handler.session instanceof ClientSession client) {
+        if (unavailability != null) {
+          handler.refuse(unavailability);
+        } else if (client.isIdleTooLong()) {
+          handler.refuse("The client sent no ping for an hour");
+        }
+      } else if (handler.session == null
+          && scheduler.getNanos() - handler.acceptNanos > HELLO_TIMEOUT_NANOS) {
+        handler.refuse("The connection sent no hello");
+      }
+    }
+    awaitingBarrier.forEach(client -> client.sendKeepAliveIfWaiting(TICK_NANOS / 2));
+    pinnedTid =
+        clients.stream().mapToLong(ClientSession::getPinnedTid).min().orElse(Long.MAX_VALUE);
+    neededTid =
+        clients.stream().mapToLong(ClientSession::getNeededTid).min().orElse(Long.MAX_VALUE);
+    clientCount = clients.size();
+    scheduler.schedule(TICK_NANOS, this::tick);
+  }
+
+  private @Nullable String findUnavailability() {
+    if (closed || context.draining().getAsBoolean()) {
+      return "The server is draining";
+    }
+    return context.barriers().isStalled() ? "The server cannot confirm that it is current" : null;
+  }
+
+  /** Waits for a connection's first message, which selects the kind of session. */
+  private final class Handler implements ConnectionHandler {
+    final Connection connection;
+    final long acceptNanos = scheduler.getNanos();
+    @Nullable Session session;
+
+    Handler(Connection connection) {
+      this.connection = connection;
+    }
+
+    @Override
+    public void onMessage(long requestId, Message message) {
+      if (session != null) {
+        session.onMessage(requestId, message);
+      } else if (message instanceof Hello hello) {
+        startClientSession(hello);
+      } else if (message instanceof ControlHello && !closed) {
+        session = new ControlSession(connection, context);
+      } else {
+        Session.close(connection, ErrorCode.MALFORMED_FRAME, "The first message must be a hello");
+      }
+    }
+
+    private void startClientSession(Hello hello) {
+      String unavailability = findUnavailability();
+      if (unavailability != null) {
+        refuse(unavailability);
+        return;
+      }
+      ClientSession client = new ClientSession(connection, context, SessionGroup.this, hello);
+      session = client;
+      clients.add(client);
+      awaitingBarrier.add(client);
+    }
+
+    void refuse(String reason) {
+      Session.close(connection, ErrorCode.UNAVAILABLE, reason);
+    }
+
+    @Override
+    public void onReadComplete() {
+      if (session != null) {
+        session.onReadComplete();
+      }
+    }
+
+    @Override
+    public void onWritable() {
+      if (session != null) {
+        session.onWritable();
+      }
+    }
+
+    @Override
+    public void onClosed(String reason) {
+      handlers.remove(this);
+      if (session != null) {
+        session.onClosed(reason);
+      }
+      if (session instanceof ClientSession client) {
+        clients.remove(client);
+        awaitingBarrier.remove(client);
+        awaitingPublication.remove(client);
+      }
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package dev.tidemark.server.state;
+
+import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.Write;
+import java.util.List;
+import java.util.UUID;
+
+/** One change to the replicated state. A log entry holds several. */
+public sealed interface Command {
+  /** The first command of every term. Its TID is the lowest unused one from {@code minimumTid}. */
+  record StartEpoch(long minimumTid, UUID epochId) implements Command {}
+
+  /** A commit; {@code writes} are in ascending OID order. */
+  record Commit(long tid, CommitId commitId, List<Write> writes) implements Command {}
+
+  /** The next part of the encoded writes of a commit that is too large for one entry. */
+  record Stage(byte[] part) implements Command {}
+
+  /** A commit whose writes are the parts staged since the last such command of this term. */
+  record CommitStaged(long tid, CommitId commitId) implements Command {}
+
+  /** Prevents {@code commitId} from committing later. */
+  record Fence(CommitId commitId) implements Command {}
+
+  record IssueOids(long nextOid) implements Command {}
+
+  /** Changes nothing; tells the server that chose {@code nonce} that it is current. */
+  record Confirm(int memberId, long nonce) implements Command {}
+
+  /** Advances the database's age, and the floors that follow from it. */
+  record Tick(long elapsedMillis, long horizonTid, long commitFloorTid) implements Command {}
+}

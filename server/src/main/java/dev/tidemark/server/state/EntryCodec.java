@@ -1,0 +1,159 @@
+package dev.tidemark.server.state;
+
+import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.Invariant;
+import dev.tidemark.protocol.Write;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * The logged form of an {@link Entry}. The log checksums it.
+ *
+ * <pre>
+ * entry:   version:1  term:8  sequence:8  (type:1 fields) ...
+ * writes:  count:4  (oid:8  length:4, or -1 for a delete  envelope) ...
+ * </pre>
+ */
+public final class EntryCodec {
+  private static final byte VERSION = 1;
+  private static final int HEADER_BYTES = 17;
+  private static final int COMMIT_ID_BYTES = 24;
+
+  private static final byte START_EPOCH = 1;
+  private static final byte COMMIT = 2;
+  private static final byte STAGE = 3;
+  private static final byte COMMIT_STAGED = 4;
+  private static final byte FENCE = 5;
+  private static final byte ISSUE_OIDS = 6;
+  private static final byte CONFIRM = 7;
+  private static final byte TICK = 8;
+
+  private EntryCodec() {}
+
+  public static byte[] encode(Entry entry) {
+    int size = HEADER_BYTES;
+    for (Command command : entry.commands()) {
+      size += getSize(command);
+    }
+    ByteBuffer out = ByteBuffer.allocate(size);
+    out.put(VERSION).putLong(entry.term()).putLong(entry.sequence());
+    entry.commands().forEach(command -> putCommand(out, command));
+    return out.array();
+  }
+
+  static Entry decode(byte[] bytes) {
+    ByteBuffer in = ByteBuffer.wrap(bytes);
+    byte version = in.get();
+    Invariant.check(version == VERSION, "a log entry has this server's format", version, VERSION);
+    Entry entry = new Entry(in.getLong(), in.getLong(), new ArrayList<>());
+    while (in.hasRemaining()) {
+      entry.commands().add(getCommand(in));
+    }
+    return entry;
+  }
+
+  public static int getSize(Command command) {
+    return 1
+        + switch (command) {
+          case Command.StartEpoch _, Command.Tick _ -> 3 * Long.BYTES;
+          case Command.Commit commit -> Long.BYTES + COMMIT_ID_BYTES + getSize(commit.writes());
+          case Command.Stage stage -> Integer.BYTES + stage.part().length;
+          case Command.CommitStaged _ -> Long.BYTES + COMMIT_ID_BYTES;
+          case Command.Fence _ -> COMMIT_ID_BYTES;
+          case Command.IssueOids _ -> Long.BYTES;
+          case Command.Confirm _ -> Integer.BYTES + Long.BYTES;
+        };
+  }
+
+  public static int getSize(List<Write> writes) {
+    int size = Integer.BYTES;
+    for (Write write : writes) {
+      byte[] envelope = write.envelope();
+      size += Long.BYTES + Integer.BYTES + (envelope == null ? 0 : envelope.length);
+    }
+    return size;
+  }
+
+  private static void putCommand(ByteBuffer out, Command command) {
+    switch (command) {
+      case Command.StartEpoch(long tid, UUID epochId) ->
+          putUuid(out.put(START_EPOCH).putLong(tid), epochId);
+      case Command.Commit(long tid, CommitId commitId, List<Write> writes) -> {
+        putCommitId(out.put(COMMIT).putLong(tid), commitId);
+        putWrites(out, writes);
+      }
+      case Command.Stage(byte[] part) -> out.put(STAGE).putInt(part.length).put(part);
+      case Command.CommitStaged(long tid, CommitId commitId) ->
+          putCommitId(out.put(COMMIT_STAGED).putLong(tid), commitId);
+      case Command.Fence(CommitId commitId) -> putCommitId(out.put(FENCE), commitId);
+      case Command.IssueOids(long nextOid) -> out.put(ISSUE_OIDS).putLong(nextOid);
+      case Command.Confirm(int memberId, long nonce) ->
+          out.put(CONFIRM).putInt(memberId).putLong(nonce);
+      case Command.Tick(long elapsedMillis, long horizonTid, long commitFloorTid) ->
+          out.put(TICK).putLong(elapsedMillis).putLong(horizonTid).putLong(commitFloorTid);
+    }
+  }
+
+  private static Command getCommand(ByteBuffer in) {
+    byte type = in.get();
+    return switch (type) {
+      case START_EPOCH -> new Command.StartEpoch(in.getLong(), getUuid(in));
+      case COMMIT -> new Command.Commit(in.getLong(), getCommitId(in), getWrites(in));
+      case STAGE -> new Command.Stage(getBytes(in, in.getInt()));
+      case COMMIT_STAGED -> new Command.CommitStaged(in.getLong(), getCommitId(in));
+      case FENCE -> new Command.Fence(getCommitId(in));
+      case ISSUE_OIDS -> new Command.IssueOids(in.getLong());
+      case CONFIRM -> new Command.Confirm(in.getInt(), in.getLong());
+      case TICK -> new Command.Tick(in.getLong(), in.getLong(), in.getLong());
+      default -> throw new IllegalStateException("Unknown log command type " + type);
+    };
+  }
+
+  public static void putWrites(ByteBuffer out, List<Write> writes) {
+    out.putInt(writes.size());
+    for (Write write : writes) {
+      byte[] envelope = write.envelope();
+      out.putLong(write.oid());
+      if (envelope == null) {
+        out.putInt(-1);
+      } else {
+        out.putInt(envelope.length).put(envelope);
+      }
+    }
+  }
+
+  static List<Write> getWrites(ByteBuffer in) {
+    int count = in.getInt();
+    List<Write> writes = new ArrayList<>(count);
+    for (int index = 0; index < count; index++) {
+      long oid = in.getLong();
+      int length = in.getInt();
+      writes.add(new Write(oid, Write.BLIND, length < 0 ? null : getBytes(in, length)));
+    }
+    return writes;
+  }
+
+  private static byte[] getBytes(ByteBuffer in, int length) {
+    byte[] bytes = new byte[length];
+    in.get(bytes);
+    return bytes;
+  }
+
+  static void putCommitId(ByteBuffer out, CommitId commitId) {
+    out.putLong(commitId.baseTid()).putLong(commitId.clientId()).putLong(commitId.sequence());
+  }
+
+  static CommitId getCommitId(ByteBuffer in) {
+    return new CommitId(in.getLong(), in.getLong(), in.getLong());
+  }
+
+  static void putUuid(ByteBuffer out, UUID id) {
+    out.putLong(id.getMostSignificantBits()).putLong(id.getLeastSignificantBits());
+  }
+
+  static UUID getUuid(ByteBuffer in) {
+    return new UUID(in.getLong(), in.getLong());
+  }
+}

@@ -1,0 +1,209 @@
+package dev.tidemark.server.state;
+
+import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.InvalidationRecords;
+import dev.tidemark.protocol.Invariant;
+import dev.tidemark.protocol.Write;
+import dev.tidemark.replication.LogPosition;
+import dev.tidemark.server.ServerCounters;
+import dev.tidemark.storage.ChangeLog;
+import dev.tidemark.storage.DamagedRecordException;
+import dev.tidemark.storage.ObjectStore;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies log entries to the store, the change log and the {@link ReplicatedState}, then publishes
+ * them. The log's apply thread owns it; any thread may read the published state.
+ *
+ * <p>Every decision depends on the replicated state alone, never on the store or the change log.
+ * Those two may therefore be ahead of the checkpoint after a crash: replay skips what they hold.
+ */
+public final class StateMachine {
+  /** Learns of each accepted entry after its commits are published. Must not block. */
+  public interface Listener {
+    /** Reports an entry and which of its commits were fenced, and so not saved. */
+    void onEntryApplied(Entry entry, Set<CommitId> rejectedCommits);
+  }
+
+  private record Change(long tid, byte[] record) {}
+
+  private final ObjectStore store;
+  private final ChangeLog changeLog;
+  private final ChangeTail tail;
+  private final ServerCounters counters;
+  private final Listener listener;
+  private final List<byte[]> stagedParts = new ArrayList<>();
+  private final List<Change> unpublishedChanges = new ArrayList<>();
+  private volatile ReplicatedState state;
+  private volatile ReplicatedState checkpointableState;
+
+  public StateMachine(
+      ReplicatedState checkpoint,
+      ObjectStore store,
+      ChangeLog changeLog,
+      int tailBytes,
+      ServerCounters counters,
+      Listener listener) {
+    this.state = checkpoint;
+    this.checkpointableState = checkpoint;
+    this.store = store;
+    this.changeLog = changeLog;
+    this.tail = new ChangeTail(checkpoint.lastTid, tailBytes);
+    this.counters = counters;
+    this.listener = listener;
+    if (store.getLastTid() < checkpoint.lastCommitTid
+        || changeLog.getLastTid() < checkpoint.lastTid) {
+      throw new DamagedRecordException(
+          "The store ends at TID %d and the change log at %d, but the checkpoint needs %d and %d"
+              .formatted(
+                  store.getLastTid(),
+                  changeLog.getLastTid(),
+                  checkpoint.lastCommitTid,
+                  checkpoint.lastTid));
+    }
+    store.setHorizon(checkpoint.horizonTid);
+  }
+
+  /** Returns the latest state. It covers at least what {@link #getTail} has published. */
+  public ReplicatedState getState() {
+    return state;
+  }
+
+  /** Returns the latest state from which replay can resume: one with no commit half staged. */
+  public ReplicatedState getCheckpointableState() {
+    return checkpointableState;
+  }
+
+  public ChangeTail getTail() {
+    return tail;
+  }
+
+  /** Checks, once this server is current, that it stores nothing that the log lacks. */
+  public void checkReplayIsComplete() {
+    Invariant.check(
+        store.getLastTid() == state.lastCommitTid,
+        "the store ends at the log's last commit",
+        store.getLastTid(),
+        state.lastCommitTid);
+  }
+
+  public void apply(LogPosition position, byte[] bytes) {
+    Entry entry = EntryCodec.decode(bytes);
+    ReplicatedState next = state.copy();
+    next.position = position;
+    // The primary validated this entry against all its earlier ones, and against nothing newer.
+    long expectedSequence = entry.term() == next.term ? next.nextSequence : 0;
+    if (entry.term() != position.term() || entry.sequence() != expectedSequence) {
+      publish(next);
+      return;
+    }
+    next.term = entry.term();
+    next.nextSequence = expectedSequence + 1;
+    Set<CommitId> rejectedCommits = new HashSet<>();
+    for (Command command : entry.commands()) {
+      applyCommand(next, command, rejectedCommits);
+    }
+    publish(next);
+    listener.onEntryApplied(entry, rejectedCommits);
+  }
+
+  private void applyCommand(ReplicatedState next, Command command, Set<CommitId> rejectedCommits) {
+    switch (command) {
+      case Command.StartEpoch(long minimumTid, UUID epochId) -> {
+        long tid = Math.max(minimumTid, next.lastTid + 1);
+        stagedParts.clear();
+        next.epochs = new ArrayList<>(next.epochs);
+        next.epochs.add(new Epoch(epochId, next.lastTid, tid, false));
+        appendChange(next, tid, null, InvalidationRecords.encodeEpochStart(tid, epochId));
+      }
+      case Command.Commit(long tid, CommitId commitId, List<Write> writes) -> {
+        if (commitId.baseTid() < next.commitFloorTid || next.fences.contains(commitId)) {
+          rejectedCommits.add(commitId);
+        } else {
+          applyCommit(next, tid, commitId, writes);
+        }
+      }
+      case Command.Stage(byte[] part) -> stagedParts.add(part);
+      case Command.CommitStaged(long tid, CommitId commitId) ->
+          applyCommand(
+              next, new Command.Commit(tid, commitId, takeStagedWrites()), rejectedCommits);
+      case Command.Fence(CommitId commitId) -> getMutableFences(next).add(commitId);
+      case Command.IssueOids(long nextOid) -> next.nextOid = Math.max(next.nextOid, nextOid);
+      case Command.Confirm _ -> {}
+      case Command.Tick(long elapsedMillis, long horizonTid, long commitFloorTid) -> {
+        next.timeline = next.timeline.advance(elapsedMillis, next.lastTid);
+        next.horizonTid = Math.clamp(horizonTid, next.horizonTid, next.lastTid);
+        next.commitFloorTid = Math.max(next.commitFloorTid, commitFloorTid);
+        getMutableFences(next).removeIf(fence -> fence.baseTid() < next.commitFloorTid);
+      }
+    }
+  }
+
+  private Set<CommitId> getMutableFences(ReplicatedState next) {
+    @SuppressWarnings("ReferenceEquality") // Detects the set that the published state shares.
+    boolean shared = next.fences == state.fences;
+    if (shared) {
+      next.fences = new HashSet<>(next.fences);
+    }
+    return next.fences;
+  }
+
+  private List<Write> takeStagedWrites() {
+    ByteBuffer writes = ByteBuffer.allocate(stagedParts.stream().mapToInt(p -> p.length).sum());
+    stagedParts.forEach(writes::put);
+    stagedParts.clear();
+    return EntryCodec.getWrites(writes.flip());
+  }
+
+  private void applyCommit(ReplicatedState next, long tid, CommitId commitId, List<Write> writes) {
+    if (isMissing(tid, store.getLastTid(), next.lastCommitTid)) {
+      store.apply(tid, writes);
+    }
+    next.lastCommitTid = tid;
+    long[] oids = new long[writes.size()];
+    Arrays.setAll(oids, index -> writes.get(index).oid());
+    appendChange(next, tid, commitId, InvalidationRecords.encodeCommit(tid, oids));
+    counters.appliedCommits.increment();
+    counters.appliedWrites.add(oids.length);
+  }
+
+  private void appendChange(
+      ReplicatedState next, long tid, @Nullable CommitId commitId, byte[] record) {
+    Invariant.check(tid > next.lastTid, "TIDs increase", next.lastTid, tid);
+    if (isMissing(tid, changeLog.getLastTid(), next.lastTid)) {
+      changeLog.append(tid, commitId, record);
+    }
+    next.lastTid = tid;
+    unpublishedChanges.add(new Change(tid, record));
+  }
+
+  private static boolean isMissing(long tid, long storedTid, long previousTid) {
+    if (tid <= storedTid) {
+      return false;
+    }
+    Invariant.check(
+        storedTid == previousTid, "stored data is a prefix of the log", storedTid, previousTid);
+    return true;
+  }
+
+  /** The state goes first: loads check its horizon after reading, and cursors read its epochs. */
+  private void publish(ReplicatedState next) {
+    boolean horizonMoved = next.horizonTid != state.horizonTid;
+    state = next;
+    if (stagedParts.isEmpty()) {
+      checkpointableState = next;
+    }
+    if (horizonMoved) {
+      store.setHorizon(next.horizonTid);
+    }
+    unpublishedChanges.forEach(change -> tail.append(change.tid(), change.record()));
+    unpublishedChanges.clear();
+  }
+}
