@@ -1,0 +1,23 @@
+package dev.tidemark.benchmark.driver;
+
+import java.time.Duration;
+import java.util.List;
+
+/** A database under test. Implement it to run the benchmark's workloads against another system. */
+public interface Driver {
+  /** Opens one client with its own connection and cache. A name reopens that name's cache. */
+  DriverClient connect(String name, long cacheBytes);
+
+  /**
+   * Returns whether snapshots and commits have TIDs. Without them the histories cannot be checked,
+   * and only the payloads' checksums are verified.
+   */
+  default boolean hasTransactionIds() {
+    return true;
+  }
+
+  /** Returns the CPU time that each server has used so far, or an empty list if unknown. */
+  default List<Duration> getServerCpuTimes() {
+    return List.of();
+  }
+}

@@ -1,0 +1,62 @@
+package dev.tidemark.benchmark.driver;
+
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * One client of the database under test. Thread-safe. A body may run several times, each time in a
+ * new snapshot; an earlier run then is definitely not saved.
+ */
+public interface DriverClient extends AutoCloseable {
+  /** Counters since the client connected. A fault is a cached version that proved to be wrong. */
+  record CacheCounts(long hitCount, long missCount, long faultCount) {}
+
+  /** The transaction failed and is definitely not saved. */
+  final class NotSavedException extends RuntimeException {
+    public NotSavedException(RuntimeException cause) {
+      super(cause.toString(), cause);
+    }
+  }
+
+  /** The database lacks commits that this client has seen. */
+  final class DivergedException extends RuntimeException {
+    public DivergedException(RuntimeException cause) {
+      super(cause.toString(), cause);
+    }
+  }
+
+  /** The commit may or may not be saved. */
+  final class OutcomeUnknownException extends RuntimeException {
+    private final Supplier<OptionalLong> resolver;
+
+    public OutcomeUnknownException(RuntimeException cause, Supplier<OptionalLong> resolver) {
+      super(cause.toString(), cause);
+      this.resolver = resolver;
+    }
+
+    /** Returns the commit's TID, or empty if it was not saved. Throws if it is still unknown. */
+    public OptionalLong resolveOutcome() {
+      return resolver.get();
+    }
+  }
+
+  void read(Consumer<Snapshot> body);
+
+  /** Like {@link #read}, in a snapshot that includes every commit saved before the call. */
+  void readLatest(Consumer<Snapshot> body);
+
+  /** Commits what {@code body} writes, retrying conflicts, and returns the commit's TID. */
+  long write(Consumer<Snapshot.Writable> body);
+
+  /** Returns the first of {@code count} consecutive unused OIDs. OID 0 is never issued. */
+  long allocateOids(int count);
+
+  /** Returns a TID that every later snapshot of this client includes. It must not block. */
+  long getVisibleTid();
+
+  CacheCounts getCacheCounts();
+
+  @Override
+  void close();
+}

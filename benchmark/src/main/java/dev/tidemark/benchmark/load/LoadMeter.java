@@ -1,0 +1,179 @@
+package dev.tidemark.benchmark.load;
+
+import dev.tidemark.benchmark.driver.Driver;
+import dev.tidemark.benchmark.driver.DriverClient;
+import dev.tidemark.benchmark.load.Measurement.Counter;
+import dev.tidemark.benchmark.load.Measurement.Series;
+import dev.tidemark.benchmark.workload.TransactionPlan;
+import dev.tidemark.benchmark.workload.TransactionType;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
+
+/**
+ * Collects the figures of one period of load. Any thread may record; the thread that created it
+ * takes the intervals and the result.
+ */
+final class LoadMeter {
+  private static final int SIGNIFICANT_DIGITS = 3;
+  private static final int MAX_CAUSE_CHARS = 160;
+  private static final int MAX_CAUSES = 50;
+
+  private final Driver driver;
+  private final Fleet fleet;
+  private final Map<Series, Recorder> recorders = new EnumMap<>(Series.class);
+  private final Map<Series, Histogram> totals = new EnumMap<>(Series.class);
+  private final Map<Counter, LongAdder> counters = new EnumMap<>(Counter.class);
+  private final Map<String, Long> failures = new ConcurrentHashMap<>();
+  private final DriverClient.CacheCounts startCacheCounts;
+  private final List<Duration> startServerCpuTimes;
+  private final Duration startCpuTime = getOwnCpuTime();
+  private final long startNanos;
+  private final AtomicLong lastCommitNanos;
+  private final AtomicLong longestCommitGapNanos = new AtomicLong();
+  private long intervalStartNanos;
+  private long intervalStartLoads;
+  private long intervalStartCommits;
+
+  LoadMeter(Driver driver, Fleet fleet) {
+    this.driver = driver;
+    this.fleet = fleet;
+    for (Series series : Series.values()) {
+      recorders.put(series, new Recorder(SIGNIFICANT_DIGITS));
+      totals.put(series, new Histogram(SIGNIFICANT_DIGITS));
+    }
+    for (Counter counter : Counter.values()) {
+      counters.put(counter, new LongAdder());
+    }
+    startCacheCounts = fleet.sumCacheCounts();
+    startServerCpuTimes = driver.getServerCpuTimes();
+    startNanos = System.nanoTime();
+    intervalStartNanos = startNanos;
+    lastCommitNanos = new AtomicLong(startNanos);
+  }
+
+  void recordLatency(Series series, long nanos) {
+    recordValue(series, TimeUnit.NANOSECONDS.toMicros(Math.max(0, nanos)));
+  }
+
+  void recordSuccess(
+      TransactionType type,
+      TransactionPlan plan,
+      int attemptCount,
+      long intendedNanos,
+      long endNanos) {
+    recordLatency(Series.valueOf(type.name()), endNanos - intendedNanos);
+    getCounter(Counter.TRANSACTIONS).increment();
+    getCounter(Counter.LOADS).add(plan.getLoadCount());
+    if (!plan.isReadOnly()) {
+      getCounter(Counter.COMMITS).increment();
+      getCounter(Counter.WRITTEN_OBJECTS).add(plan.getWriteCount());
+      getCounter(Counter.RETRIED_COMMITS).add(attemptCount - 1);
+      noteCommitTime(endNanos);
+    }
+    if (type == TransactionType.REINDEX) {
+      recordValue(Series.REINDEX_ATTEMPTS, attemptCount);
+    }
+  }
+
+  /** Counts a failure under its cause, without the numbers that differ between occurrences. */
+  void recordFailure(String message) {
+    String cause = message.replaceAll("-?\\d+", "N").replaceAll("dev\\.tidemark\\.[a-z.]+", "");
+    cause = cause.substring(0, Math.min(cause.length(), MAX_CAUSE_CHARS));
+    boolean listed = failures.size() < MAX_CAUSES || failures.containsKey(cause);
+    failures.merge(listed ? cause : "other causes", 1L, Long::sum);
+  }
+
+  /** Describes the time since the previous call. */
+  String takeInterval() {
+    long nowNanos = System.nanoTime();
+    double seconds = (nowNanos - intervalStartNanos) / 1e9;
+    long loads = getCounter(Counter.LOADS).sum();
+    long commits = getCounter(Counter.COMMITS).sum();
+    String text =
+        String.format(
+            Locale.ROOT,
+            "%4.0f s: %,.0f loads/s, %,.0f commits/s, p99 ms: render %.1f, edit %.1f, re-index %.0f, visibility %.1f; %d failed",
+            (nowNanos - startNanos) / 1e9,
+            (loads - intervalStartLoads) / seconds,
+            (commits - intervalStartCommits) / seconds,
+            drainRecorder(Series.RENDER).getValueAtPercentile(99) / 1e3,
+            drainRecorder(Series.EDIT).getValueAtPercentile(99) / 1e3,
+            drainRecorder(Series.REINDEX).getValueAtPercentile(99) / 1e3,
+            drainRecorder(Series.VISIBILITY).getValueAtPercentile(99) / 1e3,
+            failures.values().stream().mapToLong(Long::longValue).sum());
+    intervalStartNanos = nowNanos;
+    intervalStartLoads = loads;
+    intervalStartCommits = commits;
+    return text;
+  }
+
+  /** Returns the result of a period whose last transaction ended at {@code endNanos}. */
+  Measurement finish(double scale, long endNanos) {
+    noteCommitTime(endNanos);
+    double cpuPeriodNanos = (double) (System.nanoTime() - startNanos);
+    List<Duration> serverCpuTimes = driver.getServerCpuTimes();
+    List<Double> serverCores = new ArrayList<>();
+    for (int index = 0; index < serverCpuTimes.size(); index++) {
+      Duration used = serverCpuTimes.get(index).minus(startServerCpuTimes.get(index));
+      serverCores.add(Math.max(0, used.toNanos() / cpuPeriodNanos));
+    }
+    double clientCores = getOwnCpuTime().minus(startCpuTime).toNanos() / cpuPeriodNanos;
+    DriverClient.CacheCounts cacheCounts = fleet.sumCacheCounts();
+    getCounter(Counter.CACHE_HITS).add(cacheCounts.hitCount() - startCacheCounts.hitCount());
+    getCounter(Counter.CACHE_MISSES).add(cacheCounts.missCount() - startCacheCounts.missCount());
+    Map<Series, byte[]> histograms = new EnumMap<>(Series.class);
+    totals.forEach(
+        (series, total) -> {
+          drainRecorder(series);
+          histograms.put(series, Measurement.encodeHistogram(total));
+        });
+    Map<Counter, Long> counts = new EnumMap<>(Counter.class);
+    counters.forEach((counter, adder) -> counts.put(counter, adder.sum()));
+    return new Measurement(
+        scale,
+        (endNanos - startNanos) / 1e9,
+        histograms,
+        counts,
+        new TreeMap<>(failures),
+        longestCommitGapNanos.get() / 1e6,
+        clientCores,
+        serverCores);
+  }
+
+  private void noteCommitTime(long nanos) {
+    long gapNanos = nanos - lastCommitNanos.getAndAccumulate(nanos, Math::max);
+    if (gapNanos > longestCommitGapNanos.get()) {
+      longestCommitGapNanos.accumulateAndGet(gapNanos, Math::max);
+    }
+  }
+
+  private void recordValue(Series series, long value) {
+    Objects.requireNonNull(recorders.get(series)).recordValue(value);
+  }
+
+  private Histogram drainRecorder(Series series) {
+    Histogram interval = Objects.requireNonNull(recorders.get(series)).getIntervalHistogram();
+    Objects.requireNonNull(totals.get(series)).add(interval);
+    return interval;
+  }
+
+  private LongAdder getCounter(Counter counter) {
+    return Objects.requireNonNull(counters.get(counter));
+  }
+
+  private static Duration getOwnCpuTime() {
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+  }
+}

@@ -1,0 +1,144 @@
+package dev.tidemark.benchmark.report;
+
+import dev.tidemark.benchmark.load.Measurement;
+import dev.tidemark.benchmark.load.Measurement.Counter;
+import dev.tidemark.benchmark.load.Measurement.Series;
+import java.util.Formatter;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.HdrHistogram.Histogram;
+
+/**
+ * The figures of one multiple of the load, and whether each limit held.
+ *
+ * @param conflictRate the share of writing attempts that were repeated
+ */
+public record StepReport(
+    double scale,
+    double seconds,
+    double loadsPerSecond,
+    double commitsPerSecond,
+    double writtenObjectsPerSecond,
+    Map<String, Distribution> latencyMillis,
+    Distribution reindexAttempts,
+    double hitRate,
+    double conflictRate,
+    double longestCommitGapMillis,
+    double clientCores,
+    List<Double> serverCores,
+    Map<String, Long> failures,
+    List<Limit> limits,
+    boolean withinLimits) {
+
+  public record Distribution(
+      long count, double mean, double p50, double p99, double p999, double max) {
+    static Distribution of(Histogram histogram, double divisor) {
+      return new Distribution(
+          histogram.getTotalCount(),
+          histogram.getMean() / divisor,
+          histogram.getValueAtPercentile(50) / divisor,
+          histogram.getValueAtPercentile(99) / divisor,
+          histogram.getValueAtPercentile(99.9) / divisor,
+          histogram.getMaxValue() / divisor);
+    }
+  }
+
+  public record Limit(String name, double maximum, double measured, boolean held) {
+    static Limit of(String name, double maximum, double measured) {
+      return new Limit(name, maximum, measured, measured <= maximum);
+    }
+  }
+
+  public static StepReport of(Measurement measurement) {
+    Map<String, Distribution> latencies = new LinkedHashMap<>();
+    for (Series series : Series.values()) {
+      if (series != Series.REINDEX_ATTEMPTS) {
+        latencies.put(series.name().toLowerCase(Locale.ROOT), getLatency(measurement, series));
+      }
+    }
+    double failedShare =
+        getShare(measurement.getFailureCount(), measurement.getCount(Counter.TRANSACTIONS));
+    List<Limit> limits =
+        List.of(
+            Limit.of("render p99, ms", 5, getLatency(measurement, Series.RENDER).p99),
+            Limit.of("edit p99, ms", 20, getLatency(measurement, Series.EDIT).p99),
+            Limit.of("re-index p99, ms", 250, getLatency(measurement, Series.REINDEX).p99),
+            Limit.of("visibility p99, ms", 50, getLatency(measurement, Series.VISIBILITY).p99),
+            Limit.of("failed transactions, %", 0.01, 100 * failedShare));
+    double seconds = measurement.seconds();
+    return new StepReport(
+        measurement.scale(),
+        seconds,
+        measurement.getCount(Counter.LOADS) / seconds,
+        measurement.getCount(Counter.COMMITS) / seconds,
+        measurement.getCount(Counter.WRITTEN_OBJECTS) / seconds,
+        latencies,
+        Distribution.of(measurement.decodeHistogram(Series.REINDEX_ATTEMPTS), 1),
+        getShare(
+            measurement.getCount(Counter.CACHE_HITS), measurement.getCount(Counter.CACHE_MISSES)),
+        getShare(
+            measurement.getCount(Counter.RETRIED_COMMITS), measurement.getCount(Counter.COMMITS)),
+        measurement.longestCommitGapMillis(),
+        measurement.clientCores(),
+        measurement.serverCores(),
+        measurement.failures(),
+        limits,
+        limits.stream().allMatch(Limit::held));
+  }
+
+  /** Returns the rates, latencies and failures as a table. */
+  public String formatFigures() {
+    StringBuilder text = new StringBuilder();
+    try (Formatter out = new Formatter(text, Locale.ROOT)) {
+      out.format(
+          "Scale %s for %.0f s: %,.0f loads/s, %,.0f commits/s, %,.0f written objects/s%n",
+          scale, seconds, loadsPerSecond, commitsPerSecond, writtenObjectsPerSecond);
+      out.format(
+          "  %-12s %11s %9s %9s %9s %9s%n", "latency, ms", "count", "p50", "p99", "p99.9", "max");
+      latencyMillis.forEach(
+          (name, each) ->
+              out.format(
+                  "  %-12s %,11d %9.2f %9.2f %9.2f %9.2f%n",
+                  name, each.count, each.p50, each.p99, each.p999, each.max));
+      out.format(
+          "  cache hits %.1f%%, conflicts %.2f%%, re-index attempts %.2f (at most %.0f), longest commit gap %.0f ms%n",
+          100 * hitRate,
+          100 * conflictRate,
+          reindexAttempts.mean,
+          reindexAttempts.max,
+          longestCommitGapMillis);
+      out.format("  CPU cores: clients %.2f", clientCores);
+      for (int index = 0; index < serverCores.size(); index++) {
+        out.format(", server-%d %.2f", index, serverCores.get(index));
+      }
+      out.format("%n");
+      failures.forEach((cause, count) -> out.format("  %,d failed: %s%n", count, cause));
+    }
+    return text.toString();
+  }
+
+  public String formatLimits() {
+    StringBuilder text = new StringBuilder();
+    for (Limit limit : limits) {
+      text.append(
+          String.format(
+              Locale.ROOT,
+              "  %-8s %s: %.3f (limit %s)%n",
+              limit.held ? "held" : "EXCEEDED",
+              limit.name,
+              limit.measured,
+              limit.maximum));
+    }
+    return text.toString();
+  }
+
+  private static Distribution getLatency(Measurement measurement, Series series) {
+    return Distribution.of(measurement.decodeHistogram(series), 1e3);
+  }
+
+  private static double getShare(long count, long otherCount) {
+    return count == 0 ? 0 : (double) count / (count + otherCount);
+  }
+}

@@ -1,0 +1,38 @@
+package dev.tidemark.benchmark.workload;
+
+/**
+ * What a transaction does, fixed before its first attempt so that retries touch the same objects.
+ *
+ * @param readOids loaded first, in this order
+ * @param updatedOids distinct objects that are loaded next, then updated
+ * @param createdSizes the size of each new object
+ * @param deletedOids distinct objects that are loaded last, then deleted if they exist
+ * @param batchSize objects in each load call; 1 makes each load wait for the previous one
+ * @param latest whether a read-only transaction needs every commit saved before it began
+ */
+public record TransactionPlan(
+    long[] readOids,
+    long[] updatedOids,
+    int[] createdSizes,
+    long[] deletedOids,
+    int batchSize,
+    boolean latest) {
+  static final long[] NO_OIDS = {};
+  static final int[] NO_SIZES = {};
+
+  public static TransactionPlan createRead(long[] oids, int batchSize, boolean latest) {
+    return new TransactionPlan(oids, NO_OIDS, NO_SIZES, NO_OIDS, batchSize, latest);
+  }
+
+  public boolean isReadOnly() {
+    return getWriteCount() == 0;
+  }
+
+  public int getLoadCount() {
+    return readOids.length + updatedOids.length + deletedOids.length;
+  }
+
+  public int getWriteCount() {
+    return updatedOids.length + createdSizes.length + deletedOids.length;
+  }
+}
