@@ -48,6 +48,12 @@ final class RatisConfiguration {
     RaftServerConfigKeys.Write.setElementLimit(properties, 16384);
     // No request is ever repeated, so cached replies only take memory.
     RaftServerConfigKeys.RetryCache.setExpiryTime(properties, TimeDuration.ONE_SECOND.multiply(5));
+    // For measurements: the system property tidemark.raft.KEY overrides the setting raft.KEY.
+    for (String name : System.getProperties().stringPropertyNames()) {
+      if (name.startsWith("tidemark.raft.")) {
+        properties.set(name.substring("tidemark.".length()), System.getProperty(name));
+      }
+    }
     return properties;
   }
 
