@@ -1,0 +1,175 @@
+package dev.tidemark.server.copy;
+
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.transport.ControlException;
+import dev.tidemark.replication.LogPosition;
+import dev.tidemark.replication.ReplicatedLog;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The sending side of store copies. An export consists of hard links, and holds the log entries
+ * after it; both are released when the member stops asking. Thread-safe.
+ */
+public final class CopyExports implements CopySource {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CopyExports.class);
+
+  /** A chunk that the member already has costs a disk read, but no network transfer or write. */
+  private static final int PRESENT_CHUNK_DISCOUNT = 8;
+
+  /** The server whose state is exported. */
+  public interface Exporter {
+    /** Fills the new {@code directory} and returns the position of the state in it. */
+    LogPosition exportState(Path directory) throws IOException;
+
+    /** See {@link ReplicatedLog#retainFrom}. */
+    Runnable retainLogFrom(long index);
+  }
+
+  private static final class Lease {
+    final int memberId;
+    final Export export;
+    Runnable releaseLog;
+    long lastUseNanos = System.nanoTime();
+
+    Lease(int memberId, Export export, Runnable releaseLog) {
+      this.memberId = memberId;
+      this.export = export;
+      this.releaseLog = releaseLog;
+    }
+  }
+
+  private final Path directory;
+  private final Exporter exporter;
+  private final Throttle throttle;
+  private final Map<UUID, Lease> leases = new HashMap<>();
+
+  /** Takes over {@code directory}, and deletes the exports of an earlier process from it. */
+  public CopyExports(Path directory, Exporter exporter, long bytesPerSecond) {
+    this.directory = directory;
+    this.exporter = exporter;
+    this.throttle = new Throttle(bytesPerSecond);
+    FileTrees.deleteTree(directory);
+  }
+
+  @Override
+  public synchronized Export createExport(ExportRequest request) {
+    releaseLeases(lease -> lease.memberId == request.memberId());
+    UUID id = UUID.randomUUID();
+    Path root = getRoot(id);
+    Runnable releaseWholeLog = exporter.retainLogFrom(0);
+    try {
+      Files.createDirectories(root);
+      LogPosition position = exporter.exportState(root);
+      if (position.index() < request.minimumIndex()) {
+        throw new ControlException(
+            ErrorCode.UNAVAILABLE,
+            "The state is at index %d, below minimumIndex %d"
+                .formatted(position.index(), request.minimumIndex()));
+      }
+      Export export = new Export(id, position, listFiles(root));
+      leases.put(id, new Lease(request.memberId(), export, exporter.retainLogFrom(position.index())));
+      LOGGER.info("Member {} copies the state at index {}", request.memberId(), position.index());
+      return export;
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    } finally {
+      releaseWholeLog.run();
+      if (!leases.containsKey(id)) {
+        FileTrees.deleteTree(root);
+      }
+    }
+  }
+
+  @Override
+  public byte[] readChunk(ChunkRequest request) {
+    List<ExportedFile> files = renewLease(request.exportId()).export.files();
+    int fileIndex = request.fileIndex();
+    if (fileIndex < 0
+        || fileIndex >= files.size()
+        || request.offset() < 0
+        || request.offset() >= files.get(fileIndex).sizeBytes()) {
+      throw new ControlException(
+          ErrorCode.INVALID_REQUEST,
+          "The export has no offset " + request.offset() + " in file " + fileIndex);
+    }
+    byte[] chunk = readFile(getRoot(request.exportId()), files.get(fileIndex), request.offset());
+    byte[] digest = Chunks.computeDigest(chunk, 0);
+    if (Arrays.equals(digest, request.presentDigest())) {
+      throttle.acquireBytes(chunk.length / PRESENT_CHUNK_DISCOUNT);
+      return digest;
+    }
+    throttle.acquireBytes(chunk.length);
+    return ByteBuffer.allocate(digest.length + chunk.length).put(digest).put(chunk).array();
+  }
+
+  @Override
+  public synchronized void reportCatchUp(CatchUpReport report) {
+    Lease lease = renewLease(report.exportId());
+    Runnable releaseEarlier = lease.releaseLog;
+    lease.releaseLog = exporter.retainLogFrom(report.appliedIndex());
+    releaseEarlier.run();
+    FileTrees.deleteTree(getRoot(report.exportId()));
+  }
+
+  /** Releases the exports that were not used for {@code idleTimeout}; zero releases all. */
+  public synchronized void releaseIdleExports(Duration idleTimeout) {
+    long nowNanos = System.nanoTime();
+    releaseLeases(lease -> nowNanos - lease.lastUseNanos >= idleTimeout.toNanos());
+  }
+
+  private void releaseLeases(Predicate<Lease> condition) {
+    for (Lease lease : leases.values().stream().filter(condition).toList()) {
+      leases.remove(lease.export.id());
+      lease.releaseLog.run();
+      FileTrees.deleteTree(getRoot(lease.export.id()));
+    }
+  }
+
+  private synchronized Lease renewLease(UUID exportId) {
+    Lease lease = leases.get(exportId);
+    if (lease == null) {
+      throw new ControlException(ErrorCode.INVALID_REQUEST, "Export " + exportId + " has expired");
+    }
+    lease.lastUseNanos = System.nanoTime();
+    return lease;
+  }
+
+  private Path getRoot(UUID exportId) {
+    return directory.resolve(exportId.toString());
+  }
+
+  private static List<ExportedFile> listFiles(Path root) throws IOException {
+    List<ExportedFile> files = new ArrayList<>();
+    for (Path file : FileTrees.listFiles(root)) {
+      files.add(new ExportedFile(root.relativize(file).toString(), Files.size(file)));
+    }
+    return files;
+  }
+
+  private static byte[] readFile(Path root, ExportedFile file, long offset) {
+    try (FileChannel channel = FileChannel.open(root.resolve(file.path()))) {
+      byte[] chunk = Chunks.readChunk(channel, offset, file.sizeBytes());
+      if (chunk == null) {
+        throw new IOException("Exported file " + file.path() + " has become shorter");
+      }
+      return chunk;
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package dev.tidemark.server.copy;
+
+import dev.tidemark.replication.LogPosition;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** What a server offers to a member that copies its state. Calls block. */
+public interface CopySource {
+  int CHUNK_BYTES = 2 << 20;
+
+  /** One file of an export; {@code path} is relative and uses slashes. */
+  record ExportedFile(String path, long sizeBytes) {}
+
+  /** Immutable files that open as the state at {@code position}. */
+  record Export(UUID id, LogPosition position, List<ExportedFile> files) {}
+
+  /** Asks for an export at or above {@code minimumIndex}, in place of the member's earlier one. */
+  record ExportRequest(int memberId, long minimumIndex) {}
+
+  /**
+   * Asks for {@link #CHUNK_BYTES} of a file, or for the rest of it.
+   *
+   * @param presentDigest the SHA-256 digest of what the member already has there, if anything
+   */
+  record ChunkRequest(UUID exportId, int fileIndex, long offset, byte @Nullable [] presentDigest) {}
+
+  /** Reports that the member has installed the export and applied the log up to an index. */
+  record CatchUpReport(UUID exportId, long appliedIndex) {}
+
+  Export createExport(ExportRequest request);
+
+  /** Returns the chunk's SHA-256 digest, followed by its bytes unless the member has them. */
+  byte[] readChunk(ChunkRequest request);
+
+  /** Deletes the export's files, and keeps the later log entries while the reports continue. */
+  void reportCatchUp(CatchUpReport report);
+}

@@ -1,0 +1,181 @@
+package dev.tidemark.server.copy;
+
+import dev.tidemark.replication.LogPosition;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.server.copy.CopySource.CatchUpReport;
+import dev.tidemark.server.copy.CopySource.ChunkRequest;
+import dev.tidemark.server.copy.CopySource.Export;
+import dev.tidemark.server.copy.CopySource.ExportRequest;
+import dev.tidemark.server.copy.CopySource.ExportedFile;
+import java.util.concurrent.CancellationException;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.io.TempDir;
+
+class CopyDownloadTest {
+  private static final int CHUNK_BYTES = CopySource.CHUNK_BYTES;
+  private static final LogPosition POSITION = new LogPosition(2, 40);
+
+  @TempDir Path directory;
+  private final Map<String, byte[]> files = new TreeMap<>();
+  private final List<Long> heldIndexes = new ArrayList<>();
+  private UnaryOperator<byte[]> network = UnaryOperator.identity();
+  private long transferredBytes;
+  private CopyExports exports;
+  private Path target;
+
+  @BeforeEach
+  void createSource() {
+    files.put("objects/large", createBytes(4 * CHUNK_BYTES + 7));
+    files.put("objects/empty", new byte[0]);
+    files.put("checkpoint", createBytes(100));
+    target = directory.resolve("target");
+    exports = createExports(Long.MAX_VALUE);
+  }
+
+  @Test
+  void resumesWithNewExportAndTransfersOnlyDifferingChunks() throws IOException {
+    assertThatThrownBy(() -> download(3L * CHUNK_BYTES)).isInstanceOf(CancellationException.class);
+    try (FileChannel file =
+        FileChannel.open(target.resolve("objects/large"), StandardOpenOption.WRITE)) {
+      file.write(ByteBuffer.allocate(4096), CHUNK_BYTES);
+    }
+    Files.write(target.resolve("objects/obsolete"), new byte[1]);
+    files.put("checkpoint", createBytes(60));
+    transferredBytes = 0;
+
+    download(Long.MAX_VALUE);
+
+    assertThat(transferredBytes).isEqualTo(60 + 2L * CHUNK_BYTES + 7);
+    assertThat(FileTrees.listFiles(target)).hasSize(files.size());
+    files.forEach((path, bytes) -> assertThat(target.resolve(path)).hasBinaryContent(bytes));
+  }
+
+  @Test
+  void refusesChunkDamagedInTransfer() {
+    network =
+        reply -> {
+          reply[reply.length - 1] ^= 1;
+          return reply;
+        };
+    assertThatThrownBy(() -> download(Long.MAX_VALUE)).hasMessageContaining("fails its digest");
+  }
+
+  @Test
+  void refusesPathOutsideTarget() {
+    Export export = new Export(UUID.randomUUID(), POSITION, List.of(new ExportedFile("../x", 1)));
+    assertThatThrownBy(() -> new CopyDownload(exports, export, target, _ -> {}).prepareDirectory())
+        .hasMessageContaining("outside the export");
+  }
+
+  @Test
+  void staysBelowRate() throws IOException {
+    exports = createExports(20L * CHUNK_BYTES);
+    long startNanos = System.nanoTime();
+    download(Long.MAX_VALUE);
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofMillis(199));
+  }
+
+  @Test
+  void holdsLogUntilMemberStopsReporting() throws IOException {
+    exports.createExport(new ExportRequest(1, 0));
+    Export export = exports.createExport(new ExportRequest(1, 0));
+    assertThat(heldIndexes).containsExactly(40L);
+
+    exports.reportCatchUp(new CatchUpReport(export.id(), 55));
+    exports.releaseIdleExports(Duration.ofHours(1));
+    assertThat(heldIndexes).containsExactly(55L);
+    assertThat(FileTrees.listFiles(directory)).isEmpty();
+
+    exports.releaseIdleExports(Duration.ZERO);
+    assertThat(heldIndexes).isEmpty();
+    assertThatThrownBy(() -> exports.readChunk(new ChunkRequest(export.id(), 0, 0, null)))
+        .hasMessageContaining("has expired");
+  }
+
+  @Test
+  void refusesExportBelowMinimumIndex() throws IOException {
+    assertThatThrownBy(() -> exports.createExport(new ExportRequest(1, 41)))
+        .hasMessageContaining("below minimumIndex 41");
+    assertThat(heldIndexes).isEmpty();
+    assertThat(FileTrees.listFiles(directory)).isEmpty();
+  }
+
+  private void download(long cancelAfterBytes) throws IOException {
+    CopySource source =
+        new CopySource() {
+          @Override
+          public Export createExport(ExportRequest request) {
+            return exports.createExport(request);
+          }
+
+          @Override
+          public byte[] readChunk(ChunkRequest request) {
+            byte[] reply = network.apply(exports.readChunk(request));
+            transferredBytes += reply.length - Chunks.DIGEST_BYTES;
+            return reply;
+          }
+
+          @Override
+          public void reportCatchUp(CatchUpReport report) {
+            exports.reportCatchUp(report);
+          }
+        };
+    CopyDownload download =
+        new CopyDownload(
+            source,
+            source.createExport(new ExportRequest(1, 0)),
+            target,
+            copiedBytes -> {
+              if (copiedBytes >= cancelAfterBytes) {
+                throw new CancellationException();
+              }
+            });
+    download.prepareDirectory();
+    download.copyFiles();
+  }
+
+  private CopyExports createExports(long bytesPerSecond) {
+    return new CopyExports(
+        directory.resolve("exports"),
+        new CopyExports.Exporter() {
+          @Override
+          public LogPosition exportState(Path root) throws IOException {
+            Files.createDirectory(root.resolve("objects"));
+            for (Map.Entry<String, byte[]> file : files.entrySet()) {
+              Files.write(root.resolve(file.getKey()), file.getValue());
+            }
+            return POSITION;
+          }
+
+          @Override
+          public Runnable retainLogFrom(long index) {
+            heldIndexes.add(index);
+            return () -> heldIndexes.remove(Long.valueOf(index));
+          }
+        },
+        bytesPerSecond);
+  }
+
+  private static byte[] createBytes(int length) {
+    byte[] bytes = new byte[length];
+    new SplittableRandom(length).nextBytes(bytes);
+    return bytes;
+  }
+}
