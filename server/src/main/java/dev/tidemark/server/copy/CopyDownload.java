@@ -1,6 +1,9 @@
 package dev.tidemark.server.copy;
 
 import dev.tidemark.protocol.io.DurableFiles;
+import dev.tidemark.server.copy.CopySource.ChunkRequest;
+import dev.tidemark.server.copy.CopySource.Export;
+import dev.tidemark.server.copy.CopySource.ExportedFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -12,9 +15,6 @@ import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongConsumer;
-import dev.tidemark.server.copy.CopySource.ChunkRequest;
-import dev.tidemark.server.copy.CopySource.Export;
-import dev.tidemark.server.copy.CopySource.ExportedFile;
 
 /**
  * Makes a directory a durable copy of an {@link Export}. It keeps no record of its progress: each
@@ -78,7 +78,8 @@ final class CopyDownload {
     for (long offset = 0; offset < file.sizeBytes(); offset += CopySource.CHUNK_BYTES) {
       byte[] present = Chunks.readChunk(channel, offset, file.sizeBytes());
       byte[] presentDigest = present == null ? null : Chunks.computeDigest(present, 0);
-      byte[] reply = source.readChunk(new ChunkRequest(export.id(), fileIndex, offset, presentDigest));
+      byte[] reply =
+          source.readChunk(new ChunkRequest(export.id(), fileIndex, offset, presentDigest));
       long length = Math.min(CopySource.CHUNK_BYTES, file.sizeBytes() - offset);
       if (!Arrays.equals(reply, presentDigest)) {
         if (reply.length != Chunks.DIGEST_BYTES + length

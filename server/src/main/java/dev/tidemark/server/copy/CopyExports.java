@@ -82,7 +82,8 @@ public final class CopyExports implements CopySource {
                 .formatted(position.index(), request.minimumIndex()));
       }
       Export export = new Export(id, position, listFiles(root));
-      leases.put(id, new Lease(request.memberId(), export, exporter.retainLogFrom(position.index())));
+      leases.put(
+          id, new Lease(request.memberId(), export, exporter.retainLogFrom(position.index())));
       LOGGER.info("Member {} copies the state at index {}", request.memberId(), position.index());
       return export;
     } catch (IOException exception) {

@@ -1,6 +1,14 @@
 package dev.tidemark.server.copy;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.tidemark.replication.LogPosition;
+import dev.tidemark.server.copy.CopySource.CatchUpReport;
+import dev.tidemark.server.copy.CopySource.ChunkRequest;
+import dev.tidemark.server.copy.CopySource.Export;
+import dev.tidemark.server.copy.CopySource.ExportRequest;
+import dev.tidemark.server.copy.CopySource.ExportedFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -14,18 +22,10 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import dev.tidemark.server.copy.CopySource.CatchUpReport;
-import dev.tidemark.server.copy.CopySource.ChunkRequest;
-import dev.tidemark.server.copy.CopySource.Export;
-import dev.tidemark.server.copy.CopySource.ExportRequest;
-import dev.tidemark.server.copy.CopySource.ExportedFile;
 import java.util.concurrent.CancellationException;
 import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class CopyDownloadTest {
@@ -89,7 +89,8 @@ class CopyDownloadTest {
     exports = createExports(20L * CHUNK_BYTES);
     long startNanos = System.nanoTime();
     download(Long.MAX_VALUE);
-    assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofMillis(199));
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofMillis(199));
   }
 
   @Test
