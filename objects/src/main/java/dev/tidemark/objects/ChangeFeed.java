@@ -1,0 +1,105 @@
+package dev.tidemark.objects;
+
+import dev.tidemark.client.Change;
+import dev.tidemark.client.ObjectVersion;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the objects of one type that changed after a TID, as they are at the feed's snapshot,
+ * without entering any cache. One thread uses it at a time.
+ *
+ * <p>An object that changed several times may appear more than once, with the same value. A deleted
+ * object has no type any more, so the deletions of all types appear.
+ */
+public final class ChangeFeed<T> implements AutoCloseable {
+  /** A created or changed object, or a deleted one if {@code value} is empty. */
+  public record Item<T>(Ref<T> reference, Optional<T> value) {}
+
+  private final ObjectSnapshot snapshot;
+  private final BatchLoader loader;
+  private final Class<T> type;
+  private final LongLinkedOpenHashSet pendingOids = new LongLinkedOpenHashSet();
+  private @Nullable Iterator<Change> changes;
+
+  /** The last commit whose OIDs entered {@link #pendingOids}. */
+  private long queuedTid;
+
+  private long resumeTid;
+
+  ChangeFeed(ObjectSnapshot snapshot, long afterTid, Class<T> type) {
+    this.snapshot = snapshot;
+    this.type = type;
+    loader = new BatchLoader(snapshot);
+    queuedTid = afterTid;
+    resumeTid = afterTid;
+  }
+
+  /**
+   * Returns the next changes, or an empty list at the end. After an exception the call can be
+   * repeated.
+   *
+   * @throws SnapshotTooOldException if the change log no longer reaches back to the start
+   */
+  public List<Item<T>> readBatch() {
+    List<Item<T>> items = new ArrayList<>();
+    do {
+      if (pendingOids.isEmpty()) {
+        queueChanges();
+      }
+      long[] oids = pendingOids.longStream().limit(loader.getBatchSize()).toArray();
+      for (ObjectVersion version : loader.loadVersions(oids)) {
+        Optional<T> value = loader.decode(version, type);
+        if (value.isPresent() || !version.exists()) {
+          items.add(new Item<>(new Ref<>(version.oid()), value));
+        }
+      }
+      Arrays.stream(oids).forEach(pendingOids::remove);
+      if (pendingOids.isEmpty()) {
+        resumeTid = queuedTid;
+      }
+    } while (items.isEmpty() && resumeTid < snapshot.getSnapshotTid());
+    return items;
+  }
+
+  /**
+   * Returns the TID to pass to the next {@code changesSince}, once the returned batches are used.
+   */
+  public long getResumeTid() {
+    return resumeTid;
+  }
+
+  /** Returns the feed's snapshot, to follow references. */
+  public ObjectSnapshot getSnapshot() {
+    return snapshot;
+  }
+
+  @Override
+  public void close() {
+    snapshot.close();
+  }
+
+  private void queueChanges() {
+    long snapshotTid = snapshot.getSnapshotTid();
+    Iterator<Change> iterator =
+        changes != null
+            ? changes
+            : snapshot.database.getClient().changesSince(queuedTid).iterator();
+    changes = null; // An iterator that throws is not used again.
+    while (queuedTid < snapshotTid && pendingOids.size() < loader.getBatchSize()) {
+      Change change = iterator.hasNext() ? iterator.next() : null;
+      if (change == null || change.tid() > snapshotTid) {
+        queuedTid = snapshotTid;
+      } else {
+        Arrays.stream(change.oids()).forEach(pendingOids::add);
+        queuedTid = change.tid();
+      }
+    }
+    changes = iterator;
+  }
+}

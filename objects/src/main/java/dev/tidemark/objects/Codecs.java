@@ -1,0 +1,89 @@
+package dev.tidemark.objects;
+
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.lang.reflect.WildcardType;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Derives codecs from Java types. A codec depends on nothing but its type. */
+final class Codecs {
+  private static final ValueCodec REFERENCE_CODEC =
+      new ValueCodec() {
+        @Override
+        public void write(Encoder encoder, Object value, @Nullable Object previous) {
+          encoder.writeReference(((Ref<?>) value).oid());
+        }
+
+        @Override
+        public Object read(Decoder decoder) {
+          return new Ref<>(decoder.readReference());
+        }
+      };
+
+  private Codecs() {}
+
+  /**
+   * Returns the codec of {@code type}.
+   *
+   * @throws SchemaException if values of that type cannot be stored
+   */
+  static ValueCodec createCodec(Type type) {
+    Class<?> rawType = getRawType(type);
+    if (rawType == Ref.class) {
+      return REFERENCE_CODEC;
+    }
+    if (type instanceof ParameterizedType parameterized) {
+      return createGenericCodec(rawType, parameterized);
+    }
+    ValueCodec scalar = ScalarCodec.find(rawType);
+    if (scalar != null) {
+      return scalar;
+    }
+    if (rawType.isRecord()) {
+      return RecordCodec.getInstance(rawType);
+    }
+    if (rawType.isInterface() && rawType.isSealed()) {
+      return new SealedCodec(rawType);
+    }
+    throw createUnsupportedTypeException(type);
+  }
+
+  static Class<?> getRawType(Type type) {
+    return switch (type) {
+      case Class<?> rawType -> rawType;
+      case ParameterizedType parameterized -> (Class<?>) parameterized.getRawType();
+      case WildcardType wildcard -> getRawType(wildcard.getUpperBounds()[0]);
+      default -> throw createUnsupportedTypeException(type);
+    };
+  }
+
+  private static ValueCodec createGenericCodec(Class<?> rawType, ParameterizedType type) {
+    Type[] arguments = type.getActualTypeArguments();
+    if (rawType == List.class || rawType == Set.class) {
+      return new ContainerCodecs.CollectionCodec(createCodec(arguments[0]), rawType == Set.class);
+    }
+    if (rawType == Map.class) {
+      return new ContainerCodecs.MapCodec(createCodec(arguments[0]), createCodec(arguments[1]));
+    }
+    if (rawType == Optional.class) {
+      return new ContainerCodecs.OptionalCodec(createCodec(arguments[0]));
+    }
+    if (rawType == PersistentSortedMap.class) {
+      return new TreeHandleCodec(arguments[0], arguments[1]);
+    }
+    if (rawType == PersistentSortedSet.class) {
+      return new TreeHandleCodec(arguments[0], null);
+    }
+    throw createUnsupportedTypeException(type);
+  }
+
+  private static SchemaException createUnsupportedTypeException(Type type) {
+    return new SchemaException(
+        type.getTypeName()
+            + " cannot be stored. Use an immutable type: a non-generic record, a sealed interface of records, an enum, Ref, List, Set, Map, Optional, Bytes, String, boolean, int, long, double, Instant, LocalDate, Duration, UUID, BigDecimal or BigInteger");
+  }
+}

@@ -1,0 +1,11 @@
+package dev.tidemark.objects;
+
+import java.util.List;
+
+/**
+ * A decoded value.
+ *
+ * @param unknownFields the fields of all records in {@code value} that this code version lacks
+ * @param immutable false if a record's constructor substituted a mutable collection
+ */
+record Decoded(Object value, List<UnknownFields> unknownFields, boolean immutable) {}

@@ -1,0 +1,55 @@
+package dev.tidemark.objects;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decoded immutable objects that all transactions of an {@link ObjectDatabase} share. Thread-safe.
+ *
+ * <p>It needs no invalidation: a transaction asks the client which {@code startTid} its snapshot
+ * sees, and uses an entry only for exactly that version. Only an object's latest decoded version is
+ * kept, so a frequently changed object does not displace others.
+ */
+final class DecodedCache {
+  /** An estimate of heap use: a fixed overhead, and twice the encoded size. */
+  private static final int ENTRY_OVERHEAD_BYTES = 200;
+
+  private record Entry(long generation, long startTid, Decoded decoded, int weightBytes) {}
+
+  private final Cache<Long, Entry> entries;
+  private volatile long latestGeneration = Long.MIN_VALUE;
+
+  DecodedCache(long capacityBytes) {
+    entries =
+        Caffeine.newBuilder()
+            .maximumWeight(capacityBytes)
+            .<Long, Entry>weigher((_, entry) -> entry.weightBytes())
+            .executor(Runnable::run)
+            .build();
+  }
+
+  @Nullable Decoded find(long generation, long oid, long startTid) {
+    Entry entry = entries.getIfPresent(oid);
+    return entry != null && entry.startTid() == startTid && entry.generation() == generation
+        ? entry.decoded()
+        : null;
+  }
+
+  void put(long generation, long oid, long startTid, Decoded decoded, int encodedBytes) {
+    if (generation != latestGeneration) {
+      // Only frees memory. The generation in each entry keeps a racing put harmless.
+      latestGeneration = generation;
+      entries.invalidateAll();
+    }
+    entries
+        .asMap()
+        .merge(
+            oid,
+            new Entry(generation, startTid, decoded, ENTRY_OVERHEAD_BYTES + 2 * encodedBytes),
+            (present, added) ->
+                present.generation() == generation && present.startTid() > startTid
+                    ? present
+                    : added);
+  }
+}

@@ -1,0 +1,111 @@
+package dev.tidemark.objects;
+
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable selection of a sorted collection's entries in one snapshot. Each bound narrows it.
+ * Its streams are lazy and valid while the snapshot is open. The transaction may change the
+ * collection meanwhile; a stream sees the changes to leaves that it has not reached.
+ *
+ * @param <K> the key type
+ * @param <E> the element type: a map's entry or a set's key
+ */
+public final class KeyRange<K, E> {
+  private final Function<TreeEntry, E> elementDecoder;
+  private final ObjectSnapshot snapshot;
+  private final PersistentSortedMap<K, ?> map;
+  private final byte[] lowKey;
+  private final byte @Nullable [] highKey;
+  private final boolean descending;
+
+  KeyRange(
+      ObjectSnapshot snapshot,
+      PersistentSortedMap<K, ?> map,
+      Function<TreeEntry, E> elementDecoder) {
+    this.snapshot = snapshot;
+    this.map = map;
+    this.elementDecoder = elementDecoder;
+    lowKey = TreeNode.MIN_KEY;
+    highKey = null;
+    descending = false;
+  }
+
+  private KeyRange(
+      KeyRange<K, E> base, byte[] lowKey, byte @Nullable [] highKey, boolean descending) {
+    snapshot = base.snapshot;
+    map = base.map;
+    elementDecoder = base.elementDecoder;
+    this.lowKey = Arrays.compareUnsigned(lowKey, base.lowKey) > 0 ? lowKey : base.lowKey;
+    this.highKey =
+        highKey == null
+                || (base.highKey != null && Arrays.compareUnsigned(base.highKey, highKey) < 0)
+            ? base.highKey
+            : highKey;
+    this.descending = descending;
+  }
+
+  /** Keeps the keys at or above {@code key}. */
+  public KeyRange<K, E> atLeast(K key) {
+    return new KeyRange<>(this, map.encodeKey(key), null, descending);
+  }
+
+  /** Keeps the keys above {@code key}. */
+  public KeyRange<K, E> greaterThan(K key) {
+    return new KeyRange<>(this, createSuccessor(key), null, descending);
+  }
+
+  /** Keeps the keys at or below {@code key}. */
+  public KeyRange<K, E> atMost(K key) {
+    return new KeyRange<>(this, lowKey, createSuccessor(key), descending);
+  }
+
+  /** Keeps the keys below {@code key}. */
+  public KeyRange<K, E> lessThan(K key) {
+    return new KeyRange<>(this, lowKey, map.encodeKey(key), descending);
+  }
+
+  /** Keeps the record keys whose first components equal {@code components}. */
+  public KeyRange<K, E> withPrefix(Object... components) {
+    byte[] prefix = map.keyCodec.encodePrefix(components);
+    // No component's encoding starts with 0xff.
+    return new KeyRange<>(this, prefix, appendByte(prefix, 0xff), descending);
+  }
+
+  /** Selects the order from the highest key to the lowest. */
+  public KeyRange<K, E> descending() {
+    return new KeyRange<>(this, lowKey, highKey, true);
+  }
+
+  public Stream<E> stream() {
+    return streamEntries().map(elementDecoder);
+  }
+
+  public Optional<E> findFirst() {
+    return stream().findFirst();
+  }
+
+  /** Counts the entries, which loads every leaf in the range. */
+  public long countEntries() {
+    return streamEntries().count();
+  }
+
+  private Stream<TreeEntry> streamEntries() {
+    return StreamSupport.stream(
+        new TreeCursor(snapshot, map.tree, lowKey, highKey, descending), false);
+  }
+
+  private byte[] createSuccessor(K key) {
+    return appendByte(map.encodeKey(key), 0);
+  }
+
+  private static byte[] appendByte(byte[] key, int value) {
+    byte[] result = Arrays.copyOf(key, key.length + 1);
+    result[key.length] = (byte) value;
+    return result;
+  }
+}

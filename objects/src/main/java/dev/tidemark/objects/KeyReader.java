@@ -1,0 +1,42 @@
+package dev.tidemark.objects;
+
+/** Reads what {@link KeyWriter} wrote. It belongs to the calling thread. */
+final class KeyReader {
+  private final byte[] bytes;
+  private int offset;
+
+  KeyReader(byte[] bytes) {
+    this.bytes = bytes;
+  }
+
+  long readLong() {
+    int marker = readByte() - KeyWriter.ZERO_MARKER;
+    long value = marker < 0 ? -1 : 0;
+    for (int remaining = marker < 0 ? ~marker : marker; remaining > 0; remaining--) {
+      value = (value << Byte.SIZE) | readByte();
+    }
+    return value;
+  }
+
+  String readString() {
+    StringBuilder value = new StringBuilder();
+    for (int first = readByte(); first != 0; first = readByte()) {
+      int unit;
+      if (first == KeyWriter.ESCAPE) {
+        unit = readByte() - 1;
+      } else if (first < 0x80) {
+        unit = first;
+      } else if (first < 0xe0) {
+        unit = ((first & 0x1f) << 6) | (readByte() & 0x3f);
+      } else {
+        unit = ((first & 0x0f) << 12) | ((readByte() & 0x3f) << 6) | (readByte() & 0x3f);
+      }
+      value.append((char) unit);
+    }
+    return value.toString();
+  }
+
+  private int readByte() {
+    return Byte.toUnsignedInt(bytes[offset++]);
+  }
+}

@@ -1,0 +1,68 @@
+package dev.tidemark.objects;
+
+import java.util.Arrays;
+
+/**
+ * Writes the two order-preserving primitives of keys. It belongs to the calling thread.
+ *
+ * <pre>
+ * long    0x20 + n, or 0x1f - n if negative; then the n significant bytes, big-endian
+ * string  each UTF-16 unit in UTF-8's bit layout, with 0 and 1 as 01 01 and 01 02; then 00
+ * </pre>
+ */
+final class KeyWriter {
+  static final int ZERO_MARKER = 0x20;
+  static final int ESCAPE = 1;
+
+  private byte[] bytes = new byte[32];
+  private int size;
+  private long[] referencedOids = Encoded.NO_OIDS;
+
+  void writeLong(long value) {
+    int length =
+        Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(value < 0 ? ~value : value), Byte.SIZE);
+    writeByte(value < 0 ? ZERO_MARKER - 1 - length : ZERO_MARKER + length);
+    for (int index = length - 1; index >= 0; index--) {
+      writeByte((int) (value >> (Byte.SIZE * index)));
+    }
+  }
+
+  /** Encodes UTF-16 units instead of code points, for the order of {@link String#compareTo}. */
+  void writeString(String value) {
+    for (int index = 0; index < value.length(); index++) {
+      char unit = value.charAt(index);
+      if (unit <= ESCAPE) {
+        writeByte(ESCAPE);
+        writeByte(unit + 1);
+      } else if (unit < 0x80) {
+        writeByte(unit);
+      } else {
+        if (unit < 0x800) {
+          writeByte(0xc0 | (unit >> 6));
+        } else {
+          writeByte(0xe0 | (unit >> 12));
+          writeByte(0x80 | ((unit >> 6) & 0x3f));
+        }
+        writeByte(0x80 | (unit & 0x3f));
+      }
+    }
+    writeByte(0);
+  }
+
+  void writeReference(long oid) {
+    writeLong(oid);
+    referencedOids = Arrays.copyOf(referencedOids, referencedOids.length + 1);
+    referencedOids[referencedOids.length - 1] = oid;
+  }
+
+  Encoded toEncoded() {
+    return new Encoded(Arrays.copyOf(bytes, size), referencedOids);
+  }
+
+  private void writeByte(int value) {
+    if (size == bytes.length) {
+      bytes = Arrays.copyOf(bytes, 2 * size);
+    }
+    bytes[size++] = (byte) value;
+  }
+}

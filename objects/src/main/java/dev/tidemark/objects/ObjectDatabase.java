@@ -1,0 +1,154 @@
+package dev.tidemark.objects;
+
+import dev.tidemark.client.ReadTransaction;
+import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.client.Transaction;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores Java records through a {@link TidemarkClient}. It is thread-safe; an application needs one
+ * per client, and closes only the client.
+ *
+ * {@snippet :
+ * ObjectDatabase database = ObjectDatabase.open(client, Note.class);
+ * Ref<Note> note = database.run(tx -> tx.create(new Note("Hello")));
+ * String text = database.read(tx -> tx.get(note).text());
+ * }
+ */
+public final class ObjectDatabase {
+  public static final long DEFAULT_DECODED_CACHE_BYTES = 64L << 20;
+
+  /** A transaction body without a result. */
+  @FunctionalInterface
+  public interface Action<T extends ObjectSnapshot> {
+    void accept(T transaction);
+  }
+
+  /** A transaction body with a result. As a subtype, it is preferred for an expression lambda. */
+  @FunctionalInterface
+  public interface Body<T extends ObjectSnapshot, R extends @Nullable Object> extends Action<T> {
+    R apply(T transaction);
+
+    @Override
+    default void accept(T transaction) {
+      apply(transaction);
+    }
+  }
+
+  final ObjectCodec codec;
+  final DecodedCache decodedCache;
+  final CounterCellPool counterCells = new CounterCellPool(this);
+  private final TidemarkClient client;
+
+  private ObjectDatabase(TidemarkClient client, ObjectCodec codec, DecodedCache decodedCache) {
+    this.client = client;
+    this.codec = codec;
+    this.decodedCache = decodedCache;
+  }
+
+  /**
+   * Registers {@code types} and every type that they reach through a {@link Ref}. No other class is
+   * ever instantiated from stored data.
+   *
+   * @throws SchemaException if a type cannot be stored, or two have the same stored name
+   */
+  public static ObjectDatabase open(TidemarkClient client, Class<?>... types) {
+    return open(client, DEFAULT_DECODED_CACHE_BYTES, types);
+  }
+
+  /** Also sets the estimated heap size of the cache of decoded objects. */
+  public static ObjectDatabase open(
+      TidemarkClient client, long decodedCacheBytes, Class<?>... types) {
+    if (decodedCacheBytes < 0) {
+      throw new IllegalArgumentException(
+          "decodedCacheBytes must not be negative, but is " + decodedCacheBytes);
+    }
+    return new ObjectDatabase(
+        client, new ObjectCodec(List.of(types)), new DecodedCache(decodedCacheBytes));
+  }
+
+  public TidemarkClient getClient() {
+    return client;
+  }
+
+  /**
+   * Runs {@code body} in a transaction, commits it and returns the body's result. It retries like
+   * {@link TidemarkClient#run}, so <b>the body may run more than once</b>; put side effects in
+   * {@link ObjectTransaction#afterCommit}.
+   */
+  public <R extends @Nullable Object> R run(Body<ObjectTransaction, R> body) {
+    List<ObjectTransaction> attempts = new ArrayList<>(1);
+    try {
+      return client.run(
+          transaction -> {
+            attempts.forEach(ObjectTransaction::releaseCounterCells);
+            attempts.clear();
+            attempts.add(wrap(transaction));
+            return body.apply(attempts.getFirst());
+          });
+    } finally {
+      attempts.forEach(ObjectTransaction::releaseCounterCells);
+    }
+  }
+
+  /** Like {@link #run(Body)}, for a block lambda without a result. */
+  public void run(Action<ObjectTransaction> body) {
+    run(
+        transaction -> {
+          body.accept(transaction);
+          return true;
+        });
+  }
+
+  /** Runs {@code body} on a read-only snapshot, with the retries of {@code run}. */
+  public <R extends @Nullable Object> R read(Body<ObjectSnapshot, R> body) {
+    return client.read(transaction -> body.apply(new ObjectSnapshot(this, transaction)));
+  }
+
+  /** Like {@link #read(Body)}, for a block lambda without a result. */
+  public void read(Action<ObjectSnapshot> body) {
+    read(
+        snapshot -> {
+          body.accept(snapshot);
+          return true;
+        });
+  }
+
+  /** Begins a transaction without retries. Closing it aborts it unless it has committed. */
+  public ObjectTransaction begin() {
+    return wrap(client.begin());
+  }
+
+  /** Begins a read-only snapshot at exactly {@code tid}. */
+  public ObjectSnapshot beginAt(long tid) {
+    return new ObjectSnapshot(this, client.beginAt(tid));
+  }
+
+  /**
+   * Gives typed access to a byte-level transaction, such as one from {@link
+   * TidemarkClient#beginLatest}. Wrap a transaction at most once.
+   */
+  public ObjectTransaction wrap(Transaction transaction) {
+    return new ObjectTransaction(this, transaction);
+  }
+
+  /** Returns the position at which a scan of all objects starts, at the current snapshot. */
+  public ScanPosition planScan() {
+    long snapshotTid = client.read(ReadTransaction::getSnapshotTid);
+    return new ScanPosition(snapshotTid, 0, client.claimOids(0));
+  }
+
+  /** Opens a scan of the objects of {@code type} from {@code position}. Close it when done. */
+  public <T> ObjectScan<T> openScan(ScanPosition position, Class<T> type) {
+    codec.checkRegistered(type);
+    return new ObjectScan<>(beginAt(position.snapshotTid()), position, type);
+  }
+
+  /** Opens a feed of the objects of {@code type} that changed after {@code tid}, until now. */
+  public <T> ChangeFeed<T> changesSince(long tid, Class<T> type) {
+    codec.checkRegistered(type);
+    return new ChangeFeed<>(new ObjectSnapshot(this, client.beginRead()), tid, type);
+  }
+}

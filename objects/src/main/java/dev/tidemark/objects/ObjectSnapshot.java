@@ -1,0 +1,181 @@
+package dev.tidemark.objects;
+
+import dev.tidemark.client.ObjectNotFoundException;
+import dev.tidemark.client.ObjectVersion;
+import dev.tidemark.client.ReadTransaction;
+import dev.tidemark.client.TidemarkClient;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A read-only view of the objects at one TID. One thread uses it at a time. The objects that it
+ * returns are immutable and stay usable after it closes.
+ */
+public sealed class ObjectSnapshot implements AutoCloseable permits ObjectTransaction {
+  /** The object at OID 0. */
+  @StoredType(name = "tidemark.Roots")
+  record Roots(Map<String, Ref<?>> entries) {}
+
+  static final Ref<Roots> ROOTS = new Ref<>(TidemarkClient.ROOT_OID);
+
+  final ObjectDatabase database;
+  private final ReadTransaction transaction;
+  private final long generation;
+
+  ObjectSnapshot(ObjectDatabase database, ReadTransaction transaction) {
+    this.database = database;
+    this.transaction = transaction;
+    generation = transaction.getCacheGeneration();
+  }
+
+  public long getSnapshotTid() {
+    return transaction.getSnapshotTid();
+  }
+
+  /** Returns the byte-level transaction. */
+  public ReadTransaction unwrap() {
+    return transaction;
+  }
+
+  /**
+   * Returns the object that {@code reference} points to.
+   *
+   * @throws ObjectNotFoundException if it does not exist
+   * @throws SchemaException if it does not fit the registered types
+   */
+  @SuppressWarnings("unchecked")
+  public <T> T get(Ref<T> reference) {
+    return (T) getDecoded(reference.oid()).value();
+  }
+
+  /** Like {@link #get}, but returns empty if the object does not exist. */
+  @SuppressWarnings("unchecked")
+  public <T> Optional<T> find(Ref<T> reference) {
+    Decoded decoded = findDecoded(reference.oid());
+    return decoded == null ? Optional.empty() : Optional.of((T) decoded.value());
+  }
+
+  /** Returns the objects in the order of {@code references}. All misses share one round trip. */
+  @SuppressWarnings("unchecked")
+  public <T> List<T> getAll(Collection<Ref<T>> references) {
+    long[] oids = references.stream().mapToLong(Ref::oid).toArray();
+    @Nullable Decoded[] decodedObjects = findAllDecoded(oids);
+    List<T> values = new ArrayList<>(oids.length);
+    for (int index = 0; index < oids.length; index++) {
+      values.add((T) requireFound(oids[index], decodedObjects[index]).value());
+    }
+    return values;
+  }
+
+  /** Starts to load the uncached objects, and returns without waiting. */
+  public void prefetch(Collection<? extends Ref<?>> references) {
+    transaction.prefetch(references.stream().mapToLong(Ref::oid).toArray());
+  }
+
+  /** Returns the names of all roots. */
+  public Set<String> getRootNames() {
+    return getRoots().keySet();
+  }
+
+  /**
+   * Returns the root called {@code name}, or empty if there is none.
+   *
+   * @throws SchemaException if it is not a {@code type}
+   */
+  public <T> Optional<Ref<T>> findRoot(String name, Class<T> type) {
+    Ref<?> reference = getRoots().get(name);
+    if (reference == null) {
+      return Optional.empty();
+    }
+    Object value = get(reference);
+    if (!type.isInstance(value)) {
+      throw new SchemaException(
+          "The root %s is a %s, not a %s"
+              .formatted(name, value.getClass().getName(), type.getName()));
+    }
+    return Optional.of(new Ref<>(reference.oid()));
+  }
+
+  /** Like {@link #findRoot}, but throws a {@link NoSuchElementException} if there is none. */
+  public <T> Ref<T> getRoot(String name, Class<T> type) {
+    return findRoot(name, type)
+        .orElseThrow(
+            () ->
+                new NoSuchElementException(
+                    "No root is named " + name + "; the roots are " + getRootNames()));
+  }
+
+  @Override
+  public void close() {
+    transaction.close();
+  }
+
+  Map<String, Ref<?>> getRoots() {
+    return find(ROOTS).map(Roots::entries).orElse(Map.of());
+  }
+
+  Decoded getDecoded(long oid) {
+    return requireFound(oid, findDecoded(oid));
+  }
+
+  /** Returns the decoded objects, with null for each absent one. */
+  @Nullable Decoded[] findAllDecoded(long[] oids) {
+    @Nullable Decoded[] decodedObjects = new Decoded[oids.length];
+    LongArrayList missedOids = new LongArrayList();
+    for (int index = 0; index < oids.length; index++) {
+      decodedObjects[index] = findCached(oids[index]);
+      if (decodedObjects[index] == null) {
+        missedOids.add(oids[index]);
+      }
+    }
+    if (!missedOids.isEmpty()) {
+      Iterator<ObjectVersion> versions =
+          transaction.loadVersions(missedOids.toLongArray()).iterator();
+      for (int index = 0; index < oids.length; index++) {
+        if (decodedObjects[index] == null) {
+          decodedObjects[index] = decodeVersion(versions.next());
+        }
+      }
+    }
+    return decodedObjects;
+  }
+
+  /** Returns the object if that needs neither a load nor decoding. */
+  @Nullable Decoded findCached(long oid) {
+    long startTid = transaction.findCachedStartTid(oid);
+    return startTid > 0 ? database.decodedCache.find(generation, oid, startTid) : null;
+  }
+
+  private @Nullable Decoded findDecoded(long oid) {
+    Decoded decoded = findCached(oid);
+    return decoded != null ? decoded : decodeVersion(transaction.loadVersion(oid));
+  }
+
+  private @Nullable Decoded decodeVersion(ObjectVersion version) {
+    byte[] data = version.data();
+    if (data == null) {
+      return null;
+    }
+    Decoded decoded = database.codec.decodeObject(version.oid(), data);
+    if (decoded.immutable() && version.startTid() != ObjectVersion.UNCOMMITTED) {
+      database.decodedCache.put(
+          generation, version.oid(), version.startTid(), decoded, data.length);
+    }
+    return decoded;
+  }
+
+  private Decoded requireFound(long oid, @Nullable Decoded decoded) {
+    if (decoded == null) {
+      throw new ObjectNotFoundException(oid, getSnapshotTid());
+    }
+    return decoded;
+  }
+}

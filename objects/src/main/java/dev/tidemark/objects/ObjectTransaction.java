@@ -1,0 +1,243 @@
+package dev.tidemark.objects;
+
+import dev.tidemark.client.Transaction;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A snapshot plus buffered writes, which its own reads see. One thread uses it at a time.
+ *
+ * <p>A write encodes its value at once, so a later change to a collection in that value has no
+ * effect. Only tree nodes, which many operations rewrite, are encoded once at commit.
+ */
+public final class ObjectTransaction extends ObjectSnapshot {
+  private record DirtyNode(Decoded decoded, boolean created) {}
+
+  private final Transaction transaction;
+  private final Long2ObjectOpenHashMap<DirtyNode> dirtyNodes = new Long2ObjectOpenHashMap<>(0);
+  private final LongOpenHashSet allocatedOids = new LongOpenHashSet(0);
+
+  /** The cell that this transaction adds to, by the counter's OID. */
+  private final Long2ObjectOpenHashMap<CounterCellPool.Lease> counterCells =
+      new Long2ObjectOpenHashMap<>(0);
+
+  private boolean flushScheduled;
+
+  ObjectTransaction(ObjectDatabase database, Transaction transaction) {
+    super(database, transaction);
+    this.transaction = transaction;
+  }
+
+  @Override
+  public Transaction unwrap() {
+    return transaction;
+  }
+
+  /** Stores a new object. */
+  public <T> Ref<T> create(T value) {
+    Encoded encoded = database.codec.encodeObject(value, null);
+    return new Ref<>(transaction.create(encoded.data(), encoded.referencedOids()));
+  }
+
+  /**
+   * Returns a reference to an object that does not exist yet, to build a cycle. The commit fails
+   * unless {@link #set} has given it a value.
+   */
+  public <T> Ref<T> allocate() {
+    long oid = transaction.allocateOids(1);
+    allocatedOids.add(oid);
+    scheduleFlush();
+    return new Ref<>(oid);
+  }
+
+  /**
+   * Replaces an object. Stored fields that this code version lacks survive.
+   *
+   * @throws ObjectNotFoundException if the object neither exists nor was allocated here
+   * @throws SchemaException if such a field could be lost
+   */
+  public <T> void set(Ref<T> reference, T value) {
+    long oid = reference.oid();
+    if (allocatedOids.contains(oid)) {
+      createAt(oid, value);
+      allocatedOids.remove(oid);
+    } else {
+      Encoded encoded = database.codec.encodeObject(value, getDecoded(oid));
+      transaction.store(oid, encoded.data(), encoded.referencedOids());
+    }
+  }
+
+  /** Replaces an object with the result of {@code change}, and returns that result. */
+  public <T> T update(Ref<T> reference, UnaryOperator<T> change) {
+    T value = change.apply(get(reference));
+    set(reference, value);
+    return value;
+  }
+
+  /** Deletes an object, but neither the objects that it refers to nor the references to it. */
+  public void delete(Ref<?> reference) {
+    transaction.delete(reference.oid());
+  }
+
+  /** Makes the commit conflict if the object changed after the snapshot. */
+  public void checkCurrent(Ref<?> reference) {
+    transaction.checkCurrent(reference.oid());
+  }
+
+  /**
+   * Returns the root called {@code name}, after creating it from {@code initialValue} if absent.
+   */
+  public <T> Ref<T> getOrCreateRoot(String name, Class<T> type, Supplier<T> initialValue) {
+    Optional<Ref<T>> existing = findRoot(name, type);
+    if (existing.isPresent()) {
+      return existing.get();
+    }
+    Ref<T> reference = create(initialValue.get());
+    setRoot(name, reference);
+    return reference;
+  }
+
+  /** Names an object. All roots share one object, so concurrent changes to them conflict. */
+  public void setRoot(String name, Ref<?> reference) {
+    Map<String, Ref<?>> roots = new TreeMap<>(getRoots());
+    roots.put(name, reference);
+    storeRoots(roots);
+  }
+
+  /** Removes a name without deleting its object. */
+  public void removeRoot(String name) {
+    Map<String, Ref<?>> roots = new TreeMap<>(getRoots());
+    if (roots.remove(name) != null) {
+      storeRoots(roots);
+    }
+  }
+
+  /** Runs {@code hook} with the commit's TID once it is saved, and never for a failed attempt. */
+  public void afterCommit(LongConsumer hook) {
+    transaction.afterCommit(hook);
+  }
+
+  /** Saves the writes and returns the commit's TID, as {@link Transaction#commit} does. */
+  public long commit() {
+    try {
+      return transaction.commit();
+    } finally {
+      releaseCounterCells();
+    }
+  }
+
+  @Override
+  public void close() {
+    super.close();
+    releaseCounterCells();
+  }
+
+  @Override
+  @Nullable Decoded findCached(long oid) {
+    // Asking the client first also checks the lease and that the transaction is open.
+    Decoded stored = super.findCached(oid);
+    DirtyNode node = dirtyNodes.get(oid);
+    return node != null ? node.decoded() : stored;
+  }
+
+  void createAt(long oid, Object value) {
+    Encoded encoded = database.codec.encodeObject(value, null);
+    transaction.create(oid, encoded.data(), encoded.referencedOids());
+  }
+
+  long createNode(TreeNode node) {
+    long oid = transaction.allocateOids(1);
+    putDirtyNode(oid, node, true);
+    return oid;
+  }
+
+  void setNode(long oid, TreeNode node) {
+    DirtyNode previous = dirtyNodes.get(oid);
+    putDirtyNode(oid, node, previous != null && previous.created());
+  }
+
+  void deleteNode(long oid) {
+    DirtyNode previous = dirtyNodes.remove(oid);
+    if (previous == null || !previous.created()) {
+      transaction.delete(oid);
+    }
+  }
+
+  /** Runs a multi-object change, and makes the commit fail if the change throws. */
+  <R extends @Nullable Object> R runOrDoom(Supplier<R> change) {
+    try {
+      return change.get();
+    } catch (RuntimeException | Error e) {
+      transaction.doom(e);
+      throw e;
+    }
+  }
+
+  CounterCellPool.@Nullable Lease findCounterCell(long counterOid) {
+    return counterCells.get(counterOid);
+  }
+
+  CounterCellPool.Lease acquireCounterCell(long counterOid) {
+    CounterCellPool.Lease lease = counterCells.get(counterOid);
+    if (lease == null) {
+      lease = database.counterCells.acquire(counterOid, getSnapshotTid());
+      counterCells.put(counterOid, lease);
+    }
+    return lease;
+  }
+
+  void releaseCounterCells() {
+    if (!counterCells.isEmpty()) {
+      counterCells.values().forEach(database.counterCells::release);
+      counterCells.clear();
+    }
+  }
+
+  private void storeRoots(Map<String, Ref<?>> roots) {
+    if (find(ROOTS).isPresent()) {
+      set(ROOTS, new Roots(roots));
+    } else {
+      Encoded encoded = database.codec.encodeObject(new Roots(roots), null);
+      transaction.store(ROOTS.oid(), encoded.data(), encoded.referencedOids());
+    }
+  }
+
+  private void putDirtyNode(long oid, TreeNode node, boolean created) {
+    dirtyNodes.put(oid, new DirtyNode(new Decoded(node, List.of(), true), created));
+    scheduleFlush();
+  }
+
+  private void scheduleFlush() {
+    if (!flushScheduled) {
+      flushScheduled = true;
+      transaction.beforeCommit(this::flush);
+    }
+  }
+
+  private void flush() {
+    flushScheduled = false;
+    if (!allocatedOids.isEmpty()) {
+      throw new IllegalStateException(
+          "Allocated references " + allocatedOids + " have no value; call set before the commit");
+    }
+    for (Long2ObjectMap.Entry<DirtyNode> entry : Long2ObjectMaps.fastIterable(dirtyNodes)) {
+      Encoded encoded = database.codec.encodeObject(entry.getValue().decoded().value(), null);
+      if (entry.getValue().created()) {
+        transaction.create(entry.getLongKey(), encoded.data(), encoded.referencedOids());
+      } else {
+        transaction.store(entry.getLongKey(), encoded.data(), encoded.referencedOids());
+      }
+    }
+    dirtyNodes.clear();
+  }
+}

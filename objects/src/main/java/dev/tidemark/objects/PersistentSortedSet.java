@@ -1,0 +1,85 @@
+package dev.tidemark.objects;
+
+import java.util.Collection;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link PersistentSortedMap} without values. Store it in a record's field. */
+public final class PersistentSortedSet<K> {
+  final PersistentSortedMap<K, Boolean> map;
+
+  PersistentSortedSet(PersistentSortedMap<K, Boolean> map) {
+    this.map = map;
+  }
+
+  public static <K> PersistentSortedSet<K> create(ObjectTransaction transaction, Class<K> keyType) {
+    return create(transaction, keyType, Tree.DEFAULT_NODE_BYTES);
+  }
+
+  /** Also limits the entries of a node to {@code maxNodeBytes}, from 256 to 65,536. */
+  public static <K> PersistentSortedSet<K> create(
+      ObjectTransaction transaction, Class<K> keyType, int maxNodeBytes) {
+    return new PersistentSortedSet<>(
+        PersistentSortedMap.create(transaction, keyType, EntryValueCodec.NONE, maxNodeBytes));
+  }
+
+  public boolean contains(ObjectSnapshot snapshot, K key) {
+    return map.containsKey(snapshot, key);
+  }
+
+  /** Selects all keys in ascending order, to narrow and then stream. */
+  public KeyRange<K, K> select(ObjectSnapshot snapshot) {
+    return new KeyRange<>(snapshot, map, map::decodeKey);
+  }
+
+  /** Loads the nodes of all {@code keys} with one round trip per tree level. */
+  public void preload(ObjectSnapshot snapshot, Collection<? extends K> keys) {
+    map.preload(snapshot, keys);
+  }
+
+  /** Adds {@code key}, and returns whether it was absent. */
+  public boolean add(ObjectTransaction transaction, K key) {
+    return map.put(transaction, key, true).isEmpty();
+  }
+
+  /** Removes {@code key}, and returns whether it was present. */
+  public boolean remove(ObjectTransaction transaction, K key) {
+    return map.remove(transaction, key).isPresent();
+  }
+
+  /** Fills an empty set from strictly ascending keys, and writes each node once. */
+  public void buildFromSorted(ObjectTransaction transaction, Stream<K> keys) {
+    map.buildFromSorted(transaction, keys.map(key -> Map.entry(key, true)));
+  }
+
+  public void clear(ObjectTransaction transaction) {
+    map.clear(transaction);
+  }
+
+  /** Deletes all nodes. The set is unusable afterwards. */
+  public void delete(ObjectTransaction transaction) {
+    map.delete(transaction);
+  }
+
+  /** See {@link PersistentSortedMap#checkStructure}. */
+  public TreeStatistics checkStructure(ObjectSnapshot snapshot) {
+    return map.checkStructure(snapshot);
+  }
+
+  /** Returns whether {@code other} is a handle of the same stored set. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof PersistentSortedSet<?> set && map.equals(set.map);
+  }
+
+  @Override
+  public int hashCode() {
+    return map.hashCode();
+  }
+
+  @Override
+  public String toString() {
+    return "PersistentSortedSet(" + map.tree.rootOid() + ")";
+  }
+}

@@ -1,0 +1,18 @@
+package dev.tidemark.objects;
+
+import dev.tidemark.client.TidemarkException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A Java type cannot be stored, stored data does not fit this code version's types, or a write
+ * would drop a field of a newer code version. The operation had no effect.
+ */
+public final class SchemaException extends TidemarkException {
+  SchemaException(String message) {
+    super(message);
+  }
+
+  SchemaException(String message, @Nullable Throwable cause) {
+    super(message, cause);
+  }
+}

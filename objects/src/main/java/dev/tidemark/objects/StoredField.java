@@ -1,0 +1,23 @@
+package dev.tidemark.objects;
+
+import java.lang.annotation.ElementType;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Target;
+
+/** Controls how a record component is stored. */
+@Retention(RetentionPolicy.RUNTIME)
+@Target(ElementType.RECORD_COMPONENT)
+public @interface StoredField {
+  /** The stored field name. Set it to the old component name to rename the component. */
+  String name() default "";
+
+  /** Other stored names that are read as this field when its own name is absent. */
+  String[] aliases() default {};
+
+  /**
+   * The value of a scalar or enum component that the stored object lacks, as text. Without it the
+   * component is 0, false, empty (collections and {@code Optional}) or null.
+   */
+  String defaultValue() default "";
+}

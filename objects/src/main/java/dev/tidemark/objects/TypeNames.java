@@ -1,0 +1,68 @@
+package dev.tidemark.objects;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A one-to-one table of record types and their stored names. Immutable once filled. */
+final class TypeNames {
+  /** The CBOR map key of a type name. No Java component can have this name. */
+  static final String FIELD_NAME = "@type";
+
+  private final Map<String, Class<?>> typeByName = new HashMap<>();
+  private final Map<Class<?>, String> nameByType = new HashMap<>();
+
+  /** Adds a record type, or every record type that a sealed interface permits. */
+  void addType(Class<?> type) {
+    if (type.isInterface() && type.isSealed()) {
+      Arrays.stream(type.getPermittedSubclasses()).forEach(this::addType);
+      return;
+    }
+    if (!type.isRecord()) {
+      throw new SchemaException(
+          type.getName() + " is neither a record nor a sealed interface of records");
+    }
+    StoredType annotation = type.getAnnotation(StoredType.class);
+    String name =
+        annotation == null || annotation.name().isEmpty()
+            ? type.getSimpleName()
+            : annotation.name();
+    nameByType.put(type, name);
+    addName(name, type);
+    if (annotation != null) {
+      Arrays.stream(annotation.aliases()).forEach(alias -> addName(alias, type));
+    }
+  }
+
+  String getName(Class<?> type) {
+    String name = nameByType.get(type);
+    if (name == null) {
+      throw new SchemaException(
+          "The type " + type.getName() + " is not registered; pass it to ObjectDatabase.open");
+    }
+    return name;
+  }
+
+  @Nullable Class<?> findType(String name) {
+    return typeByName.get(name);
+  }
+
+  Class<?> getType(String name) {
+    Class<?> type = findType(name);
+    if (type == null) {
+      throw new SchemaException(
+          "the stored type " + name + " is not registered in this code version");
+    }
+    return type;
+  }
+
+  private void addName(String name, Class<?> type) {
+    Class<?> other = typeByName.put(name, type);
+    if (other != null && other != type) {
+      throw new SchemaException(
+          "%s and %s have the same stored name %s; set @StoredType(name)"
+              .formatted(other.getName(), type.getName(), name));
+    }
+  }
+}
