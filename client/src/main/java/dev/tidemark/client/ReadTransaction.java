@@ -32,14 +32,14 @@ public interface ReadTransaction extends AutoCloseable {
   <R extends @Nullable Object> R read(long oid, ObjectReader<R> reader);
 
   /**
-   * Returns the TID that wrote the object, or {@link ObjectVersion#UNCOMMITTED} if this transaction
-   * did. It counts as a read; a cache hit touches only the index and allocates nothing.
+   * Returns the TID that wrote or deleted the object, 0 if it was never created, or {@link
+   * ObjectVersion#UNCOMMITTED} if this transaction wrote it. It counts as a read; a cache hit
+   * touches only the index and allocates nothing.
    */
   long getStartTid(long oid);
 
   /**
-   * Like {@link #getStartTid}, but never waits for a load: it returns 0 if the object is uncached
-   * or absent.
+   * Like {@link #getStartTid}, but never waits for a load: it returns 0 if the object is uncached.
    */
   long findCachedStartTid(long oid);
 
@@ -51,7 +51,7 @@ public interface ReadTransaction extends AutoCloseable {
 
   /**
    * Sets whether later misses enter the cache (the default). A scan turns this off so that it
-   * evicts nothing.
+   * evicts nothing; {@link #prefetch} then does nothing.
    */
   void setCacheAdmission(boolean enabled);
 

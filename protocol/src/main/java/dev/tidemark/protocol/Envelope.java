@@ -42,11 +42,20 @@ public final class Envelope {
 
   /** Returns a copy of the application's bytes from an intact envelope. */
   public static byte[] getData(byte[] envelope) {
-    ByteBuffer buffer = ByteBuffer.wrap(envelope).position(HEADER_BYTES);
-    for (long remaining = Varints.get(buffer); remaining > 0; remaining--) {
-      Varints.get(buffer);
+    return Arrays.copyOfRange(
+        envelope, viewData(ByteBuffer.wrap(envelope)).position(), envelope.length);
+  }
+
+  /**
+   * Moves the position of {@code envelope} from its start to the application's bytes, and returns
+   * it.
+   */
+  public static ByteBuffer viewData(ByteBuffer envelope) {
+    envelope.position(envelope.position() + HEADER_BYTES);
+    for (long remaining = Varints.get(envelope); remaining > 0; remaining--) {
+      Varints.get(envelope);
     }
-    return Arrays.copyOfRange(envelope, buffer.position(), envelope.length);
+    return envelope;
   }
 
   public static long[] getReferencedOids(byte[] envelope) {

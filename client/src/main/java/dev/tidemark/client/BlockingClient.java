@@ -1,0 +1,150 @@
+package dev.tidemark.client;
+
+import dev.tidemark.client.core.ClientCore;
+import dev.tidemark.client.core.SnapshotPoint;
+import dev.tidemark.client.core.WritableSnapshot;
+import dev.tidemark.protocol.CommitId;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Adds waiting to a {@link ClientCore}, and owns the resources under it. */
+final class BlockingClient implements TidemarkClient {
+  /** The settings that only the blocking layer needs. */
+  record Options(Isolation isolation, Duration retryTimeout, boolean reservations) {}
+
+  private final ClientCore core;
+  private final Options options;
+  private final Listeners listeners;
+  private final Runnable releaseResources;
+  private final AtomicBoolean closed = new AtomicBoolean();
+
+  BlockingClient(ClientCore core, Options options, Listeners listeners, Runnable releaseResources) {
+    this.core = core;
+    this.options = options;
+    this.listeners = listeners;
+    this.releaseResources = releaseResources;
+  }
+
+  @Override
+  public BlockingTransaction begin() {
+    return openTransaction(core.chooseSnapshot());
+  }
+
+  @Override
+  public Transaction beginLatest() {
+    return openTransaction(core.chooseLatestSnapshot());
+  }
+
+  @Override
+  public Transaction beginAtLeast(long tid) {
+    return openTransaction(core.chooseSnapshotAtLeast(tid));
+  }
+
+  @Override
+  public ReadTransaction beginRead() {
+    return openSnapshot(core.chooseSnapshot());
+  }
+
+  @Override
+  public ReadTransaction beginAt(long tid) {
+    return openSnapshot(core.chooseSnapshotAt(tid));
+  }
+
+  @Override
+  public <R extends @Nullable Object> R run(TransactionFunction<Transaction, R> body) {
+    return new TransactionRunner(core, options.retryTimeout())
+        .run(this::begin, body, options.reservations());
+  }
+
+  @Override
+  public <R extends @Nullable Object> R read(TransactionFunction<ReadTransaction, R> body) {
+    return new TransactionRunner(core, options.retryTimeout()).read(this::beginRead, body);
+  }
+
+  @Override
+  public long getLastTid() {
+    return core.getWatermark();
+  }
+
+  @Override
+  public UUID getDatabaseId() {
+    return Objects.requireNonNull(core.getDatabaseId());
+  }
+
+  @Override
+  public long allocateOids(int count) {
+    return Futures.await(core.allocateOids(count));
+  }
+
+  @Override
+  public long claimOids(long highestOid) {
+    return Futures.await(core.claimOids(highestOid));
+  }
+
+  @Override
+  public OptionalLong resolveCommit(CommitId commitId) {
+    return Futures.awaitUninterruptibly(core.resolveCommit(commitId));
+  }
+
+  @Override
+  public Stream<Change> changesSince(long tid) {
+    return ChangeReader.streamChanges(core, tid, Futures.await(core.chooseSnapshotAtLeast(tid)));
+  }
+
+  @Override
+  public long addListener(InvalidationListener listener) {
+    if (closed.get()) {
+      throw new IllegalStateException("The client is closed");
+    }
+    return Futures.awaitUninterruptibly(
+        core.callOnScheduler(
+            () -> {
+              listeners.add(listener);
+              return core.getWatermark();
+            }));
+  }
+
+  @Override
+  public void removeListener(InvalidationListener listener) {
+    listeners.remove(listener);
+  }
+
+  @Override
+  public long getCacheGeneration() {
+    return core.getCacheGeneration();
+  }
+
+  @Override
+  public ClientStatistics getStatistics() {
+    return core.getStatistics(Instant.now());
+  }
+
+  @Override
+  public void close() {
+    if (closed.compareAndSet(false, true)) {
+      try {
+        Futures.awaitUninterruptibly(core.close());
+      } finally {
+        listeners.removeAll();
+        releaseResources.run();
+      }
+    }
+  }
+
+  private BlockingTransaction openTransaction(CompletableFuture<SnapshotPoint> point) {
+    WritableSnapshot snapshot = core.openTransaction(Futures.await(point));
+    snapshot.setSerializable(options.isolation() == Isolation.SERIALIZABLE);
+    return new BlockingTransaction(core, snapshot);
+  }
+
+  private ReadTransaction openSnapshot(CompletableFuture<SnapshotPoint> point) {
+    return new BlockingReadTransaction(core, core.openSnapshot(Futures.await(point)));
+  }
+}

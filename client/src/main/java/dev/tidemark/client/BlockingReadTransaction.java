@@ -1,0 +1,151 @@
+package dev.tidemark.client;
+
+import dev.tidemark.client.cache.PinnedVersion;
+import dev.tidemark.client.core.ClientCore;
+import dev.tidemark.client.core.Snapshot;
+import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.Version;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Adds waiting to a {@link Snapshot}. Cache hits stay on the calling thread. */
+class BlockingReadTransaction implements ReadTransaction {
+  private static final long[] NO_OIDS = {};
+
+  final ClientCore core;
+  private final Snapshot snapshot;
+
+  BlockingReadTransaction(ClientCore core, Snapshot snapshot) {
+    this.core = core;
+    this.snapshot = snapshot;
+  }
+
+  @Override
+  public long getSnapshotTid() {
+    return snapshot.getTid();
+  }
+
+  @Override
+  public long getCacheGeneration() {
+    return snapshot.getCacheGeneration();
+  }
+
+  @Override
+  public byte[] load(long oid) {
+    return read(oid, (_, data) -> copyRemaining(data));
+  }
+
+  @Override
+  public <R extends @Nullable Object> R read(long oid, ObjectReader<R> reader) {
+    try (PinnedVersion pinned = snapshot.pinCached(oid)) {
+      if (pinned != null) {
+        ByteBuffer envelope = requireExisting(oid, pinned.getEnvelope());
+        return reader.read(pinned.getStartTid(), Envelope.viewData(envelope));
+      }
+    }
+    Version version = fetch(oid)[0];
+    ByteBuffer envelope = ByteBuffer.wrap(requireExisting(oid, version.envelope()));
+    return reader.read(version.startTid(), Envelope.viewData(envelope.asReadOnlyBuffer()));
+  }
+
+  @Override
+  public List<byte[]> loadAll(long... oids) {
+    return Arrays.stream(fetch(oids.clone()))
+        .map(version -> Envelope.getData(requireExisting(version.oid(), version.envelope())))
+        .toList();
+  }
+
+  @Override
+  public ObjectVersion loadVersion(long oid) {
+    return toObjectVersion(fetch(oid)[0]);
+  }
+
+  @Override
+  public List<ObjectVersion> loadVersions(long... oids) {
+    return Arrays.stream(fetch(oids.clone())).map(this::toObjectVersion).toList();
+  }
+
+  @Override
+  public long getStartTid(long oid) {
+    long startTid = snapshot.findCachedStartTid(oid);
+    return startTid != Snapshot.MISS ? startTid : fetch(oid)[0].startTid();
+  }
+
+  @Override
+  public long findCachedStartTid(long oid) {
+    long startTid = snapshot.findCachedStartTid(oid);
+    if (startTid == Snapshot.MISS && awaitLease()) {
+      startTid = snapshot.findCachedStartTid(oid);
+    }
+    return startTid == Snapshot.MISS ? 0 : startTid;
+  }
+
+  @Override
+  public boolean exists(long oid) {
+    return fetch(oid)[0].envelope() != null;
+  }
+
+  @Override
+  public void prefetch(long... oids) {
+    snapshot.prefetch(oids);
+  }
+
+  @Override
+  public void setCacheAdmission(boolean enabled) {
+    snapshot.setCacheAdmission(enabled);
+  }
+
+  @Override
+  public void close() {
+    snapshot.close();
+  }
+
+  private Version[] fetch(long... oids) {
+    awaitLease();
+    CompletableFuture<Version[]> versions = snapshot.load(oids);
+    try {
+      return Futures.await(versions);
+    } catch (TidemarkException e) {
+      if (e.getCause() instanceof InterruptedException) {
+        // The abandoned load may still record its reads, from another thread.
+        close();
+      }
+      throw e;
+    }
+  }
+
+  /** Waits for a lease, so that the cache can answer afterwards. Returns whether it waited. */
+  private boolean awaitLease() {
+    if (snapshot.isServing()) {
+      return false;
+    }
+    Futures.await(core.chooseSnapshot());
+    return true;
+  }
+
+  private ObjectVersion toObjectVersion(Version version) {
+    byte[] envelope = version.envelope();
+    return new ObjectVersion(
+        version.oid(),
+        version.startTid(),
+        snapshot.getVisibleEndTid(version),
+        envelope == null ? null : Envelope.getData(envelope),
+        envelope == null ? NO_OIDS : Envelope.getReferencedOids(envelope));
+  }
+
+  private <T> T requireExisting(long oid, @Nullable T envelope) {
+    if (envelope == null) {
+      throw new ObjectNotFoundException(oid, snapshot.getTid());
+    }
+    return envelope;
+  }
+
+  private static byte[] copyRemaining(ByteBuffer data) {
+    byte[] copy = new byte[data.remaining()];
+    data.get(copy);
+    return copy;
+  }
+}

@@ -1,0 +1,223 @@
+package dev.tidemark.client;
+
+import dev.tidemark.client.core.ClientCore;
+import dev.tidemark.client.core.Snapshot;
+import dev.tidemark.client.core.WritableSnapshot;
+import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.Limits;
+import dev.tidemark.protocol.Write;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Adds waiting, argument checks and hooks to a {@link WritableSnapshot}. */
+final class BlockingTransaction extends BlockingReadTransaction implements Transaction {
+  private static final Logger LOG = LoggerFactory.getLogger(BlockingTransaction.class);
+
+  final WritableSnapshot snapshot;
+  private final List<Runnable> beforeCommitHooks = new ArrayList<>();
+  private final List<LongConsumer> afterCommitHooks = new ArrayList<>();
+  private @Nullable Throwable doomCause;
+  private @Nullable RuntimeException commitFailure;
+  private boolean voted;
+  private boolean saved;
+  private boolean aborted;
+
+  BlockingTransaction(ClientCore core, WritableSnapshot snapshot) {
+    super(core, snapshot);
+    this.snapshot = snapshot;
+  }
+
+  @Override
+  public long create(byte[] data, long... referencedOids) {
+    snapshot.checkWritable();
+    byte[] envelope = encode(data, referencedOids);
+    long oid = allocateOids(1);
+    snapshot.write(oid, Write.CREATE, envelope);
+    return oid;
+  }
+
+  @Override
+  public Transaction create(long oid, byte[] data, long... referencedOids) {
+    snapshot.write(oid, Write.CREATE, encode(data, referencedOids));
+    return this;
+  }
+
+  @Override
+  public long allocateOids(int count) {
+    return Futures.await(core.allocateOids(count));
+  }
+
+  @Override
+  public Transaction store(long oid, byte[] data, long... referencedOids) {
+    snapshot.write(oid, WritableSnapshot.AS_READ, encode(data, referencedOids));
+    return this;
+  }
+
+  @Override
+  public Transaction storeIfCurrent(long oid, long readTid, byte[] data, long... referencedOids) {
+    snapshot.write(
+        oid, readTid == 0 ? Write.CREATE : checkReadTid(readTid), encode(data, referencedOids));
+    return this;
+  }
+
+  @Override
+  public Transaction delete(long oid) {
+    snapshot.write(oid, WritableSnapshot.AS_READ, null);
+    return this;
+  }
+
+  @Override
+  public Transaction deleteIfCurrent(long oid, long readTid) {
+    snapshot.write(oid, checkReadTid(readTid), null);
+    return this;
+  }
+
+  @Override
+  public Transaction checkCurrent(long oid) {
+    snapshot.checkCurrent(oid, WritableSnapshot.AS_READ);
+    return this;
+  }
+
+  @Override
+  public Transaction checkCurrent(long oid, long readTid) {
+    snapshot.checkCurrent(oid, checkReadTid(readTid));
+    return this;
+  }
+
+  @Override
+  public Transaction setIsolation(Isolation isolation) {
+    snapshot.setSerializable(isolation == Isolation.SERIALIZABLE);
+    return this;
+  }
+
+  @Override
+  public Transaction setLabel(String label) {
+    snapshot.setLabel(label);
+    return this;
+  }
+
+  @Override
+  public Transaction beforeCommit(Runnable hook) {
+    snapshot.checkWritable();
+    beforeCommitHooks.add(Objects.requireNonNull(hook));
+    return this;
+  }
+
+  @Override
+  public Transaction afterCommit(LongConsumer hook) {
+    snapshot.checkWritable();
+    afterCommitHooks.add(Objects.requireNonNull(hook));
+    return this;
+  }
+
+  @Override
+  public void doom(Throwable cause) {
+    if (doomCause == null) {
+      doomCause = Objects.requireNonNull(cause);
+    }
+  }
+
+  @Override
+  public long commit() {
+    if (voted) {
+      return finish();
+    }
+    snapshot.checkWritable();
+    return runAfterCommitHooks(runPhase(true, snapshot::commit));
+  }
+
+  @Override
+  public void vote() {
+    snapshot.checkWritable();
+    runPhase(true, () -> snapshot.vote().thenApply(_ -> 0L));
+    voted = true;
+  }
+
+  @Override
+  public long finish() {
+    if (!voted || snapshot.isClosed()) {
+      throw new IllegalStateException("finish() needs an open transaction that has voted");
+    }
+    return runAfterCommitHooks(runPhase(false, snapshot::finish));
+  }
+
+  @Override
+  public void abort() {
+    aborted = true;
+    close();
+  }
+
+  /** Returns whether the commit is saved, or may be, so that the body must not run again. */
+  boolean mayBeSaved() {
+    return saved || commitFailure instanceof CommitOutcomeUnknownException;
+  }
+
+  /** Commits for {@code run}, unless the body has committed or aborted by itself. */
+  void commitIfUndecided() {
+    if (commitFailure != null) {
+      throw commitFailure;
+    }
+    if (!saved && !aborted) {
+      commit();
+    }
+  }
+
+  /** Runs one phase to its end. Any failure ends the transaction. */
+  private long runPhase(boolean first, Supplier<CompletableFuture<Long>> phase) {
+    try {
+      // A hook may add further hooks.
+      for (int index = 0; first && doomCause == null && index < beforeCommitHooks.size(); index++) {
+        beforeCommitHooks.get(index).run();
+      }
+      if (doomCause != null) {
+        throw new TidemarkException("The transaction is doomed; nothing was saved", doomCause);
+      }
+      return Futures.awaitUninterruptibly(phase.get());
+    } catch (RuntimeException e) {
+      commitFailure = e;
+      close();
+      throw e;
+    }
+  }
+
+  private long runAfterCommitHooks(long tid) {
+    saved = true;
+    for (LongConsumer hook : afterCommitHooks) {
+      try {
+        hook.accept(tid);
+      } catch (RuntimeException e) {
+        LOG.error("An afterCommit hook of TID {} failed; the commit is saved", tid, e);
+      }
+    }
+    return tid;
+  }
+
+  private static byte[] encode(byte[] data, long[] referencedOids) {
+    if (data.length > Limits.MAX_OBJECT_BYTES) {
+      throw new IllegalArgumentException(
+          "The object has "
+              + data.length
+              + " bytes; the limit is "
+              + Limits.MAX_OBJECT_BYTES
+              + " (64 MiB)");
+    }
+    for (long oid : referencedOids) {
+      Snapshot.checkOid(oid);
+    }
+    return Envelope.encode(data, referencedOids);
+  }
+
+  private static long checkReadTid(long readTid) {
+    if (readTid <= 0) {
+      throw new IllegalArgumentException("readTid is " + readTid + "; it must be positive");
+    }
+    return readTid;
+  }
+}

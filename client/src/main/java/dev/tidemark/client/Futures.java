@@ -1,0 +1,40 @@
+package dev.tidemark.client;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+
+/** Waits for the core's futures on an application thread. */
+final class Futures {
+  private Futures() {}
+
+  /** Waits for {@code future}. An interrupt ends the wait and leaves the interrupt status set. */
+  static <T> T await(CompletableFuture<T> future) {
+    try {
+      return future.isDone() ? awaitUninterruptibly(future) : future.get();
+    } catch (ExecutionException e) {
+      throw unwrap(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new TidemarkException("Interrupted while waiting for a server; nothing was saved", e);
+    }
+  }
+
+  /** Waits for a result that the caller must learn, such as a commit's outcome. */
+  static <T> T awaitUninterruptibly(CompletableFuture<T> future) {
+    try {
+      return future.join();
+    } catch (CompletionException e) {
+      throw unwrap(e);
+    }
+  }
+
+  /** Returns the cause, which belongs to this one call, with the caller's stack trace. */
+  private static RuntimeException unwrap(Exception wrapper) {
+    if (wrapper.getCause() instanceof RuntimeException cause) {
+      cause.fillInStackTrace();
+      return cause;
+    }
+    return new TidemarkException("Internal error", wrapper.getCause());
+  }
+}

@@ -1,0 +1,59 @@
+package dev.tidemark.client;
+
+import dev.tidemark.client.core.SessionObserver;
+import dev.tidemark.protocol.Message.Invalidations;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/** Passes the session's events to the watermark observer and the listeners. Thread-safe. */
+final class Listeners implements SessionObserver {
+  private final LongConsumer watermarkObserver;
+  private final Map<InvalidationListener, ListenerQueue> queues = new ConcurrentHashMap<>();
+
+  Listeners(LongConsumer watermarkObserver) {
+    this.watermarkObserver = watermarkObserver;
+  }
+
+  void add(InvalidationListener listener) {
+    ListenerQueue queue = new ListenerQueue(listener);
+    if (queues.putIfAbsent(listener, queue) != null) {
+      throw new IllegalArgumentException("The listener has already been added");
+    }
+    queue.start();
+  }
+
+  void remove(InvalidationListener listener) {
+    ListenerQueue queue = queues.remove(listener);
+    if (queue != null) {
+      queue.close();
+    }
+  }
+
+  void removeAll() {
+    queues.keySet().forEach(this::remove);
+  }
+
+  @Override
+  public void onInvalidations(Invalidations batch) {
+    publish(batch.lastTid(), queue -> queue.onInvalidations(batch));
+  }
+
+  @Override
+  public void onSummary(long previousTid, long lastTid) {
+    publish(lastTid, queue -> queue.onSummary(previousTid, lastTid));
+  }
+
+  @Override
+  public void onReset(long cacheGeneration, long lastTid) {
+    publish(lastTid, queue -> queue.onReset(cacheGeneration, lastTid));
+  }
+
+  private void publish(long watermark, Consumer<ListenerQueue> event) {
+    watermarkObserver.accept(watermark);
+    if (!queues.isEmpty()) {
+      queues.values().forEach(event);
+    }
+  }
+}

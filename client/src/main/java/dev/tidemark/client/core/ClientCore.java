@@ -1,0 +1,186 @@
+package dev.tidemark.client.core;
+
+import dev.tidemark.client.ClientStatistics;
+import dev.tidemark.client.cache.ObjectCache;
+import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.Limits;
+import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.Message.AllocateOids;
+import dev.tidemark.protocol.Message.Changes;
+import dev.tidemark.protocol.Message.Done;
+import dev.tidemark.protocol.Message.OidBlock;
+import dev.tidemark.protocol.Message.ReadChanges;
+import dev.tidemark.protocol.Message.Reserve;
+import dev.tidemark.protocol.transport.Connector;
+import dev.tidemark.protocol.transport.Scheduler;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The client's calls in non-blocking form. Thread-safe. Futures that are not complete on return
+ * complete on the scheduler, so what is chained to them must not block.
+ */
+public final class ClientCore {
+  private final Session session;
+
+  /**
+   * Starts to connect. From now on only {@code scheduler} uses {@code random} and writes to {@code
+   * cache}.
+   */
+  public ClientCore(
+      SessionOptions options,
+      Scheduler scheduler,
+      Connector connector,
+      RandomGenerator random,
+      ObjectCache cache,
+      SessionObserver observer) {
+    session = new Session(options, scheduler, connector, random, cache, observer);
+    session.execute(session::start);
+  }
+
+  /** Chooses the watermark as a snapshot, as soon as the client holds a lease. */
+  public CompletableFuture<SnapshotPoint> chooseSnapshot() {
+    return chooseSnapshotAtLeast(0);
+  }
+
+  /** Chooses a snapshot that includes every commit saved before this call. */
+  public CompletableFuture<SnapshotPoint> chooseLatestSnapshot() {
+    return session.submit(new SnapshotChoice(session, SnapshotChoice.LATEST));
+  }
+
+  /** Chooses the watermark as a snapshot once it has reached {@code tid}. */
+  public CompletableFuture<SnapshotPoint> chooseSnapshotAtLeast(long tid) {
+    if (tid < 0 || tid == SnapshotChoice.LATEST) {
+      throw new IllegalArgumentException(tid + " is not a TID");
+    }
+    SnapshotPoint point = session.tryChooseSnapshot();
+    return point != null && point.tid() >= tid
+        ? CompletableFuture.completedFuture(point)
+        : session.submit(new SnapshotChoice(session, tid));
+  }
+
+  /** Chooses exactly {@code tid} as a snapshot. */
+  public CompletableFuture<SnapshotPoint> chooseSnapshotAt(long tid) {
+    return chooseSnapshotAtLeast(tid)
+        .thenApply(point -> new SnapshotPoint(point.generation(), tid));
+  }
+
+  public Snapshot openSnapshot(SnapshotPoint point) {
+    return new Snapshot(session, point);
+  }
+
+  public WritableSnapshot openTransaction(SnapshotPoint point) {
+    return new WritableSnapshot(session, point);
+  }
+
+  /** Returns the first of {@code count} consecutive new OIDs. */
+  public CompletableFuture<Long> allocateOids(int count) {
+    if (count < 1 || count > Limits.MAX_COMMIT_OBJECTS) {
+      throw new IllegalArgumentException(
+          "OID count is " + count + "; it must be from 1 to " + Limits.MAX_COMMIT_OBJECTS);
+    }
+    long firstOid = session.oidPool.take(count);
+    if (firstOid != OidPool.NONE) {
+      return CompletableFuture.completedFuture(firstOid);
+    }
+    AllocateOids request = new AllocateOids(session.oidPool.computeBlockSize(count), 0);
+    Call<OidBlock> call = new Call<>(session, request, OidBlock.class, null);
+    // Chained before submission, so the refill runs on the scheduler, before any disconnection.
+    CompletableFuture<Long> result =
+        call.result.thenApply(block -> session.oidPool.refill(block, count));
+    var _ = session.submit(call);
+    return result;
+  }
+
+  /** Issues every OID up to {@code highestOid}, and returns the lowest that was still unissued. */
+  public CompletableFuture<Long> claimOids(long highestOid) {
+    Snapshot.checkOid(highestOid);
+    return call(new AllocateOids(0, 0), OidBlock.class)
+        .thenCompose(
+            unissued -> {
+              if (highestOid > 0) {
+                session.oidPool.clear();
+              }
+              return unissued.firstOid() > highestOid
+                  ? CompletableFuture.completedFuture(unissued.firstOid())
+                  : call(new AllocateOids(1, highestOid), OidBlock.class)
+                      .thenApply(_ -> unissued.firstOid());
+            });
+  }
+
+  /** Reserves up to {@link Limits#MAX_REQUEST_OIDS} objects; an empty array releases them. */
+  public CompletableFuture<Done> reserve(long reservationId, long[] oids) {
+    return call(new Reserve(reservationId, oids), Done.class);
+  }
+
+  public CompletableFuture<OptionalLong> resolveCommit(CommitId commitId) {
+    return session.submit(new OutcomeQuery(session, commitId));
+  }
+
+  /** Reads one batch of the change log of {@code generation}'s history. */
+  public CompletableFuture<Changes> readChanges(Generation generation, long afterTid) {
+    return session.submit(
+        new Call<>(session, new ReadChanges(afterTid), Changes.class, generation));
+  }
+
+  /** Runs {@code task} on the scheduler, between two batches of invalidations. */
+  public <T> CompletableFuture<T> callOnScheduler(Supplier<T> task) {
+    return CompletableFuture.supplyAsync(task, session::execute);
+  }
+
+  public long getWatermark() {
+    return session.watermark.getTid();
+  }
+
+  public long getCacheGeneration() {
+    return session.watermark.getGeneration().getNumber();
+  }
+
+  /** Returns the database's identity, or null before the first handshake. */
+  public @Nullable UUID getDatabaseId() {
+    return session.watermark.getDatabaseId();
+  }
+
+  public void countRetry() {
+    session.counters.retries.increment();
+  }
+
+  /** Returns the statistics; {@code now} only converts monotonic time for display. */
+  public ClientStatistics getStatistics(Instant now) {
+    Counters counters = session.counters;
+    Session.Verification last = session.getVerification();
+    boolean serving = session.findLeasedGeneration() != null;
+    return new ClientStatistics(
+        serving,
+        serving && last != null ? last.address() : "",
+        getWatermark(),
+        counters.hits.sum(),
+        counters.misses.sum(),
+        counters.commits.sum(),
+        counters.conflicts.sum(),
+        counters.retries.sum(),
+        counters.reconnections.sum(),
+        counters.crossedReplies.sum(),
+        counters.invalidatedOids.sum(),
+        counters.cacheResets.sum(),
+        counters.cacheFaults.sum(),
+        session.cache.getUsage().entryCount(),
+        Duration.ofNanos(last == null ? 0 : last.endNanos() - last.startNanos()),
+        last == null ? Instant.EPOCH : now.minusNanos(session.getNanos() - last.endNanos()));
+  }
+
+  /** Disconnects and starts a last checkpoint. The caller closes the cache afterwards. */
+  public CompletableFuture<?> close() {
+    return CompletableFuture.runAsync(session::close, session::execute);
+  }
+
+  private <R extends Message> CompletableFuture<R> call(Message request, Class<R> replyType) {
+    return session.submit(new Call<>(session, request, replyType, null));
+  }
+}

@@ -1,0 +1,165 @@
+package dev.tidemark.client.core;
+
+import dev.tidemark.client.UnavailableException;
+import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.Message.Conflict;
+import dev.tidemark.protocol.Message.Finish;
+import dev.tidemark.protocol.Message.OutcomeUnknown;
+import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.Message.Saved;
+import dev.tidemark.protocol.Version;
+import dev.tidemark.protocol.Write;
+import java.util.Objects;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a finish, alone or with its vote, and finds its outcome (I6, P7).
+ *
+ * <p>A finish is never sent twice. After any break only an {@link OutcomeQuery} decides. A commit
+ * that includes its vote and is definitely not saved votes again under a new ID.
+ */
+final class CommitOperation extends Operation<Long> implements Link.ReplyHandler {
+  /** A larger commit would displace too much of the cache, so its versions are not installed. */
+  private static final int MAX_INSTALLED_WRITES = 16_384;
+
+  /** A finish that is on the wire and unanswered. */
+  private record Attempt(
+      Link link, long requestId, CommitId commitId, long sendNanos, PendingFills.Fill[] fills) {}
+
+  private final CommitRequest request;
+  private final VoteOperation.@Nullable Grant grant;
+  private final long lastVoteNanos;
+  private @Nullable Attempt attempt;
+
+  /** Finishes {@code grant}, or votes and finishes in one message if it is null. */
+  CommitOperation(Session session, CommitRequest request, VoteOperation.@Nullable Grant grant) {
+    super(session, session.options.unavailableTimeout());
+    this.request = request;
+    this.grant = grant;
+    this.lastVoteNanos = deadlineNanos;
+  }
+
+  @Override
+  void start(Link link) {
+    if (failIfEnded(request.point().generation())) {
+      return;
+    }
+    if (grant != null && grant.link() != link) {
+      fail(new UnavailableException("The vote was lost with its connection; nothing was saved"));
+      return;
+    }
+    CommitId commitId = grant == null ? session.createCommitId() : grant.commitId();
+    PendingFills.Fill[] fills = registerFills(link);
+    long requestId =
+        link.sendRequest(
+            grant == null ? request.toVote(commitId, true) : new Finish(commitId), this);
+    attempt = new Attempt(link, requestId, commitId, session.getNanos(), fills);
+    // An answer that is this late is not coming; the other half is left for the outcome query.
+    deadlineNanos = attempt.sendNanos() + session.options.commitTimeout().toNanos() / 2;
+  }
+
+  @Override
+  public boolean onReply(Message reply) {
+    switch (reply) {
+      case Saved saved -> {
+        installWrites(Objects.requireNonNull(attempt).fills(), saved.tid());
+        endAttempt();
+        completeSaved(saved.tid());
+      }
+      case Conflict conflict -> {
+        endAttempt();
+        fail(request.reportConflict(session, conflict));
+      }
+      case Refused refused -> {
+        endAttempt();
+        handleNotSaved(refused);
+      }
+      case OutcomeUnknown _ -> queryOutcome();
+      default -> throw new ProtocolViolation(reply);
+    }
+    return true;
+  }
+
+  @Override
+  public void onLinkLost() {
+    if (attempt != null) {
+      queryOutcome();
+    }
+  }
+
+  @Override
+  void onDeadline() {
+    if (attempt == null) {
+      super.onDeadline();
+    } else {
+      attempt.link().forgetRequest(attempt.requestId());
+      queryOutcome();
+    }
+  }
+
+  private void queryOutcome() {
+    Attempt lost = endAttempt();
+    // The query now owns the deadline and the answer to a stopped session.
+    session.operations.remove(this);
+    OutcomeQuery query = new OutcomeQuery(session, lost.commitId());
+    query.deadlineNanos = lost.sendNanos() + session.options.commitTimeout().toNanos();
+    var _ = query.result.whenComplete(this::acceptOutcome);
+    session.startOperation(query);
+  }
+
+  private void acceptOutcome(@Nullable OptionalLong tid, @Nullable Throwable failure) {
+    if (tid == null) {
+      result.completeExceptionally(failure);
+    } else if (tid.isPresent()) {
+      completeSaved(tid.getAsLong());
+    } else {
+      session.operations.track(this);
+      handleNotSaved(new Refused(ErrorCode.NOT_SAVED, "the commit was interrupted and not saved"));
+    }
+  }
+
+  private void handleNotSaved(Refused refused) {
+    deadlineNanos = lastVoteNanos;
+    if (grant == null && session.getNanos() - lastVoteNanos < 0) {
+      handleRefusal(refused);
+    } else {
+      fail(Refusals.toException(refused));
+    }
+  }
+
+  private void completeSaved(long tid) {
+    session.counters.commits.increment();
+    complete(tid);
+  }
+
+  private PendingFills.Fill[] registerFills(Link link) {
+    int writeCount = request.writes().size();
+    boolean installed = request.cacheAdmission() && writeCount <= MAX_INSTALLED_WRITES;
+    PendingFills.Fill[] fills = new PendingFills.Fill[installed ? writeCount : 0];
+    for (int index = 0; index < fills.length; index++) {
+      fills[index] = new PendingFills.Fill(request.writes().get(index).oid());
+      link.fills.register(fills[index]);
+    }
+    return fills;
+  }
+
+  private void installWrites(PendingFills.Fill[] fills, long tid) {
+    for (int index = 0; index < fills.length; index++) {
+      Write write = request.writes().get(index);
+      session.cache.install(
+          new Version(write.oid(), tid, fills[index].findEndTid(tid), write.envelope()));
+    }
+  }
+
+  private Attempt endAttempt() {
+    Attempt ended = Objects.requireNonNull(attempt);
+    attempt = null;
+    for (PendingFills.Fill fill : ended.fills()) {
+      ended.link().fills.unregister(fill);
+    }
+    return ended;
+  }
+}

@@ -1,0 +1,102 @@
+package dev.tidemark.client.core;
+
+import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.transport.Connection;
+import dev.tidemark.protocol.transport.ConnectionHandler;
+import dev.tidemark.protocol.transport.Connector;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+
+/**
+ * One connection with its outstanding requests and fills. They end with it, so a reply from an
+ * earlier connection can never reach the cache (I5). Confined to the session's scheduler.
+ */
+final class Link {
+  /** Receives the replies to one request. */
+  interface ReplyHandler {
+    /** Returns whether the request is complete. */
+    boolean onReply(Message reply);
+
+    void onLinkLost();
+  }
+
+  final String address;
+  final long openNanos;
+  final PendingFills fills = new PendingFills();
+  private final Long2ObjectLinkedOpenHashMap<ReplyHandler> requests =
+      new Long2ObjectLinkedOpenHashMap<>();
+  private final Connection connection;
+  private long lastRequestId;
+  private boolean flushNeeded;
+
+  /** Opens the connection; its events go to {@code session}. */
+  Link(String address, Session session, Connector connector) {
+    this.address = address;
+    this.openNanos = session.getNanos();
+    this.connection =
+        connector.connect(
+            address,
+            session.scheduler,
+            new ConnectionHandler() {
+              @Override
+              public void onMessage(long requestId, Message message) {
+                session.onMessage(Link.this, requestId, message);
+              }
+
+              @Override
+              public void onReadComplete() {
+                session.flush();
+              }
+
+              @Override
+              public void onClosed(String reason) {
+                session.runGuarded(() -> session.disconnect(Link.this, reason));
+              }
+            });
+  }
+
+  /** Sends a message that has no reply, or whose reply is part of the stream. */
+  void send(Message message) {
+    connection.send(0, message);
+    flushNeeded = true;
+  }
+
+  /** Sends a request and returns its ID. */
+  long sendRequest(Message message, ReplyHandler handler) {
+    requests.put(++lastRequestId, handler);
+    connection.send(lastRequestId, message);
+    flushNeeded = true;
+    return lastRequestId;
+  }
+
+  /** Sends a request whose reply is of no interest. */
+  void sendAndForget(Message message) {
+    connection.send(++lastRequestId, message);
+    flushNeeded = true;
+  }
+
+  /** Discards any later reply to the request. */
+  void forgetRequest(long requestId) {
+    requests.remove(requestId);
+  }
+
+  void deliverReply(long requestId, Message reply) {
+    ReplyHandler handler = requests.get(requestId);
+    if (handler != null && handler.onReply(reply)) {
+      requests.remove(requestId);
+    }
+  }
+
+  void flush() {
+    if (flushNeeded) {
+      flushNeeded = false;
+      connection.flush();
+    }
+  }
+
+  void close() {
+    connection.close();
+    while (!requests.isEmpty()) {
+      requests.removeFirst().onLinkLost();
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package dev.tidemark.client.core;
+
+import dev.tidemark.client.TidemarkException;
+import dev.tidemark.client.UnavailableException;
+import dev.tidemark.protocol.Message.Refused;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A call that needs the server. It starts when the session is serving, starts again after a
+ * reconnection or a transient refusal, and fails at its deadline. Confined to the session's
+ * scheduler once submitted; its result completes there.
+ */
+abstract class Operation<T> {
+  private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  final Session session;
+  final CompletableFuture<T> result = new CompletableFuture<>();
+  long deadlineNanos;
+  private long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
+  private boolean retryScheduled;
+  private @Nullable Refused lastRefusal;
+
+  Operation(Session session, Duration timeout) {
+    this.session = session;
+    this.deadlineNanos = session.getNanos() + timeout.toNanos();
+  }
+
+  /** Sends the request. The session holds a valid lease on {@code link}. */
+  abstract void start(Link link);
+
+  /** Called on each tick from {@link #deadlineNanos} on, until the operation ends. */
+  void onDeadline() {
+    fail(
+        new UnavailableException(
+            "No server answered in time (" + describeObstacle() + "); nothing was saved"));
+  }
+
+  void onSessionStopped(RuntimeException cause) {
+    fail(cause);
+  }
+
+  final String describeObstacle() {
+    return lastRefusal == null
+        ? session.describeState()
+        : "last refusal: " + lastRefusal.code() + ", " + lastRefusal.reason();
+  }
+
+  final void complete(T value) {
+    session.operations.remove(this);
+    result.complete(value);
+  }
+
+  final void fail(RuntimeException cause) {
+    session.operations.remove(this);
+    result.completeExceptionally(cause);
+  }
+
+  /** Fails the operation if {@code generation} has ended, and returns whether it did. */
+  final boolean failIfEnded(Generation generation) {
+    TidemarkException cause = generation.getEndCause();
+    if (cause != null) {
+      fail(cause);
+    }
+    return cause != null;
+  }
+
+  /** Starts the operation again as soon as the session is serving. */
+  final void restart() {
+    session.operations.startWhenServing(this);
+  }
+
+  /** Retries after a transient refusal, and fails after any other. */
+  final void handleRefusal(Refused refused) {
+    if (Refusals.isTransient(refused)) {
+      restartAfterDelay(refused);
+    } else {
+      fail(Refusals.toException(refused));
+    }
+  }
+
+  final void restartAfterDelay(Refused refused) {
+    lastRefusal = refused;
+    if (retryScheduled) {
+      return;
+    }
+    retryScheduled = true;
+    session.schedule(
+        session.random.nextLong(retryDelayNanos / 2, retryDelayNanos),
+        () -> {
+          retryScheduled = false;
+          restart();
+        });
+    retryDelayNanos = Math.min(2 * retryDelayNanos, MAX_RETRY_DELAY_NANOS);
+  }
+}

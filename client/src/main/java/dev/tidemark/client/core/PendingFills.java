@@ -1,0 +1,81 @@
+package dev.tidemark.client.core;
+
+import dev.tidemark.protocol.Version;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The versions that one connection is about to deliver, by load reply or commit acknowledgment
+ * (I3). Confined to the session's scheduler.
+ *
+ * <p>A reply computed before a commit can arrive after that commit's invalidation, which then found
+ * nothing in the cache to close. So a fill is registered before its request leaves, collects the
+ * invalidations of its OID, and closes the version's range at install.
+ */
+final class PendingFills {
+  /** One expected version. Fills of the same OID form a list, and never share their records. */
+  static class Fill {
+    final long oid;
+    @Nullable Fill next;
+    private @Nullable LongArrayList invalidationTids;
+
+    Fill(long oid) {
+      this.oid = oid;
+    }
+
+    /** Returns the lowest invalidation above {@code startTid}, or {@link Version#OPEN}. */
+    final long findEndTid(long startTid) {
+      if (invalidationTids != null) {
+        for (int index = 0; index < invalidationTids.size(); index++) {
+          if (invalidationTids.getLong(index) > startTid) {
+            return invalidationTids.getLong(index);
+          }
+        }
+      }
+      return Version.OPEN;
+    }
+  }
+
+  private final Long2ObjectOpenHashMap<Fill> newestFills = new Long2ObjectOpenHashMap<>();
+
+  void register(Fill fill) {
+    fill.next = newestFills.put(fill.oid, fill);
+  }
+
+  void unregister(Fill fill) {
+    Fill newest = newestFills.get(fill.oid);
+    if (!fill.equals(newest)) {
+      for (Fill other = newest; other != null; other = other.next) {
+        if (fill.equals(other.next)) {
+          other.next = fill.next;
+        }
+      }
+    } else if (fill.next == null) {
+      newestFills.remove(fill.oid);
+    } else {
+      newestFills.put(fill.oid, fill.next);
+    }
+  }
+
+  @Nullable Fill getNewest(long oid) {
+    return newestFills.get(oid);
+  }
+
+  int getOidCount() {
+    return newestFills.size();
+  }
+
+  /** Notes an invalidation. Calls come in TID order. */
+  void noteInvalidation(long oid, long tid) {
+    if (newestFills.isEmpty()) {
+      return;
+    }
+    for (Fill fill = newestFills.get(oid); fill != null; fill = fill.next) {
+      if (fill.invalidationTids == null) {
+        fill.invalidationTids = new LongArrayList(2);
+      }
+      fill.invalidationTids.add(tid);
+    }
+  }
+}

@@ -1,0 +1,28 @@
+package dev.tidemark.client.core;
+
+import dev.tidemark.client.SnapshotTooOldException;
+import dev.tidemark.client.TidemarkException;
+import dev.tidemark.client.UnavailableException;
+import dev.tidemark.protocol.Message.Refused;
+
+/** Interprets a server's refusal of a request. */
+final class Refusals {
+  private Refusals() {}
+
+  /** Returns whether the same request may succeed if it is sent again. */
+  static boolean isTransient(Refused refused) {
+    return switch (refused.code()) {
+      case UNAVAILABLE, OVERLOADED, VOTE_EXPIRED, NOT_SAVED -> true;
+      default -> false;
+    };
+  }
+
+  static TidemarkException toException(Refused refused) {
+    String message = "The server refused with " + refused.code() + ": " + refused.reason();
+    return switch (refused.code()) {
+      case SNAPSHOT_TOO_OLD, CHANGES_EXPIRED -> new SnapshotTooOldException(message);
+      default ->
+          isTransient(refused) ? new UnavailableException(message) : new TidemarkException(message);
+    };
+  }
+}

@@ -1,0 +1,399 @@
+package dev.tidemark.client.core;
+
+import dev.tidemark.client.HistoryDivergedException;
+import dev.tidemark.client.SnapshotTooOldException;
+import dev.tidemark.client.TidemarkException;
+import dev.tidemark.client.UnavailableException;
+import dev.tidemark.client.cache.ObjectCache;
+import dev.tidemark.client.core.SessionState.CatchingUp;
+import dev.tidemark.client.core.SessionState.Disconnected;
+import dev.tidemark.client.core.SessionState.Linked;
+import dev.tidemark.client.core.SessionState.Serving;
+import dev.tidemark.client.core.SessionState.Stopped;
+import dev.tidemark.client.core.SessionState.Verifying;
+import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.HistoryPosition;
+import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.Message.ChangeSummary;
+import dev.tidemark.protocol.Message.Goodbye;
+import dev.tidemark.protocol.Message.Hello;
+import dev.tidemark.protocol.Message.Invalidations;
+import dev.tidemark.protocol.Message.KeepAlive;
+import dev.tidemark.protocol.Message.Pong;
+import dev.tidemark.protocol.Message.PrimaryReply;
+import dev.tidemark.protocol.Message.Verdict;
+import dev.tidemark.protocol.Message.Welcome;
+import dev.tidemark.protocol.transport.Connector;
+import dev.tidemark.protocol.transport.Scheduler;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The client's attachment to the cluster: connection, verification and lease, as the state machine
+ * in {@link SessionState}.
+ *
+ * <p>The scheduler's thread owns all state. It reads the socket, applies invalidations and installs
+ * replies, with no queue between them (I4). Other threads only read the lease and the watermark,
+ * and {@link #submit} operations.
+ */
+final class Session {
+  private static final Logger LOG = LoggerFactory.getLogger(Session.class);
+
+  /** Caps the growth of the heartbeat's timeouts while no server verifies the client. */
+  private static final int MAX_TIMEOUT_FACTOR = 4;
+
+  /** The right to serve reads from the cache until {@code deadlineNanos} (P5, P6). */
+  private record Lease(Generation generation, long deadlineNanos) {}
+
+  /** The latest completed verification. */
+  record Verification(String address, long startNanos, long endNanos) {}
+
+  final SessionOptions options;
+  final Scheduler scheduler;
+  final RandomGenerator random;
+  final ObjectCache cache;
+  final Counters counters = new Counters();
+  final SnapshotPins pins = new SnapshotPins();
+  final OidPool oidPool = new OidPool();
+  final Operations operations = new Operations(this::getServingLink);
+  final Watermark watermark;
+  final Heartbeat heartbeat;
+  private final Connector connector;
+  private final ServerSelector servers;
+  private final CacheMaintenance maintenance = new CacheMaintenance(this);
+  private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean drainScheduled = new AtomicBoolean();
+  private final long clientId;
+
+  private volatile @Nullable Lease lease;
+  private volatile @Nullable Verification verification;
+  private SessionState state = new Disconnected();
+  private String lastFailure = "no connection attempt has ended";
+  private long lastPongNanos;
+  private long lastCommitSequence;
+  private int timeoutFactor = 1;
+
+  Session(
+      SessionOptions options,
+      Scheduler scheduler,
+      Connector connector,
+      RandomGenerator random,
+      ObjectCache cache,
+      SessionObserver observer) {
+    this.options = options;
+    this.scheduler = scheduler;
+    this.connector = connector;
+    this.random = random;
+    this.cache = cache;
+    this.watermark = new Watermark(cache, observer, counters);
+    this.heartbeat = new Heartbeat(options.lease(), scheduler.getNanos());
+    this.servers = new ServerSelector(options, random);
+    this.clientId = random.nextLong();
+  }
+
+  // Any thread.
+
+  long getNanos() {
+    return scheduler.getNanos();
+  }
+
+  /** Returns the generation in which the lease is valid now, or null if there is none. */
+  @Nullable Generation findLeasedGeneration() {
+    Lease current = lease;
+    return current != null && getNanos() - current.deadlineNanos() < 0
+        ? current.generation()
+        : null;
+  }
+
+  /** Checks the lease and then reads the watermark (I4). Returns null without a valid lease. */
+  @Nullable SnapshotPoint tryChooseSnapshot() {
+    Generation generation = findLeasedGeneration();
+    return generation == null ? null : new SnapshotPoint(generation, watermark.getTid());
+  }
+
+  @Nullable Verification getVerification() {
+    return verification;
+  }
+
+  <T> CompletableFuture<T> submit(Operation<T> operation) {
+    execute(() -> startOperation(operation));
+    return operation.result;
+  }
+
+  /** Runs {@code task} on the scheduler. Tasks that arrive together share one flush. */
+  void execute(Runnable task) {
+    inbox.add(task);
+    if (drainScheduled.compareAndSet(false, true)) {
+      scheduler.execute(this::drainInbox);
+    }
+  }
+
+  // The scheduler's thread.
+
+  private void drainInbox() {
+    drainScheduled.set(false);
+    for (Runnable task = inbox.poll(); task != null; task = inbox.poll()) {
+      runGuarded(task);
+    }
+    flush();
+  }
+
+  /** Runs {@code task} after a delay, unless the session has stopped by then. */
+  void schedule(long delayNanos, Runnable task) {
+    scheduler.schedule(
+        delayNanos,
+        () -> {
+          if (!(state instanceof Stopped)) {
+            runGuarded(task);
+            flush();
+          }
+        });
+  }
+
+  /**
+   * Runs {@code task}. An unexpected exception leaves the cache suspect, so it stops the session.
+   */
+  void runGuarded(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | Error e) {
+      stopAfterError(e);
+    }
+  }
+
+  void start() {
+    connect();
+    tick();
+    maintenance.start();
+  }
+
+  void close() {
+    if (!(state instanceof Stopped)) {
+      stop(() -> new IllegalStateException("The client is closed"));
+      maintenance.checkpoint();
+    }
+  }
+
+  void startOperation(Operation<?> operation) {
+    if (state instanceof Stopped stopped) {
+      operation.onSessionStopped(stopped.cause().get());
+    } else {
+      operations.track(operation);
+      operations.startWhenServing(operation);
+    }
+  }
+
+  void flush() {
+    if (state instanceof Linked linked) {
+      if (heartbeat.isUrgentPingRequested()) {
+        sendPing(linked.link());
+      }
+      linked.link().flush();
+    }
+  }
+
+  private boolean isCurrent(Link link) {
+    return state instanceof Linked linked && linked.link() == link;
+  }
+
+  boolean hasPongAfter(long pingNanos) {
+    return lastPongNanos - pingNanos > 0;
+  }
+
+  CommitId createCommitId() {
+    return new CommitId(watermark.getTid(), clientId, ++lastCommitSequence);
+  }
+
+  String describeState() {
+    return switch (state) {
+      case Serving(Link link) when findLeasedGeneration() != null ->
+          "the request to " + link.address + " is unanswered";
+      case Serving(Link link) -> "the lease from " + link.address + " has expired";
+      case CatchingUp(Link link) -> "catching up with " + link.address;
+      case Verifying _, Disconnected _ ->
+          "not connected to any of " + options.servers() + "; last failure: " + lastFailure;
+      case Stopped _ -> "the client has stopped";
+    };
+  }
+
+  /** Discards the cache, because a server proved its version of {@code oid} wrong. */
+  void reportCacheFault(Generation generation, long oid) {
+    HistoryPosition position = watermark.getPosition();
+    if (generation != watermark.getGeneration() || position == null) {
+      return;
+    }
+    counters.cacheFaults.increment();
+    String message = "The cached version of object " + oid + " was wrong; the cache was discarded";
+    LOG.error("Cache fault in client {}: {}", options.name(), message);
+    watermark.reset(position, () -> new UnavailableException(message + "; nothing was saved"));
+    Lease current = lease;
+    lease = current == null ? null : new Lease(watermark.getGeneration(), current.deadlineNanos());
+  }
+
+  void onMessage(Link link, long requestId, Message message) {
+    if (!isCurrent(link)) {
+      return;
+    }
+    try {
+      heartbeat.recordMessage(message);
+      if (requestId == 0) {
+        handleStreamMessage(link, message);
+      } else if (message instanceof PrimaryReply reply
+          && reply.requiredTid() > watermark.getTid()) {
+        throw new ProtocolViolation(
+            String.format("a reply overtook the invalidation of %d", reply.requiredTid()));
+      } else {
+        link.deliverReply(requestId, message);
+      }
+    } catch (ProtocolViolation e) {
+      LOG.warn("Protocol violation by {}: {}", link.address, e.getMessage());
+      runGuarded(() -> disconnect(link, "protocol violation: " + e.getMessage()));
+    } catch (RuntimeException | Error e) {
+      stopAfterError(e);
+    }
+  }
+
+  void disconnect(Link link, String reason) {
+    if (!isCurrent(link)) {
+      return;
+    }
+    if (state instanceof Serving) {
+      LOG.info("Client {} lost its connection to {}: {}", options.name(), link.address, reason);
+    }
+    lease = null;
+    state = new Disconnected();
+    lastFailure = link.address + ": " + reason;
+    oidPool.clear();
+    link.close();
+    schedule(servers.computeDelayNanos(), this::connect);
+  }
+
+  private void connect() {
+    Link link = new Link(servers.selectNext(), this, connector);
+    state = new Verifying(link);
+    heartbeat.restart();
+    link.send(new Hello(options.name(), watermark.prepareHandshake()));
+  }
+
+  private void handleStreamMessage(Link link, Message message) {
+    switch (message) {
+      case Invalidations batch when !(state instanceof Verifying) ->
+          watermark.applyInvalidations(batch, link.fills);
+      case Pong pong when !(state instanceof Verifying) && heartbeat.wasSent(pong) ->
+          renewLease(link, pong);
+      case ChangeSummary part when state instanceof CatchingUp -> watermark.applySummaryPart(part);
+      case Welcome welcome when state instanceof Verifying -> acceptWelcome(link, welcome);
+      case KeepAlive _ -> {}
+      case Goodbye goodbye -> disconnect(link, goodbye.code() + ", " + goodbye.reason());
+      default -> throw new ProtocolViolation(message);
+    }
+  }
+
+  private void acceptWelcome(Link link, Welcome welcome) {
+    HistoryPosition own = watermark.getPosition();
+    if (welcome.verdict() == Verdict.RESUME) {
+      if (!welcome.position().equals(own)) {
+        throw new ProtocolViolation(
+            String.format("the stream resumes at %s, not %s", welcome.position(), own));
+      }
+    } else if (welcome.verdict() == Verdict.DIVERGED && verification != null) {
+      String message =
+          "The history at %s, now at %s, lacks this client's %s: saved commits were lost, or it is another database"
+              .formatted(link.address, welcome.position(), own);
+      LOG.error(message);
+      stop(() -> new HistoryDivergedException(message));
+      return;
+    } else {
+      if (own != null) {
+        LOG.warn(
+            "Discarding the cache at {}: {} answered {}", own, link.address, welcome.verdict());
+      }
+      watermark.reset(
+          welcome.position(),
+          welcome.verdict() == Verdict.RESTORED
+              ? () -> new HistoryDivergedException("The database was restored from a backup")
+              : () -> new SnapshotTooOldException("The changes since the snapshot have expired"));
+    }
+    servers.addMembers(link.address, welcome.serverAddresses());
+    state = new CatchingUp(link);
+  }
+
+  private void renewLease(Link link, Pong pong) {
+    long nowNanos = getNanos();
+    lastPongNanos = pong.sendNanos();
+    // The lease runs from the send time, so an answer that sat in a buffer revives nothing. One
+    // percent of it allows for clock rate error.
+    long deadlineNanos = pong.sendNanos() + options.lease().toNanos() / 100 * 99;
+    if (state instanceof CatchingUp) {
+      state = new Serving(link);
+      timeoutFactor = 1;
+      servers.recordSuccess(link.address);
+      if (verification != null) {
+        counters.reconnections.increment();
+      }
+      verification = new Verification(link.address, link.openNanos, nowNanos);
+    }
+    lease = new Lease(watermark.getGeneration(), deadlineNanos);
+    if (nowNanos - deadlineNanos >= 0) {
+      heartbeat.requestUrgentPing();
+    }
+    operations.startWaiting();
+  }
+
+  private void tick() {
+    long nowNanos = getNanos();
+    if (state instanceof Linked linked) {
+      // Leaving the only server gains nothing unless the connection itself has failed.
+      String failure =
+          heartbeat.countTick(servers.hasAlternative() ? timeoutFactor : MAX_TIMEOUT_FACTOR);
+      if (failure != null) {
+        timeoutFactor =
+            Math.min(timeoutFactor + (state instanceof Serving ? 0 : 1), MAX_TIMEOUT_FACTOR);
+        disconnect(linked.link(), failure);
+      } else if (heartbeat.isPingDue(nowNanos)) {
+        sendPing(linked.link());
+      }
+    }
+    operations.expire(nowNanos);
+    schedule(heartbeat.getTickNanos(), this::tick);
+  }
+
+  private void sendPing(Link link) {
+    long nowNanos = getNanos();
+    link.send(
+        heartbeat.createPing(
+            nowNanos, watermark.getTid(), pins.findOldestTid(watermark, nowNanos)));
+  }
+
+  /** Returns the connection if the lease on it is valid. */
+  @Nullable Link getServingLink() {
+    return state instanceof Serving serving && findLeasedGeneration() != null
+        ? serving.link()
+        : null;
+  }
+
+  private void stopAfterError(Throwable error) {
+    LOG.error("Client {} stops after an internal error", options.name(), error);
+    if (!(state instanceof Stopped)) {
+      stop(() -> new TidemarkException("The client stopped after an internal error", error));
+    }
+  }
+
+  private void stop(Supplier<RuntimeException> cause) {
+    SessionState previous = state;
+    lease = null;
+    state = new Stopped(cause);
+    oidPool.clear();
+    if (previous instanceof Linked linked) {
+      linked.link().close();
+    }
+    operations.stopAll(cause);
+  }
+}

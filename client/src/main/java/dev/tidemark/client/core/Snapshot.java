@@ -1,0 +1,206 @@
+package dev.tidemark.client.core;
+
+import dev.tidemark.client.ObjectVersion;
+import dev.tidemark.client.TidemarkException;
+import dev.tidemark.client.cache.ObjectCache;
+import dev.tidemark.client.cache.PinnedVersion;
+import dev.tidemark.protocol.Limits;
+import dev.tidemark.protocol.Version;
+import dev.tidemark.protocol.Write;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reads of one transaction, without blocking. One thread uses it at a time, and not while one
+ * of its futures is incomplete.
+ *
+ * <p>Every cache lookup checks the lease first (P5) and the generation afterwards, because the
+ * cache may be discarded and refilled from another history in between.
+ */
+public sealed class Snapshot permits WritableSnapshot {
+  /** The result of {@link #findCachedStartTid} for a miss. */
+  public static final long MISS = Long.MIN_VALUE;
+
+  /** Prefetches are dropped while this many objects are already on their way. */
+  private static final int MAX_PREFETCHED_OIDS = 1 << 16;
+
+  final Session session;
+  final SnapshotPoint point;
+  private final SnapshotPins.Pin pin;
+  private boolean cacheAdmission = true;
+  private boolean closed;
+
+  Snapshot(Session session, SnapshotPoint point) {
+    this.session = session;
+    this.point = point;
+    this.pin = session.pins.add(point, session.getNanos());
+  }
+
+  public final long getTid() {
+    return point.tid();
+  }
+
+  public final long getCacheGeneration() {
+    return point.generation().getNumber();
+  }
+
+  public final void setCacheAdmission(boolean enabled) {
+    cacheAdmission = enabled;
+  }
+
+  /** Returns whether the cache may be read now. Throws if this snapshot never can be again. */
+  public final boolean isServing() {
+    checkOpen();
+    if (session.findLeasedGeneration() == point.generation()) {
+      return true;
+    }
+    point.generation().checkCurrent();
+    return false;
+  }
+
+  /**
+   * Returns the {@code startTid} of an own write or from the cache index, or {@link #MISS} if there
+   * is none or the client holds no lease.
+   */
+  public final long findCachedStartTid(long oid) {
+    checkOid(oid);
+    if (!isServing()) {
+      return MISS;
+    }
+    if (findOwnWrite(oid) != null) {
+      return ObjectVersion.UNCOMMITTED;
+    }
+    long startTid = session.cache.getStartTid(oid, point.tid());
+    if (startTid == ObjectCache.MISS) {
+      return MISS;
+    }
+    recordHit(oid, startTid);
+    return startTid;
+  }
+
+  /** Pins the cached version. Returns null for a miss or an own write, and without a lease. */
+  public final @Nullable PinnedVersion pinCached(long oid) {
+    checkOid(oid);
+    PinnedVersion pinned =
+        isServing() && findOwnWrite(oid) == null ? session.cache.pin(oid, point.tid()) : null;
+    if (pinned != null) {
+      try {
+        recordHit(oid, pinned.getStartTid());
+      } catch (TidemarkException e) {
+        pinned.close();
+        throw e;
+      }
+    }
+    return pinned;
+  }
+
+  /**
+   * Returns the versions of {@code oids}, from own writes, the cache and the server. Without a
+   * lease it waits for one and bypasses the cache. The caller does not modify {@code oids}
+   * afterwards.
+   */
+  @SuppressWarnings("NullAway") // No element of versions is null when missCount is 0.
+  public final CompletableFuture<Version[]> load(long... oids) {
+    boolean serving = isServing();
+    @Nullable Version[] versions = new Version[oids.length];
+    int missCount = 0;
+    for (int index = 0; index < oids.length; index++) {
+      long oid = checkOid(oids[index]);
+      Write write = findOwnWrite(oid);
+      Version cached = serving && write == null ? session.cache.get(oid, point.tid()) : null;
+      if (write != null) {
+        versions[index] =
+            new Version(oid, ObjectVersion.UNCOMMITTED, Version.OPEN, write.envelope());
+      } else if (cached != null) {
+        recordHit(oid, cached.startTid());
+        versions[index] = cached;
+      } else {
+        missCount++;
+      }
+    }
+    if (missCount == 0) {
+      return serving
+          ? CompletableFuture.completedFuture(versions)
+          : session.submit(new SnapshotChoice(session, 0)).thenApply(_ -> versions);
+    }
+    session.counters.misses.add(missCount);
+    return recordReads(
+        session.submit(new LoadOperation(session, point, oids, versions, cacheAdmission)));
+  }
+
+  /** Starts to load the uncached {@code oids} into the cache. */
+  public final void prefetch(long... oids) {
+    if (!isServing() || !cacheAdmission) {
+      return;
+    }
+    long[] missingOids =
+        Arrays.stream(oids)
+            .filter(oid -> !session.cache.contains(checkOid(oid), point.tid()))
+            .limit(MAX_PREFETCHED_OIDS)
+            .toArray();
+    if (missingOids.length == 0) {
+      return;
+    }
+    LoadOperation operation =
+        new LoadOperation(session, point, missingOids, new Version[missingOids.length], true);
+    session.execute(
+        () -> {
+          Link link = session.getServingLink();
+          if (link != null && link.fills.getOidCount() < MAX_PREFETCHED_OIDS) {
+            session.startOperation(operation);
+          }
+        });
+  }
+
+  /** Returns the version's end if the watermark covers it, and otherwise open (I4). */
+  public final long getVisibleEndTid(Version version) {
+    return version.endTid() <= session.watermark.getTid() ? version.endTid() : Version.OPEN;
+  }
+
+  public final boolean isClosed() {
+    return closed;
+  }
+
+  /** Ends the transaction and releases its pin. */
+  public void close() {
+    if (!closed) {
+      closed = true;
+      session.pins.remove(pin);
+    }
+  }
+
+  @Nullable Write findOwnWrite(long oid) {
+    return null;
+  }
+
+  void recordRead(long oid, long startTid) {}
+
+  CompletableFuture<Version[]> recordReads(CompletableFuture<Version[]> versions) {
+    return versions;
+  }
+
+  final boolean isAdmittedToCache() {
+    return cacheAdmission;
+  }
+
+  final void checkOpen() {
+    if (closed) {
+      throw new IllegalStateException("The transaction has ended");
+    }
+  }
+
+  /** Returns {@code oid}, or throws if no object can have it. */
+  public static long checkOid(long oid) {
+    if (oid < 0 || oid > Limits.MAX_OID) {
+      throw new IllegalArgumentException("OID " + oid + " is outside 0 to " + Limits.MAX_OID);
+    }
+    return oid;
+  }
+
+  private void recordHit(long oid, long startTid) {
+    point.generation().checkCurrent();
+    session.counters.hits.increment();
+    recordRead(oid, startTid);
+  }
+}

@@ -1,0 +1,38 @@
+package dev.tidemark.client.core;
+
+/**
+ * Waits until a snapshot may be chosen: for a valid lease and, while the watermark is below {@code
+ * minimumTid}, for the answer to a ping sent after the call. That pong follows every saved commit.
+ */
+final class SnapshotChoice extends Operation<SnapshotPoint> {
+  /** The {@code minimumTid} that asks for every commit saved before the call. */
+  static final long LATEST = Long.MAX_VALUE;
+
+  private final long minimumTid;
+  private boolean pingRequested;
+  private long earlierPingNanos;
+
+  SnapshotChoice(Session session, long minimumTid) {
+    super(session, session.options.unavailableTimeout());
+    this.minimumTid = minimumTid;
+  }
+
+  @Override
+  void start(Link link) {
+    long tid = session.watermark.getTid();
+    boolean confirmed = pingRequested && session.hasPongAfter(earlierPingNanos);
+    if (tid >= minimumTid || (confirmed && minimumTid == LATEST)) {
+      complete(new SnapshotPoint(session.watermark.getGeneration(), tid));
+    } else if (confirmed) {
+      fail(
+          new IllegalArgumentException(
+              "TID " + minimumTid + " is above the database's last TID " + tid));
+    } else {
+      if (!pingRequested) {
+        pingRequested = true;
+        earlierPingNanos = session.heartbeat.requestUrgentPing();
+      }
+      session.operations.deferToNextPong(this);
+    }
+  }
+}

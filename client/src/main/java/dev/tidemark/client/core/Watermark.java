@@ -1,0 +1,172 @@
+package dev.tidemark.client.core;
+
+import dev.tidemark.client.TidemarkException;
+import dev.tidemark.client.cache.ObjectCache;
+import dev.tidemark.protocol.HistoryPosition;
+import dev.tidemark.protocol.InvalidationRecords;
+import dev.tidemark.protocol.Message.ChangeSummary;
+import dev.tidemark.protocol.Message.Invalidations;
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.nio.BufferUnderflowException;
+import java.util.UUID;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.longlong.Roaring64NavigableMap;
+
+/**
+ * Applies the invalidation stream to the cache and publishes how far it has come (I4, I5). The
+ * session's scheduler writes; any thread may read the TID and the generation.
+ *
+ * <p>Every range that a batch ends is closed before the volatile write of its last TID. A reader
+ * that took its snapshot from that write therefore sees the closed ranges, and a reader with an
+ * older snapshot is right with or without them.
+ */
+final class Watermark {
+  /** Each application of a summary scans the cache index, so parts are merged up to this size. */
+  private static final int MAX_MERGED_SUMMARY_BYTES = 4 << 20;
+
+  private final ObjectCache cache;
+  private final SessionObserver observer;
+  private final Counters counters;
+  private volatile long tid;
+  private volatile Generation generation = new Generation(0);
+  private volatile @Nullable UUID databaseId;
+  private @Nullable UUID epochId;
+  private Roaring64NavigableMap summaryOids = new Roaring64NavigableMap();
+  private int summaryBytes;
+
+  Watermark(ObjectCache cache, SessionObserver observer, Counters counters) {
+    this.cache = cache;
+    this.observer = observer;
+    this.counters = counters;
+    HistoryPosition recovered = cache.getRecoveredPosition();
+    if (recovered != null) {
+      moveTo(recovered);
+    }
+  }
+
+  long getTid() {
+    return tid;
+  }
+
+  Generation getGeneration() {
+    return generation;
+  }
+
+  @Nullable UUID getDatabaseId() {
+    return databaseId;
+  }
+
+  /** Returns how far the cache is valid, or null before the first handshake of an empty cache. */
+  @Nullable HistoryPosition getPosition() {
+    UUID database = databaseId;
+    return database == null || epochId == null ? null : new HistoryPosition(database, epochId, tid);
+  }
+
+  /** Makes the cache claim nothing about later TIDs, which the next server's history may lack. */
+  @Nullable HistoryPosition prepareHandshake() {
+    clearSummary();
+    cache.clampTo(tid);
+    return getPosition();
+  }
+
+  void applyInvalidations(Invalidations batch, PendingFills fills) {
+    checkContinuity(batch.previousTid(), batch.lastTid());
+    BatchApplier applier = new BatchApplier(batch, fills);
+    try {
+      InvalidationRecords.decode(batch.records(), applier);
+    } catch (BufferUnderflowException | IllegalArgumentException e) {
+      throw new ProtocolViolation(
+          String.format("malformed invalidations after TID %d: %s", tid, e));
+    }
+    epochId = applier.lastEpochId;
+    tid = batch.lastTid();
+    counters.invalidatedOids.add(applier.oidCount);
+    observer.onInvalidations(batch);
+  }
+
+  void applySummaryPart(ChangeSummary part) {
+    checkContinuity(part.previousTid(), part.lastTid());
+    Roaring64NavigableMap partOids = new Roaring64NavigableMap();
+    try {
+      partOids.deserializePortable(new DataInputStream(new ByteArrayInputStream(part.oids())));
+    } catch (IOException e) {
+      throw new ProtocolViolation(
+          String.format("malformed change summary after TID %d: %s", tid, e));
+    }
+    summaryOids.or(partOids);
+    summaryBytes += part.oids().length;
+    if (part.last() || summaryBytes >= MAX_MERGED_SUMMARY_BYTES) {
+      cache.applySummary(tid, summaryOids::contains);
+      clearSummary();
+    }
+    if (part.last()) {
+      epochId = part.epochId();
+      tid = part.lastTid();
+      observer.onSummary(part.previousTid(), part.lastTid());
+    }
+  }
+
+  /**
+   * Discards the cache and continues at {@code position}. The generation ends first, so a lookup
+   * that finds an entry of the new history also finds that its transaction has failed.
+   */
+  void reset(HistoryPosition position, Supplier<TidemarkException> transactionFailure) {
+    if (databaseId != null) {
+      counters.cacheResets.increment();
+    }
+    generation.end(transactionFailure);
+    cache.clear();
+    moveTo(position);
+    generation = new Generation(generation.getNumber() + 1);
+    observer.onReset(generation.getNumber(), tid);
+  }
+
+  private void moveTo(HistoryPosition position) {
+    databaseId = position.databaseId();
+    epochId = position.epochId();
+    tid = position.tid();
+  }
+
+  private void clearSummary() {
+    summaryOids = new Roaring64NavigableMap();
+    summaryBytes = 0;
+  }
+
+  private void checkContinuity(long previousTid, long lastTid) {
+    if (previousTid != tid || lastTid < previousTid) {
+      throw new ProtocolViolation(
+          String.format(
+              "invalidations (%d, %d] do not follow the watermark %d", previousTid, lastTid, tid));
+    }
+  }
+
+  private final class BatchApplier implements InvalidationRecords.Visitor {
+    private final Invalidations batch;
+    private final PendingFills fills;
+    private @Nullable UUID lastEpochId = epochId;
+    private long oidCount;
+
+    BatchApplier(Invalidations batch, PendingFills fills) {
+      this.batch = batch;
+      this.fills = fills;
+    }
+
+    @Override
+    public void visitOid(long commitTid, long oid) {
+      if (commitTid <= batch.previousTid() || commitTid > batch.lastTid()) {
+        throw new IllegalArgumentException("TID " + commitTid + " is outside its batch");
+      }
+      cache.invalidate(oid, commitTid);
+      fills.noteInvalidation(oid, commitTid);
+      oidCount++;
+    }
+
+    @Override
+    public void visitEpochStart(long startTid, UUID startedEpochId) {
+      lastEpochId = startedEpochId;
+    }
+  }
+}

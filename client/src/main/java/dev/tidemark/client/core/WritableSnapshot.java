@@ -1,0 +1,298 @@
+package dev.tidemark.client.core;
+
+import dev.tidemark.client.ObjectVersion;
+import dev.tidemark.protocol.Limits;
+import dev.tidemark.protocol.Message.Abort;
+import dev.tidemark.protocol.Version;
+import dev.tidemark.protocol.Write;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A snapshot with buffered writes and the two commit phases, without blocking. It remembers the
+ * {@code startTid} of everything that it reads, so that the primary can check what was really read
+ * instead of trusting the cache.
+ */
+public final class WritableSnapshot extends Snapshot {
+  /** The {@code readTid} that stands for whatever this transaction read, if anything. */
+  public static final long AS_READ = Write.BLIND;
+
+  private final Long2LongOpenHashMap readTids = new Long2LongOpenHashMap();
+  private final Long2ObjectOpenHashMap<Write> writes = new Long2ObjectOpenHashMap<>(4);
+  private final Long2LongOpenHashMap checkedTids = new Long2LongOpenHashMap(0);
+  private long writtenBytes;
+  private boolean serializable;
+  private String label = "";
+  private long reservationId;
+  private boolean voteStarted;
+  private VoteOperation.@Nullable Grant grant;
+
+  WritableSnapshot(Session session, SnapshotPoint point) {
+    super(session, point);
+  }
+
+  /**
+   * Buffers a write. The last write of an object wins, under the condition of the first that states
+   * one.
+   *
+   * @param readTid {@link #AS_READ}, {@link Write#CREATE}, or the {@code startTid} that must be
+   *     current
+   * @param envelope the new bytes, or null to delete
+   */
+  public void write(long oid, long readTid, byte @Nullable [] envelope) {
+    checkWritable();
+    Write previous = writes.get(checkOid(oid));
+    if (previous != null && readTid == Write.CREATE) {
+      throw new IllegalArgumentException(
+          "Object " + oid + " is already written; it cannot be created");
+    }
+    long condition = previous == null ? readTid : mergeConditions(oid, previous.readTid(), readTid);
+    long newBytes =
+        writtenBytes + getSize(envelope) - (previous == null ? 0 : getSize(previous.envelope()));
+    if (newBytes > Limits.MAX_COMMIT_BYTES) {
+      throw new IllegalArgumentException(
+          "The commit would have "
+              + newBytes
+              + " bytes; the limit is "
+              + Limits.MAX_COMMIT_BYTES
+              + " (256 MiB)");
+    }
+    if (previous == null) {
+      checkObjectCount(writes.size() + 1L);
+    }
+    writtenBytes = newBytes;
+    if (condition == Write.CREATE && envelope == null) {
+      writes.remove(oid);
+    } else {
+      writes.put(oid, new Write(oid, condition, envelope));
+    }
+  }
+
+  /** Adds a read check against {@code readTid}, which may be {@link #AS_READ}. */
+  public void checkCurrent(long oid, long readTid) {
+    checkWritable();
+    if (!checkedTids.containsKey(checkOid(oid))) {
+      checkObjectCount(checkedTids.size() + 1L);
+    }
+    checkedTids.put(oid, mergeConditions(oid, checkedTids.get(oid), readTid));
+  }
+
+  public void setSerializable(boolean enabled) {
+    checkWritable();
+    serializable = enabled;
+  }
+
+  public void setLabel(String newLabel) {
+    checkWritable();
+    if (newLabel.length() > Limits.MAX_LABEL_CHARS) {
+      throw new IllegalArgumentException(
+          "The label has "
+              + newLabel.length()
+              + " characters; the limit is "
+              + Limits.MAX_LABEL_CHARS);
+    }
+    label = newLabel;
+  }
+
+  /** Names the reservation that this transaction's vote consumes. */
+  public void setReservationId(long newReservationId) {
+    reservationId = newReservationId;
+  }
+
+  /** Returns whether a vote with writes has been submitted. */
+  public boolean hasSubmittedVote() {
+    return voteStarted && !writes.isEmpty();
+  }
+
+  /** Returns the existing objects that this transaction writes or checks explicitly. */
+  public LongStream streamContendedOids() {
+    return LongStream.concat(
+        writes.values().stream()
+            .filter(write -> write.readTid() != Write.CREATE)
+            .mapToLong(Write::oid),
+        checkedTids.keySet().longStream());
+  }
+
+  /** Votes and finishes in one round trip, and ends the transaction. */
+  public CompletableFuture<Long> commit() {
+    CommitRequest request = startVote();
+    return closeAfter(
+        writes.isEmpty()
+            ? confirmServing()
+            : session.submit(new CommitOperation(session, request, null)));
+  }
+
+  /** Votes. A failure ends the transaction. */
+  public CompletableFuture<?> vote() {
+    CommitRequest request = startVote();
+    CompletableFuture<?> voted =
+        writes.isEmpty()
+            ? confirmServing()
+            : session
+                .submit(new VoteOperation(session, request))
+                .thenAccept(granted -> grant = granted);
+    return voted.whenComplete(
+        (_, failure) -> {
+          if (failure != null) {
+            close();
+          }
+        });
+  }
+
+  /** Finishes a successful vote, and ends the transaction. */
+  public CompletableFuture<Long> finish() {
+    checkOpen();
+    if (!voteStarted) {
+      throw new IllegalStateException("finish() needs an earlier vote()");
+    }
+    VoteOperation.Grant granted = grant;
+    grant = null;
+    return closeAfter(
+        granted == null
+            ? confirmServing()
+            : session.submit(new CommitOperation(session, granted.request(), granted)));
+  }
+
+  /** Also releases the locks of an unfinished vote. */
+  @Override
+  public void close() {
+    super.close();
+    VoteOperation.Grant granted = grant;
+    grant = null;
+    if (granted != null) {
+      session.execute(() -> granted.link().sendAndForget(new Abort(granted.commitId())));
+    }
+  }
+
+  /** Throws unless the transaction is open and has not voted. */
+  public void checkWritable() {
+    checkOpen();
+    if (voteStarted) {
+      throw new IllegalStateException("The transaction has voted; call finish() or abort()");
+    }
+  }
+
+  @Override
+  @Nullable Write findOwnWrite(long oid) {
+    return writes.isEmpty() ? null : writes.get(oid);
+  }
+
+  /** Keeps the first TID, so that a faulty cache cannot replace it with the right one unnoticed. */
+  @Override
+  void recordRead(long oid, long startTid) {
+    readTids.putIfAbsent(oid, startTid);
+  }
+
+  @Override
+  CompletableFuture<Version[]> recordReads(CompletableFuture<Version[]> versions) {
+    return versions.thenApply(
+        loaded -> {
+          for (Version version : loaded) {
+            if (version.startTid() != ObjectVersion.UNCOMMITTED) {
+              recordRead(version.oid(), version.startTid());
+            }
+          }
+          return loaded;
+        });
+  }
+
+  private CommitRequest startVote() {
+    checkWritable();
+    LongOpenHashSet explicitOids = new LongOpenHashSet(0);
+    List<Write> sortedWrites = new ArrayList<>(writes.size());
+    for (Write write : writes.values()) {
+      long condition = mergeConditions(write.oid(), write.readTid(), checkedTids.get(write.oid()));
+      sortedWrites.add(
+          new Write(
+              write.oid(),
+              resolveCondition(write.oid(), condition, explicitOids),
+              write.envelope()));
+    }
+    sortedWrites.sort(Comparator.comparingLong(Write::oid));
+    long[] checkedOids = collectCheckedOids();
+    checkObjectCount((long) writes.size() + checkedOids.length);
+    long[] resolvedTids = new long[checkedOids.length];
+    Arrays.setAll(
+        resolvedTids,
+        index ->
+            resolveCondition(
+                checkedOids[index], checkedTids.get(checkedOids[index]), explicitOids));
+    voteStarted = true;
+    return new CommitRequest(
+        point,
+        sortedWrites,
+        checkedOids,
+        resolvedTids,
+        explicitOids,
+        label,
+        reservationId,
+        isAdmittedToCache());
+  }
+
+  private long[] collectCheckedOids() {
+    if (writes.isEmpty() || (checkedTids.isEmpty() && !serializable)) {
+      return new long[0];
+    }
+    LongOpenHashSet oids = new LongOpenHashSet(checkedTids.keySet());
+    if (serializable) {
+      oids.addAll(readTids.keySet());
+    }
+    return oids.longStream().filter(oid -> !writes.containsKey(oid)).sorted().toArray();
+  }
+
+  /** Returns the TID to send; an object that was not read gives {@link Write#BLIND}. */
+  private long resolveCondition(long oid, long condition, LongOpenHashSet explicitOids) {
+    if (condition == AS_READ) {
+      return readTids.getOrDefault(oid, Write.BLIND);
+    }
+    explicitOids.add(oid);
+    return condition;
+  }
+
+  /** Completes with the snapshot's TID once the client holds a lease (P5). */
+  private CompletableFuture<Long> confirmServing() {
+    CompletableFuture<?> leased =
+        session.findLeasedGeneration() != null
+            ? CompletableFuture.completedFuture(point)
+            : session.submit(new SnapshotChoice(session, 0));
+    return leased.thenApply(
+        _ -> {
+          point.generation().checkCurrent();
+          return point.tid();
+        });
+  }
+
+  private CompletableFuture<Long> closeAfter(CompletableFuture<Long> tid) {
+    return tid.whenComplete((_, _) -> close());
+  }
+
+  private static long mergeConditions(long oid, long first, long second) {
+    if (first != AS_READ && second != AS_READ && first != second) {
+      throw new IllegalArgumentException(
+          "Object " + oid + " was given the read TIDs " + first + " and " + second);
+    }
+    return first == AS_READ ? second : first;
+  }
+
+  private static void checkObjectCount(long objectCount) {
+    if (objectCount > Limits.MAX_COMMIT_OBJECTS) {
+      throw new IllegalArgumentException(
+          "The commit would write or check "
+              + objectCount
+              + " objects; the limit is "
+              + Limits.MAX_COMMIT_OBJECTS);
+    }
+  }
+
+  private static int getSize(byte @Nullable [] envelope) {
+    return envelope == null ? 0 : envelope.length;
+  }
+}
