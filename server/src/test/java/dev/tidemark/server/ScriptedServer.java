@@ -1,0 +1,260 @@
+package dev.tidemark.server;
+
+import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.Invariant;
+import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.Message.Hello;
+import dev.tidemark.protocol.Message.Invalidations;
+import dev.tidemark.protocol.Message.PrimaryReply;
+import dev.tidemark.protocol.Message.Saved;
+import dev.tidemark.protocol.Message.Vote;
+import dev.tidemark.protocol.Message.Welcome;
+import dev.tidemark.protocol.Write;
+import dev.tidemark.protocol.transport.Connection;
+import dev.tidemark.protocol.transport.ConnectionHandler;
+import dev.tidemark.protocol.transport.Role;
+import dev.tidemark.protocol.transport.Scheduler;
+import dev.tidemark.replication.LogListener;
+import dev.tidemark.replication.LogPosition;
+import dev.tidemark.replication.Member;
+import dev.tidemark.replication.ReplicatedLog;
+import dev.tidemark.server.state.ReplicatedState;
+import dev.tidemark.storage.MemoryChangeLog;
+import dev.tidemark.storage.MemoryObjectStore;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/** A real {@link ServerCore} on one thread, whose log commits only while the test allows it. */
+final class ScriptedServer {
+  private static final Member SELF = new Member(0, "client", "peer", true);
+
+  final ManualScheduler scheduler = new ManualScheduler();
+  final ServerCore core;
+  long freeBytes = 1L << 40;
+  Instant wallTime = Instant.parse("2027-01-01T00:00:00Z");
+  private final Queue<byte[]> uncommittedEntries = new ArrayDeque<>();
+  private long term = 1;
+  private long lastIndex;
+  private long commitCount;
+  private boolean committing = true;
+
+  ScriptedServer() {
+    ServerEnvironment environment =
+        new ServerEnvironment(
+            0,
+            new MemoryObjectStore(),
+            new MemoryChangeLog(0),
+            new Log(),
+            _ -> {},
+            () -> new DiskSpace(freeBytes, 1L << 41),
+            null,
+            scheduler,
+            scheduler,
+            scheduler,
+            scheduler,
+            () -> wallTime,
+            new SplittableRandom(1),
+            null,
+            error -> {
+              throw new AssertionError(error);
+            });
+    core =
+        new ServerCore(
+            ServerSettings.DEFAULTS, environment, ReplicatedState.createEmpty(new UUID(1, 2)));
+    core.start();
+    core.onLeaderChanged(term, SELF);
+    settle();
+  }
+
+  void settle() {
+    scheduler.runFor(Duration.ZERO);
+  }
+
+  void setCommitting(boolean committing) {
+    this.committing = committing;
+    commitEntries();
+    settle();
+  }
+
+  /** Wins the next term; the uncommitted entries are then logged in it. */
+  void startNextTerm() {
+    core.onLeaderChanged(++term, SELF);
+    settle();
+  }
+
+  Client connect() {
+    return new Client();
+  }
+
+  private void commitEntries() {
+    while (committing && !uncommittedEntries.isEmpty()) {
+      core.apply(new LogPosition(term, ++lastIndex), uncommittedEntries.remove());
+    }
+  }
+
+  static Write write(long oid, long readTid) {
+    return new Write(oid, readTid, Envelope.encode(new byte[] {1}, new long[0]));
+  }
+
+  /** A connection that records what the server sends. */
+  final class Client implements Connection {
+    final List<Message> received = new ArrayList<>();
+    private final Map<Long, Message> replies = new HashMap<>();
+    private final ConnectionHandler handler = core.accept(this);
+    private long lastRequestId;
+    private boolean writable = true;
+    private boolean closed;
+    long watermark;
+
+    private Client() {
+      submit(new Hello("test", null));
+    }
+
+    long submit(Message request) {
+      handler.onMessage(++lastRequestId, request);
+      handler.onReadComplete();
+      settle();
+      return lastRequestId;
+    }
+
+    Message call(Message request) {
+      return getReply(submit(request));
+    }
+
+    Message getReply(long requestId) {
+      return replies.get(requestId);
+    }
+
+    Vote createVote(boolean finish, long reservationId, long[] checkedOids, Write... writes) {
+      return new Vote(
+          new CommitId(watermark, 1, ++commitCount),
+          watermark,
+          List.of(writes),
+          checkedOids,
+          new long[checkedOids.length],
+          "",
+          reservationId,
+          finish);
+    }
+
+    Vote createCommit(Write... writes) {
+      return createVote(true, 0, new long[0], writes);
+    }
+
+    long commit(Write... writes) {
+      return ((Saved) call(createCommit(writes))).tid();
+    }
+
+    void setWritable(boolean writable) {
+      this.writable = writable;
+      if (writable) {
+        handler.onWritable();
+        settle();
+      }
+    }
+
+    @Override
+    public void send(long requestId, Message message) {
+      if (closed) {
+        return;
+      }
+      switch (message) {
+        case Welcome welcome -> watermark = welcome.position().tid();
+        case Invalidations batch -> {
+          Invariant.check(batch.previousTid() == watermark, "the stream has no gap");
+          watermark = batch.lastTid();
+        }
+        case PrimaryReply reply ->
+            Invariant.check(reply.requiredTid() <= watermark, "a reply follows its invalidation");
+        default -> {}
+      }
+      received.add(message);
+      replies.put(requestId, message);
+    }
+
+    @Override
+    public Scheduler getScheduler() {
+      return scheduler;
+    }
+
+    @Override
+    public String getRemoteAddress() {
+      return "test";
+    }
+
+    @Override
+    public Role getRemoteRole() {
+      return Role.WRITE;
+    }
+
+    @Override
+    public boolean isWritable() {
+      return writable;
+    }
+
+    @Override
+    public void flush() {}
+
+    @Override
+    public void setReading(boolean reading) {}
+
+    @Override
+    public void close() {
+      closed = true;
+      scheduler.execute(() -> handler.onClosed("closed"));
+    }
+  }
+
+  private final class Log implements ReplicatedLog {
+    @Override
+    public void append(long entryTerm, byte[] entry) {
+      Invariant.check(entry.length <= MAX_ENTRY_BYTES, "an entry fits the log");
+      uncommittedEntries.add(entry);
+      scheduler.execute(ScriptedServer.this::commitEntries);
+    }
+
+    @Override
+    public boolean isVerified() {
+      return true;
+    }
+
+    @Override
+    public List<Member> getMembers() {
+      return List.of(SELF);
+    }
+
+    @Override
+    public void start(LogListener listener, LogPosition checkpoint) {}
+
+    @Override
+    public void onCheckpoint(LogPosition checkpoint) {}
+
+    @Override
+    public Runnable retainFrom(long index) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Void> changeMembers(List<Member> members) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Void> transferLeadership(int memberId) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void close() {}
+  }
+}

@@ -1,0 +1,258 @@
+package dev.tidemark.server;
+
+import static dev.tidemark.server.ScriptedServer.write;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.InvalidationRecords;
+import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.Message.AllocateOids;
+import dev.tidemark.protocol.Message.Changes;
+import dev.tidemark.protocol.Message.Conflict;
+import dev.tidemark.protocol.Message.Finish;
+import dev.tidemark.protocol.Message.Goodbye;
+import dev.tidemark.protocol.Message.KeepAlive;
+import dev.tidemark.protocol.Message.Load;
+import dev.tidemark.protocol.Message.Loaded;
+import dev.tidemark.protocol.Message.OidBlock;
+import dev.tidemark.protocol.Message.OutcomeUnknown;
+import dev.tidemark.protocol.Message.Ping;
+import dev.tidemark.protocol.Message.Pong;
+import dev.tidemark.protocol.Message.QueryOutcome;
+import dev.tidemark.protocol.Message.ReadChanges;
+import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.Message.Reserve;
+import dev.tidemark.protocol.Message.Saved;
+import dev.tidemark.protocol.Message.Vote;
+import dev.tidemark.protocol.Message.Voted;
+import dev.tidemark.protocol.Write;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ServerCoreTest {
+  private static final long[] NO_CHECKS = {};
+
+  private final ScriptedServer server = new ScriptedServer();
+  private final ScriptedServer.Client first = server.connect();
+  private final ScriptedServer.Client second = server.connect();
+
+  @BeforeEach
+  void allocateOids() {
+    assertThat(first.call(new AllocateOids(100, 0))).isEqualTo(new OidBlock(1, 100));
+  }
+
+  @Test
+  void publishesNothingBeforeTheEntryIsDurable() {
+    long watermark = first.watermark;
+    server.setCommitting(false);
+    long commit = first.submit(first.createCommit(write(1, Write.CREATE)));
+    runFor(Duration.ofMillis(100));
+    assertThat(first.getReply(commit)).isNull();
+    assertThat(second.watermark).isEqualTo(watermark);
+
+    server.setCommitting(true);
+    runFor(Duration.ofMillis(100));
+    assertThat(first.getReply(commit)).isEqualTo(new Saved(second.watermark));
+  }
+
+  @Test
+  void laterWriterWaitsForTheOutcomeAndConflicts() {
+    server.setCommitting(false);
+    long winner = first.submit(first.createCommit(write(1, Write.BLIND)));
+    long loser = second.submit(second.createCommit(write(1, Write.BLIND)));
+    assertThat(second.getReply(loser)).isNull();
+
+    server.setCommitting(true);
+    Conflict conflict = (Conflict) second.getReply(loser);
+    assertThat(conflict.currentTids()).containsExactly(((Saved) first.getReply(winner)).tid());
+    assertThat(conflict.cacheFault()).isFalse();
+  }
+
+  @Test
+  void staleReadAtACurrentSnapshotIsACacheFault() {
+    long staleTid = first.commit(write(1, Write.CREATE));
+    first.commit(write(1, staleTid));
+    assertThat(((Conflict) first.call(first.createCommit(write(1, staleTid)))).cacheFault())
+        .isTrue();
+  }
+
+  @Test
+  void readCheckHoldsUntilFinishAndIsNotInvalidated() {
+    Vote vote = first.createVote(false, 0, new long[] {1}, write(2, Write.BLIND));
+    assertThat(first.call(vote)).isEqualTo(new Voted());
+    long blocked = second.submit(second.createCommit(write(1, Write.BLIND)));
+    assertThat(second.getReply(blocked)).isNull();
+
+    long tid = ((Saved) first.call(new Finish(vote.commitId()))).tid();
+    assertThat(((Saved) second.getReply(blocked)).tid()).isGreaterThan(tid);
+    List<Long> oids = new ArrayList<>();
+    InvalidationRecords.decode(
+        ((Changes) first.call(new ReadChanges(tid - 1))).batch().records(),
+        (changeTid, oid) -> oids.add(changeTid == tid ? oid : -oid));
+    assertThat(oids).containsExactly(2L, -1L);
+  }
+
+  @Test
+  void unfinishedVoteDelaysOnlyItsObjectsUntilItExpires() {
+    Vote vote = first.createVote(false, 0, NO_CHECKS, write(1, Write.BLIND));
+    first.call(vote);
+    second.commit(write(2, Write.BLIND));
+    long blocked = second.submit(second.createCommit(write(1, Write.BLIND)));
+    runFor(ServerSettings.DEFAULTS.voteTimeout().minusMillis(1));
+    assertThat(second.getReply(blocked)).isNull();
+
+    runFor(Duration.ofMillis(1));
+    assertThat(second.getReply(blocked)).isInstanceOf(Saved.class);
+    assertRefused(first.call(new Finish(vote.commitId())), ErrorCode.VOTE_EXPIRED);
+  }
+
+  @Test
+  void reservationHolderCommitsBeforeEarlierWaiters() {
+    first.call(new Reserve(7, new long[] {1}));
+    long waiter = second.submit(second.createCommit(write(1, Write.BLIND), write(2, Write.BLIND)));
+    Vote vote = first.createVote(true, 7, NO_CHECKS, write(1, Write.BLIND), write(2, Write.BLIND));
+    assertThat(first.call(vote)).isInstanceOf(Saved.class);
+    assertThat(second.getReply(waiter)).isInstanceOf(Conflict.class);
+  }
+
+  @Test
+  void commitThatArrivesAfterItsFenceIsNotSaved() {
+    Vote delayed = first.createCommit(write(1, Write.CREATE));
+    assertRefused(second.call(new QueryOutcome(delayed.commitId())), ErrorCode.NOT_SAVED);
+    assertRefused(first.call(delayed), ErrorCode.NOT_SAVED);
+
+    runFor(ServerSettings.DEFAULTS.commitIdLifetime().multipliedBy(2));
+    assertRefused(first.call(delayed), ErrorCode.NOT_SAVED);
+    first.commit(write(2, Write.CREATE));
+    runFor(ServerSettings.DEFAULTS.commitIdLifetime().multipliedBy(2));
+    assertRefused(first.call(delayed), ErrorCode.NOT_SAVED);
+  }
+
+  @Test
+  void entryLoggedInALaterTermIsRejected() {
+    server.setCommitting(false);
+    Vote vote = first.createCommit(write(1, Write.CREATE));
+    long commit = first.submit(vote);
+    server.startNextTerm();
+    assertThat(first.getReply(commit)).isEqualTo(new OutcomeUnknown());
+
+    server.setCommitting(true);
+    assertRefused(first.call(new QueryOutcome(vote.commitId())), ErrorCode.NOT_SAVED);
+    assertThat(first.call(new AllocateOids(1, 0))).isEqualTo(new OidBlock(101, 1));
+  }
+
+  @Test
+  void outcomeSurvivesATermAndAJumpOfTheWallClock() {
+    Vote vote = first.createCommit(write(1, Write.CREATE));
+    Message saved = first.call(vote);
+    long snapshotTid = first.watermark;
+    server.wallTime = server.wallTime.plus(Duration.ofDays(400));
+    server.startNextTerm();
+    first.commit(write(1, snapshotTid));
+    runFor(Duration.ofMinutes(1));
+    assertThat(second.call(new QueryOutcome(vote.commitId()))).isEqualTo(saved);
+    assertThat(second.call(new Load(snapshotTid, new long[] {1}))).isInstanceOf(Loaded.class);
+  }
+
+  @Test
+  void serverWithoutAQuorumRenewsNoLeaseAndSendsClientsAway() {
+    server.setCommitting(false);
+    first.submit(new Ping(42, first.watermark, first.watermark, true));
+    runFor(Duration.ofSeconds(2));
+    assertThat(first.received).contains(new KeepAlive()).doesNotContain(new Pong(42));
+    assertThat(first.received.getLast()).isInstanceOf(Goodbye.class);
+  }
+
+  @Test
+  void stalledClientGetsEveryInvalidationBeforeItsPong() {
+    second.setWritable(false);
+    int receivedCount = second.received.size();
+    long tid = Write.CREATE;
+    for (int count = 0; count < 20_000; count++) {
+      tid = first.commit(write(1, tid));
+    }
+    second.submit(new Ping(42, 0, 0, true));
+    runFor(Duration.ofMillis(100));
+    assertThat(second.received).hasSize(receivedCount);
+
+    second.setWritable(true);
+    assertThat(second.watermark).isEqualTo(tid);
+    assertThat(second.received.getLast()).isEqualTo(new Pong(42));
+  }
+
+  @Test
+  void pinnedSnapshotOutlivesTheRetentionAndAnUnpinnedOneDoesNot() {
+    long tid = first.commit(write(1, Write.CREATE));
+    first.commit(write(1, tid));
+    for (int seconds = 0; seconds < 4500; seconds += 10) {
+      first.submit(new Ping(seconds, first.watermark, tid, false));
+      runFor(Duration.ofSeconds(10));
+    }
+    Load load = new Load(tid, new long[] {1});
+    assertThat(((Loaded) first.call(load)).versions().getFirst().startTid()).isEqualTo(tid);
+
+    runFor(Duration.ofMinutes(1));
+    assertRefused(first.call(load), ErrorCode.SNAPSHOT_TOO_OLD);
+  }
+
+  @Test
+  void deletedOidCannotBeWrittenAgain() {
+    long tid = first.commit(write(1, Write.CREATE));
+    first.commit(new Write(1, tid, null));
+    assertRefused(first.call(first.createCommit(write(1, Write.BLIND))), ErrorCode.OBJECT_DELETED);
+    assertThat(first.call(first.createCommit(write(1, Write.CREATE)))).isInstanceOf(Conflict.class);
+    assertRefused(first.call(first.createCommit(write(101, 0))), ErrorCode.INVALID_REQUEST);
+  }
+
+  @Test
+  void smallCommitPassesALargeOne() {
+    byte[] envelope = Envelope.encode(new byte[20 << 20], new long[0]);
+    server.setCommitting(false);
+    long large = first.submit(first.createCommit(new Write(1, Write.CREATE, envelope)));
+    long small = second.submit(second.createCommit(write(2, Write.CREATE)));
+    server.setCommitting(true);
+
+    long tid = ((Saved) first.getReply(large)).tid();
+    assertThat(((Saved) second.getReply(small)).tid()).isLessThan(tid);
+    Loaded loaded = (Loaded) first.call(new Load(tid, new long[] {1}));
+    assertThat(loaded.versions().getFirst().envelope()).isEqualTo(envelope);
+  }
+
+  @Test
+  void fullQueueRefusesVotesAndRecovers() {
+    byte[] envelope = Envelope.encode(new byte[50 << 20], new long[0]);
+    server.setCommitting(false);
+    for (long oid = 1; oid <= 3; oid++) {
+      first.submit(first.createCommit(new Write(oid, Write.CREATE, envelope)));
+    }
+    assertRefused(second.call(second.createCommit(write(9, 0))), ErrorCode.OVERLOADED);
+    server.setCommitting(true);
+    assertThat(second.call(second.createCommit(write(9, 0)))).isInstanceOf(Saved.class);
+  }
+
+  @Test
+  void fullDiskRefusesCommitsAndServesLoads() {
+    long tid = first.commit(write(1, Write.CREATE));
+    server.freeBytes = 0;
+    runFor(Duration.ofSeconds(2));
+    assertRefused(first.call(first.createCommit(write(1, tid))), ErrorCode.DISK_FULL);
+    assertThat(first.call(new Load(tid, new long[] {1}))).isInstanceOf(Loaded.class);
+
+    server.freeBytes = 1L << 40;
+    runFor(Duration.ofSeconds(5));
+    assertThat(first.commit(write(1, tid))).isGreaterThan(tid);
+  }
+
+  private void runFor(Duration duration) {
+    server.scheduler.runFor(duration);
+  }
+
+  private static void assertRefused(Message reply, ErrorCode code) {
+    assertThat(reply)
+        .isInstanceOfSatisfying(Refused.class, r -> assertThat(r.code()).isEqualTo(code));
+  }
+}

@@ -1,0 +1,110 @@
+package dev.tidemark.server.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.HistoryPosition;
+import dev.tidemark.protocol.Message.Verdict;
+import dev.tidemark.protocol.Write;
+import dev.tidemark.replication.LogPosition;
+import dev.tidemark.server.ServerCounters;
+import dev.tidemark.storage.DamagedRecordException;
+import dev.tidemark.storage.MemoryChangeLog;
+import dev.tidemark.storage.MemoryObjectStore;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class StateMachineTest {
+  private static final UUID DATABASE_ID = new UUID(0, 1);
+  private static final UUID FIRST_EPOCH = new UUID(1, 1);
+  private static final ReplicatedState EMPTY = ReplicatedState.createEmpty(DATABASE_ID);
+
+  private final MemoryObjectStore store = new MemoryObjectStore();
+  private final MemoryChangeLog changeLog = new MemoryChangeLog(0);
+  private StateMachine machine = open(EMPTY);
+  private long lastIndex;
+
+  @Test
+  void rejectsEntriesAfterAGapInTheSequence() {
+    apply(1, 0, new Command.StartEpoch(10, FIRST_EPOCH));
+    apply(1, 2, createCommit(12));
+    assertThat(store.getLastTid()).isZero();
+  }
+
+  @Test
+  void replayAfterACheckpointSkipsWhatIsStored() {
+    apply(
+        1, 0, new Command.StartEpoch(10, FIRST_EPOCH), new Command.Fence(new CommitId(10, 1, 13)));
+    apply(1, 1, new Command.Tick(1000, 0, 0));
+    byte[] checkpoint = CheckpointCodec.encode(machine.getCheckpointableState());
+    apply(1, 2, createCommit(11), createCommit(12), createCommit(13));
+    store.simulateCrash(1);
+
+    machine = open(CheckpointCodec.decode(checkpoint));
+    assertThat(CheckpointCodec.encode(machine.getState())).isEqualTo(checkpoint);
+    apply(1, 2, createCommit(11), createCommit(12), createCommit(13));
+    assertThat(store.getLastTid()).isEqualTo(12);
+    assertThat(machine.getTail().getLastTid()).isEqualTo(12);
+  }
+
+  @Test
+  void stopsWhenTheStoreHoldsACommitThatTheLogLacks() {
+    apply(1, 0, new Command.StartEpoch(10, FIRST_EPOCH), createCommit(11));
+    machine = open(EMPTY);
+    assertThatThrownBy(() -> apply(2, 0, new Command.StartEpoch(20, FIRST_EPOCH)))
+        .hasMessageContaining("prefix of the log");
+  }
+
+  @Test
+  void takesNoCheckpointInsideAStagedCommit() {
+    apply(1, 0, new Command.StartEpoch(10, FIRST_EPOCH));
+    apply(1, 1, new Command.Stage(new byte[3]));
+    assertThat(machine.getCheckpointableState().getPosition().index()).isEqualTo(1);
+    apply(2, 0, new Command.StartEpoch(20, new UUID(2, 2)));
+    assertThat(machine.getCheckpointableState().getPosition().index()).isEqualTo(3);
+  }
+
+  @Test
+  void cacheIsValidOnlyWithinItsEpoch() {
+    apply(1, 0, new Command.StartEpoch(10, FIRST_EPOCH), createCommit(11));
+    apply(2, 0, new Command.StartEpoch(20, new UUID(2, 2)));
+    ReplicatedState state = machine.getState();
+    assertThat(state.verifyCache(new HistoryPosition(DATABASE_ID, FIRST_EPOCH, 11)))
+        .isEqualTo(Verdict.RESUME);
+    assertThat(
+            List.of(
+                new HistoryPosition(DATABASE_ID, FIRST_EPOCH, 12),
+                new HistoryPosition(DATABASE_ID, FIRST_EPOCH, 20),
+                new HistoryPosition(DATABASE_ID, new UUID(2, 2), 21),
+                new HistoryPosition(DATABASE_ID, new UUID(3, 3), 11),
+                new HistoryPosition(new UUID(0, 2), FIRST_EPOCH, 11)))
+        .allMatch(position -> state.verifyCache(position) == Verdict.DIVERGED);
+  }
+
+  @Test
+  void refusesADamagedCheckpoint() {
+    byte[] checkpoint = CheckpointCodec.encode(EMPTY);
+    checkpoint[40] ^= 1;
+    assertThatThrownBy(() -> CheckpointCodec.decode(checkpoint))
+        .isInstanceOf(DamagedRecordException.class);
+  }
+
+  private StateMachine open(ReplicatedState state) {
+    return new StateMachine(state, store, changeLog, 1024, new ServerCounters(), (_, _) -> {});
+  }
+
+  private void apply(long term, long sequence, Command... commands) {
+    machine.apply(
+        new LogPosition(term, ++lastIndex),
+        EntryCodec.encode(new Entry(term, sequence, List.of(commands))));
+  }
+
+  private static Command createCommit(long tid) {
+    byte[] envelope = Envelope.encode(new byte[1], new long[0]);
+    return new Command.Commit(
+        tid, new CommitId(10, 1, tid), List.of(new Write(0, Write.BLIND, envelope)));
+  }
+}
