@@ -29,6 +29,12 @@
       <artifactId>ratis-metrics-default</artifactId>
       <version>3.3.0</version>
     </dependency>
+    <!-- Pinned: the driver uses public implementation classes. Reread them before an upgrade. -->
+    <dependency>
+      <groupId>io.microraft</groupId>
+      <artifactId>microraft</artifactId>
+      <version>0.9</version>
+    </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>

@@ -1,0 +1,120 @@
+package dev.tidemark.replication.microraft;
+
+import dev.tidemark.replication.Member;
+import dev.tidemark.replication.microraft.peer.PeerMessage.VoteReply;
+import dev.tidemark.replication.microraft.peer.PeerMessage.VoteRequest;
+import io.microraft.RaftRole;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.RaftState;
+import java.time.Duration;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Passes votes between the network and MicroRaft, through the {@link RejoinGate}. It only ever
+ * withholds messages or moves to a higher term, and Raft is safe under both. It belongs to the Raft
+ * thread.
+ */
+final class Elections {
+  private static final int MAX_BACKOFF_DOUBLINGS = 3;
+
+  private final RaftContext context;
+  private final long baseTimeoutNanos;
+  private int candidacyTerm;
+  private int undecidedElectionCount;
+  private long quietUntilNanos = System.nanoTime();
+
+  Elections(RaftContext context, Duration electionTimeout) {
+    this.context = context;
+    baseTimeoutNanos = electionTimeout.toNanos() / 2;
+  }
+
+  /** Returns the time allowed for an election, which grows so that slow disks finish one too. */
+  long getTimeoutNanos() {
+    return baseTimeoutNanos << Math.clamp(undecidedElectionCount - 1L, 0, MAX_BACKOFF_DOUBLINGS);
+  }
+
+  void onLeaderKnown() {
+    undecidedElectionCount = 0;
+    quietUntilNanos = System.nanoTime();
+  }
+
+  /**
+   * Returns a candidate to the pre-vote. The library would raise its term again and again, and so
+   * depose every leader that the others elect.
+   */
+  void onCandidacyTimeout(int term) {
+    RaftNodeImpl node = context.getNode();
+    if (node.state().role() == RaftRole.CANDIDATE && node.state().term() == term) {
+      node.toFollower(term);
+      quietUntilNanos = System.nanoTime();
+      node.runPreVote();
+    }
+  }
+
+  void sendRequest(Member target, VoteRequest request) {
+    if (request.preVote()) {
+      context.getGate().startPreVote();
+      if (System.nanoTime() - quietUntilNanos < 0) {
+        return; // The election in which this server last voted may still succeed.
+      }
+    } else if (request.term() != candidacyTerm) {
+      candidacyTerm = request.term();
+      context.getGate().startCandidacy();
+      onVoteCast();
+    }
+    context.getNetwork().sendMessage(target, request);
+  }
+
+  void sendReply(Member target, int term, boolean preVote, boolean granted) {
+    if (granted && !preVote) {
+      onVoteCast();
+    }
+    long nonce = context.getGate().getNonce();
+    context.getNetwork().sendMessage(target, new VoteReply(term, preVote, granted, nonce));
+  }
+
+  private void onVoteCast() {
+    undecidedElectionCount++;
+    quietUntilNanos = System.nanoTime() + getTimeoutNanos();
+  }
+
+  void onRequest(Endpoint sender, VoteRequest request) {
+    RaftState state = context.getNode().state();
+    // A request is sent once. A second one for the same term comes from a candidate that has
+    // forgotten the term, and the library would repeat its vote without comparing the logs.
+    if (request.preVote() || request.term() != state.term() || state.votedEndpoint() == null) {
+      context.getNode().handle(LibraryModels.convertMessage(sender, request));
+    }
+  }
+
+  void onReply(Endpoint sender, VoteReply reply) {
+    RaftNodeImpl node = context.getNode();
+    RaftState state = node.state();
+    int requestTerm = reply.preVote() ? state.term() + 1 : state.term();
+    if (reply.term() > requestTerm && state.leader() == null) {
+      // The library ignores the term of a refused pre-vote, so the server with the best log could
+      // stay too many terms behind to ever be elected.
+      node.toFollower(reply.term());
+      return;
+    }
+    boolean expected =
+        reply.preVote() ? state.preCandidateState() != null : state.role() == RaftRole.CANDIDATE;
+    if (!expected || !reply.granted() || reply.term() != requestTerm) {
+      return;
+    }
+    Set<Integer> voterIds =
+        state.votingMembers().stream()
+            .map(endpoint -> Endpoint.getMember(endpoint).id())
+            .collect(Collectors.toSet());
+    int id = sender.member().id();
+    long nextIndex = state.log().lastLogOrSnapshotIndex() + 1;
+    Set<Integer> quorum =
+        reply.preVote()
+            ? context.getGate().onPreVoteGranted(id, reply.nonce(), voterIds)
+            : context.getGate().onVoteGranted(id, reply.nonce(), voterIds, nextIndex);
+    for (int voterId : quorum) {
+      node.handle(LibraryModels.convertMessage(Endpoint.forId(voterId), reply));
+    }
+  }
+}

@@ -1,0 +1,224 @@
+package dev.tidemark.replication.microraft;
+
+import dev.tidemark.replication.Member;
+import dev.tidemark.replication.microraft.peer.PeerMessage;
+import dev.tidemark.replication.microraft.peer.PeerMessage.*;
+import dev.tidemark.replication.microraft.store.Batch;
+import dev.tidemark.replication.microraft.store.CommitPoint;
+import dev.tidemark.replication.microraft.store.DurableLog;
+import dev.tidemark.replication.microraft.store.LogReader;
+import dev.tidemark.replication.microraft.store.LogTail;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The leader's flow control for one follower. MicroRaft alone would wait for each reply, search
+ * backward one entry per round trip, never recover from a follower whose log shrank, and send only
+ * what it has in memory. This stream sends the same facts from the {@link DurableLog}, pipelined
+ * within a window. It decides nothing about commits. It belongs to the Raft thread.
+ */
+final class FollowerStream {
+  private static final Logger LOG = LoggerFactory.getLogger(FollowerStream.class);
+  private static final int MESSAGE_BYTES = 512 << 10;
+  private static final int MESSAGE_ENTRY_COUNT = 1024;
+  private static final int WINDOW_BYTES = 8 << 20;
+  private static final int WINDOW_MESSAGE_COUNT = 256;
+  private static final int UNKNOWN_TERM = -1;
+
+  /** A heartbeat that is true for any log. */
+  static final Batch EMPTY_BATCH = new Batch(0, 0, 0, List.of());
+
+  private record SentMessage(long lastIndex, int bytes) {}
+
+  private final RaftContext context;
+  private final DurableLog log;
+  private final Member follower;
+  private final int term;
+  private final LogReader reader;
+  private final Deque<SentMessage> window = new ArrayDeque<>();
+  private long windowBytes;
+  private long generation;
+  private long sentIndex;
+  private int sentTerm = UNKNOWN_TERM;
+  private long sentCommitIndex;
+  private Admission sentAdmission = Admission.NONE;
+  private long lastSendNanos;
+  private boolean connected;
+  private boolean reading;
+  private boolean closed;
+  private long acknowledgedIndex;
+  private long followerStateIndex;
+  private boolean followerVerified;
+
+  /** The entries through this index cannot be sent, because the disk has damaged one. */
+  private long unreadableIndex;
+
+  FollowerStream(RaftContext context, Member follower, int term) {
+    this.context = context;
+    this.log = context.getLog();
+    this.follower = follower;
+    this.term = term;
+    reader = log.createReader();
+    restart();
+  }
+
+  /** Forgets what is in flight and assumes that the follower lacks only the newest entry. */
+  void restart() {
+    rewindTo(Math.max(log.getTail().getBaseIndex(), log.getTail().getLastIndex() - 1));
+  }
+
+  private void rewindTo(long index) {
+    generation++;
+    window.clear();
+    windowBytes = 0;
+    sentIndex = index;
+    sentTerm = UNKNOWN_TERM;
+    sentCommitIndex = 0;
+    acknowledgedIndex = 0;
+    lastSendNanos = System.nanoTime() - context.getHeartbeatNanos();
+  }
+
+  void onReply(AppendReply reply) {
+    if (reply.generation() != generation) {
+      return;
+    }
+    followerVerified = reply.nonce() == PeerMessage.VERIFIED;
+    followerStateIndex = reply.stateIndex();
+    if (!reply.accepted()) {
+      rewindTo(reply.index());
+      return;
+    }
+    acknowledgedIndex = reply.index();
+    while (!window.isEmpty() && window.getFirst().lastIndex() <= acknowledgedIndex) {
+      windowBytes -= window.removeFirst().bytes();
+    }
+    if (acknowledgedIndex > sentIndex) {
+      sentIndex = acknowledgedIndex;
+      sentTerm = UNKNOWN_TERM;
+    }
+  }
+
+  /** Returns whether the follower is verified and within a window of the leader's log. */
+  boolean isCaughtUp() {
+    return connected
+        && followerVerified
+        && acknowledgedIndex > 0
+        && sentIndex >= log.getTail().getCommitPoint().index();
+  }
+
+  /** Returns the index through which this stream no longer needs entries in memory. */
+  long getConsumedIndex() {
+    return connected && !isReadingOldEntries() ? sentIndex : Long.MAX_VALUE;
+  }
+
+  boolean isReadingOldEntries() {
+    return connected && sentIndex < log.getTail().getBaseIndex();
+  }
+
+  /** Sends new entries, else a new commit index, else a heartbeat if one is due. */
+  void sendUpdates(long nowNanos) {
+    connected = context.getNetwork().ensureConnection(follower);
+    if (!connected) {
+      return;
+    }
+    LogTail tail = log.getTail();
+    boolean purged = false;
+    while (!reading && windowBytes < WINDOW_BYTES && window.size() < WINDOW_MESSAGE_COUNT) {
+      Batch batch = tail.getEntries(sentIndex + 1, sentIndex + MESSAGE_ENTRY_COUNT, MESSAGE_BYTES);
+      if (batch == null) {
+        purged = sentIndex < getOldestIndex();
+        if (!purged) {
+          readFromDisk(tail.getBaseIndex());
+        }
+        break;
+      }
+      if (batch.entries().isEmpty()) {
+        sentTerm = batch.previousTerm();
+        break;
+      }
+      sendEntries(batch);
+    }
+    boolean heartbeatDue = nowNanos - lastSendNanos >= context.getHeartbeatNanos();
+    long commitIndex = tail.getCommitPoint().index();
+    if (purged) {
+      if (heartbeatDue) {
+        CommitPoint point = log.findCommitPoint(followerStateIndex, getOldestIndex());
+        sendMessage(new Manifest(term, generation, point));
+      }
+    } else if (sentTerm == UNKNOWN_TERM) {
+      if (heartbeatDue) {
+        sendBatch(EMPTY_BATCH);
+      }
+    } else if (heartbeatDue
+        || Math.min(commitIndex, sentIndex) > sentCommitIndex
+        || !getAdmission().equals(sentAdmission)) {
+      sendBatch(new Batch(sentIndex, sentTerm, commitIndex, List.of()));
+    }
+  }
+
+  private long getOldestIndex() {
+    return Math.max(log.getBaseIndex(), unreadableIndex);
+  }
+
+  private Admission getAdmission() {
+    return context.getGate().getAdmission(follower.id(), log.getTail().getCommitPoint().index());
+  }
+
+  private void sendEntries(Batch batch) {
+    int bytes = batch.getEncodedBytes();
+    window.addLast(new SentMessage(batch.getLastIndex(), bytes));
+    windowBytes += bytes;
+    sentIndex = batch.getLastIndex();
+    sentTerm = batch.getLastTerm();
+    sendBatch(batch);
+  }
+
+  private void sendBatch(Batch batch) {
+    sentCommitIndex = Math.min(batch.commitIndex(), batch.getLastIndex());
+    sentAdmission = getAdmission();
+    sendMessage(new Append(term, generation, sentAdmission, batch));
+  }
+
+  private void sendMessage(PeerMessage message) {
+    lastSendNanos = System.nanoTime();
+    context.getNetwork().sendMessage(follower, message);
+  }
+
+  private void readFromDisk(long maxIndex) {
+    reading = true;
+    long firstIndex = sentIndex + 1;
+    context.runInBackground(
+        () -> {
+          Batch batch =
+              reader.readEntries(firstIndex, maxIndex, MESSAGE_BYTES, MESSAGE_ENTRY_COUNT);
+          if (batch == null || batch.getLastIndex() == maxIndex) {
+            reader.close();
+          }
+          context.runOnRaftThread(() -> onRead(firstIndex, batch));
+        });
+  }
+
+  private void onRead(long firstIndex, @Nullable Batch batch) throws IOException {
+    reading = false;
+    if (closed) {
+      reader.close();
+    } else if (batch == null && firstIndex > log.getBaseIndex()) {
+      LOG.warn("Log entry {} is damaged; member {} needs a store copy", firstIndex, follower.id());
+      unreadableIndex = Math.max(unreadableIndex, firstIndex);
+    } else if (batch != null && firstIndex == sentIndex + 1 && connected) {
+      sendEntries(batch);
+    }
+  }
+
+  void close() throws IOException {
+    closed = true;
+    if (!reading) {
+      reader.close();
+    }
+  }
+}

@@ -1,0 +1,366 @@
+package dev.tidemark.replication.microraft;
+
+import dev.tidemark.protocol.Invariant;
+import dev.tidemark.replication.LogListener;
+import dev.tidemark.replication.LogPosition;
+import dev.tidemark.replication.LogSettings;
+import dev.tidemark.replication.Member;
+import dev.tidemark.replication.ReplicatedLog;
+import dev.tidemark.replication.microraft.store.DurableLog;
+import io.microraft.RaftEndpoint;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The replicated log: MicroRaft's consensus on Tidemark's own files and connections. Three threads
+ * do the work: the Raft thread (network and protocol), the log writer and the {@link Applier}.
+ * docs/replication.md describes the design. Thread-safe.
+ */
+public final class MicroRaftLog implements ReplicatedLog {
+  private static final Logger LOG = LoggerFactory.getLogger(MicroRaftLog.class);
+
+  /** The system property that moves the disk markers, which must stay on a tmpfs. */
+  public static final String MARKER_DIRECTORY_PROPERTY = "tidemark.markerDirectory";
+
+  /** A leader whose disk finishes no write for this many election timeouts hands over. */
+  private static final int STALLED_DISK_TIMEOUTS = 5;
+
+  private record Proposal(long term, byte[] entry) {}
+
+  private interface LeaderTask {
+    void run(Leadership leadership, RaftDriver driver, CompletableFuture<Void> result);
+  }
+
+  private final LogSettings settings;
+  private final Path markerDirectory;
+  private final Queue<Proposal> proposals = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean proposalsScheduled = new AtomicBoolean();
+  private final AtomicBoolean maintenanceRunning = new AtomicBoolean();
+  private final CompletableFuture<Void> closed = new CompletableFuture<>();
+  private volatile @Nullable Parts parts;
+
+  private record Parts(
+      RaftThread thread, DurableLog log, Applier applier, Retention retention, RaftDriver driver) {}
+
+  // Owned by the Raft thread.
+  private long lastDurableIndex;
+  private int stalledTimeoutCount;
+
+  public MicroRaftLog(LogSettings settings) {
+    this(settings, getDefaultMarkerDirectory());
+  }
+
+  /** Keeps the marker that proves the disk after a process restart in {@code markerDirectory}. */
+  public MicroRaftLog(LogSettings settings, Path markerDirectory) {
+    this.settings = settings;
+    this.markerDirectory = markerDirectory;
+  }
+
+  public static Path getDefaultMarkerDirectory() {
+    return Path.of(
+        System.getProperty(
+            MARKER_DIRECTORY_PROPERTY, "/dev/shm/tidemark-" + System.getProperty("user.name")));
+  }
+
+  /**
+   * Lets a stopped server's next start count as verified. If its disk is in fact old, saved commits
+   * may be lost.
+   */
+  public static void trustDisk(LogSettings settings) throws IOException {
+    try (DurableLog log = openOffline(settings)) {
+      log.trustDisk();
+    }
+  }
+
+  /**
+   * Recovers from the loss of a majority: commits every intact entry of this stopped server and
+   * replaces the membership. Commits that it lacks are lost. Run it on one server only, and empty
+   * the data directories of all others before they start again.
+   */
+  public static void forceMembers(
+      LogSettings settings, LogPosition checkpoint, List<Member> members) throws IOException {
+    if (members.stream().noneMatch(m -> m.id() == settings.memberId() && m.voter())) {
+      throw new IllegalArgumentException(
+          "Member " + settings.memberId() + " must be a voter in " + members);
+    }
+    try (DurableLog log = openOffline(settings)) {
+      log.forceMembers(checkpoint, members);
+    }
+  }
+
+  private static DurableLog openOffline(LogSettings settings) throws IOException {
+    return new DurableLog(settings, getDefaultMarkerDirectory(), new DurableLog.Listener() {});
+  }
+
+  /**
+   * {@inheritDoc}
+   *
+   * @throws UncheckedIOException if the port or the directory is taken, or if the log is damaged
+   *     and there is no other voter to repair it
+   */
+  @Override
+  public synchronized void start(LogListener listener, LogPosition checkpoint) {
+    Invariant.check(parts == null && !closed.isDone(), "the log is started once");
+    RaftThread thread = new RaftThread(settings.memberId(), listener::onFailure);
+    try {
+      DurableLog log = new DurableLog(settings, markerDirectory, createDiskListener(thread));
+      try {
+        log.recover(checkpoint);
+        String threadName = "tidemark-apply-" + settings.memberId();
+        Applier applier = new Applier(log, listener, checkpoint, thread::fail, threadName);
+        RaftDriver driver = new RaftDriver(settings, thread, log, applier, listener);
+        listen(driver);
+        Parts started =
+            new Parts(thread, log, applier, new Retention(log, settings.retainedBytes()), driver);
+        parts = started;
+        applier.start();
+        thread.execute(
+            () -> {
+              driver.start();
+              maintainLog(started);
+            });
+      } catch (IOException | RuntimeException e) {
+        log.close();
+        throw e;
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    } finally {
+      if (parts == null) {
+        thread.stop();
+      }
+    }
+  }
+
+  private void listen(RaftDriver driver) throws IOException {
+    Throwable failure = driver.getNetwork().listen().awaitUninterruptibly().cause();
+    if (failure != null) {
+      throw new IOException(
+          "Cannot listen on " + settings.listenAddress() + ": " + failure.getMessage(), failure);
+    }
+  }
+
+  private DurableLog.Listener createDiskListener(RaftThread thread) {
+    return new DurableLog.Listener() {
+      @Override
+      public void onDurable() {
+        thread.execute(() -> {}); // Every event ends by reading the durable index.
+      }
+
+      @Override
+      public void onSpareFileTaken() {
+        maintainSpareFiles();
+      }
+
+      @Override
+      public void onWriteFailure(Throwable cause) {
+        thread.fail(cause);
+      }
+    };
+  }
+
+  /** Runs once per election timeout, on the Raft thread. */
+  private void maintainLog(Parts started) throws IOException {
+    RaftDriver driver = started.driver();
+    purgeEntries(started);
+    maintainSpareFiles();
+    if (started.applier().needsCopy()) {
+      replaceOutdatedState(started);
+    }
+    long durableIndex = started.log().getDurableIndex();
+    boolean stalled = durableIndex == lastDurableIndex && started.log().hasUnwrittenEntries();
+    lastDurableIndex = durableIndex;
+    stalledTimeoutCount = stalled ? stalledTimeoutCount + 1 : 0;
+    Leadership leadership = driver.findLeadership();
+    if (leadership != null && stalledTimeoutCount > STALLED_DISK_TIMEOUTS) {
+      handOver(leadership, driver, "its disk is stalled");
+    }
+    started.thread().schedule(() -> maintainLog(started), settings.electionTimeout().toNanos());
+  }
+
+  private void replaceOutdatedState(Parts started) throws IOException {
+    RaftDriver driver = started.driver();
+    Leadership leadership = driver.findLeadership();
+    Member leader = driver.findLeader();
+    if (driver.isSoleVoter()) {
+      throw new IOException(
+          "The store ends at index %d but the log starts after index %d; restore a backup"
+              .formatted(started.applier().getAppliedIndex(), started.log().getBaseIndex()));
+    } else if (leadership != null) {
+      handOver(leadership, driver, "its store is older than its log");
+    } else if (leader != null) {
+      started.applier().requestCopy(leader, started.log().getBaseIndex());
+    }
+  }
+
+  private void handOver(Leadership leadership, RaftDriver driver, String reason) {
+    RaftEndpoint successor = leadership.findSuccessor();
+    if (successor != null) {
+      LOG.warn("Member {} hands over to {}, because {}", settings.memberId(), successor, reason);
+      var _ = driver.getNode().transferLeadership(successor);
+    }
+  }
+
+  private static void purgeEntries(Parts started) throws IOException {
+    Leadership leadership = started.driver().findLeadership();
+    started
+        .retention()
+        .purgeEntries(
+            started.applier().getStateIndex(),
+            leadership != null && leadership.isSendingOldEntries(),
+            System.nanoTime());
+  }
+
+  private void maintainSpareFiles() {
+    Parts started = parts;
+    if (started != null && !maintenanceRunning.getAndSet(true)) {
+      started
+          .thread()
+          .executeInBackground(
+              () -> {
+                try {
+                  started.log().maintainSpareFiles();
+                } catch (IOException e) {
+                  // A full disk is no reason to stop: the writer reports its own failures.
+                  LOG.debug("Cannot prepare a segment file", e);
+                } finally {
+                  maintenanceRunning.set(false);
+                }
+              });
+    }
+  }
+
+  @Override
+  public void append(long term, byte[] entry) {
+    if (entry.length > MAX_ENTRY_BYTES) {
+      throw new IllegalArgumentException(
+          "The entry has " + entry.length + " bytes; the limit is " + MAX_ENTRY_BYTES);
+    }
+    Parts started = getParts();
+    proposals.add(new Proposal(term, entry));
+    if (!proposalsScheduled.getAndSet(true)) {
+      started.thread().execute(() -> proposeEntries(started.driver()));
+    }
+  }
+
+  private void proposeEntries(RaftDriver driver) throws IOException {
+    proposalsScheduled.set(false);
+    Leadership leadership = driver.findLeadership();
+    for (Proposal proposal = proposals.poll(); proposal != null; proposal = proposals.poll()) {
+      if (leadership != null && leadership.getTerm() == proposal.term()) {
+        leadership.proposeCommand(proposal.entry());
+      }
+    }
+  }
+
+  @Override
+  public void onCheckpoint(LogPosition checkpoint) {
+    Parts started = getParts();
+    started.applier().onCheckpoint(checkpoint.index());
+    started.thread().execute(() -> purgeEntries(started));
+  }
+
+  @Override
+  public Runnable retainFrom(long index) {
+    return getParts().retention().holdFrom(index);
+  }
+
+  @Override
+  public boolean isVerified() {
+    Parts started = parts;
+    return started != null && started.driver().isVerified();
+  }
+
+  @Override
+  public List<Member> getMembers() {
+    Parts started = parts;
+    return started == null ? settings.initialMembers() : started.driver().getMembers();
+  }
+
+  /**
+   * {@inheritDoc} The leader cannot remove itself. A new voter is a read replica until it has
+   * caught up, and the result waits for its promotion.
+   */
+  @Override
+  public CompletableFuture<Void> changeMembers(List<Member> members) {
+    List<Member> target = List.copyOf(members);
+    return runAsLeader((leadership, _, result) -> leadership.changeMembers(target, result));
+  }
+
+  @Override
+  public CompletableFuture<Void> transferLeadership(int memberId) {
+    return runAsLeader(
+        (leadership, driver, result) -> {
+          leadership.checkTransferTarget(memberId);
+          var _ =
+              driver
+                  .getNode()
+                  .transferLeadership(Endpoint.forId(memberId))
+                  .whenComplete(
+                      (_, failure) -> {
+                        if (failure == null) {
+                          result.complete(null);
+                        } else {
+                          result.completeExceptionally(new CompletionException(failure));
+                        }
+                      });
+        });
+  }
+
+  private CompletableFuture<Void> runAsLeader(LeaderTask task) {
+    Parts started = getParts();
+    CompletableFuture<Void> result = new CompletableFuture<>();
+
+    started
+        .thread()
+        .execute(
+            () -> {
+              Leadership leadership = started.driver().findLeadership();
+              try {
+                if (leadership == null) {
+                  throw new IllegalStateException(
+                      "Member " + settings.memberId() + " is not the primary");
+                }
+                task.run(leadership, started.driver(), result);
+              } catch (IllegalArgumentException | IllegalStateException e) {
+                result.completeExceptionally(e);
+              }
+            });
+    // The caller's continuations must not run within a task of the library.
+    return result.acceptEitherAsync(closed, _ -> {}, Thread::startVirtualThread);
+  }
+
+  private Parts getParts() {
+    return Objects.requireNonNull(parts, "The log is not started");
+  }
+
+  @Override
+  public synchronized void close() {
+    Parts started = parts;
+    if (!closed.completeExceptionally(new IllegalStateException("The log is closed"))
+        || started == null) {
+      return;
+    }
+    started.thread().stop();
+
+    try (DurableLog _ = started.log()) {
+      started.driver().close();
+      started.applier().stop();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

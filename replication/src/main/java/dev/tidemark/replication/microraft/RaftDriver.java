@@ -1,0 +1,417 @@
+package dev.tidemark.replication.microraft;
+
+import dev.tidemark.protocol.Invariant;
+import dev.tidemark.replication.LogListener;
+import dev.tidemark.replication.LogSettings;
+import dev.tidemark.replication.Member;
+import dev.tidemark.replication.microraft.peer.PeerMessage;
+import dev.tidemark.replication.microraft.peer.PeerMessage.*;
+import dev.tidemark.replication.microraft.peer.PeerNetwork;
+import dev.tidemark.replication.microraft.store.DurableLog;
+import io.microraft.RaftConfig;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNode;
+import io.microraft.RaftNodeStatus;
+import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.RaftState;
+import io.microraft.impl.task.FlushTask;
+import io.microraft.impl.task.HeartbeatTask;
+import io.microraft.impl.task.LeaderElectionTimeoutTask;
+import io.microraft.model.message.AppendEntriesFailureResponse;
+import io.microraft.model.message.AppendEntriesSuccessResponse;
+import io.microraft.model.message.PreVoteRequest;
+import io.microraft.model.message.PreVoteResponse;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.TriggerLeaderElectionRequest;
+import io.microraft.model.message.VoteResponse;
+import io.microraft.transport.Transport;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Connects a MicroRaft node to the network, the disk and the state machine. The library decides
+ * elections, log matching, commits and membership. Every event runs to completion on the Raft
+ * thread, which owns this class, and ends in {@link #finishEvent}, which starts the resulting I/O.
+ */
+final class RaftDriver implements RaftContext, PeerNetwork.Handler {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftDriver.class);
+
+  private static final RaftConfig CONFIG =
+      RaftConfig.newBuilder()
+          .setLeaderHeartbeatPeriodSecs(1)
+          .setLeaderHeartbeatTimeoutSecs(ScaledClock.TIMEOUT_SECONDS)
+          .setLeaderElectionTimeoutMillis(ScaledClock.TIMEOUT_SECONDS * 1000L / 3)
+          .setMaxPendingLogEntryCount(4096)
+          .setCommitCountToTakeSnapshot(16_384)
+          .setAppendEntriesRequestBatchSize(1)
+          .setTransferSnapshotsFromFollowersEnabled(false)
+          .setRaftNodeReportPublishPeriodSecs(3600)
+          .build();
+
+  private final LogSettings settings;
+  private final RaftThread thread;
+  private final DurableLog log;
+  private final Applier applier;
+  private final LogListener listener;
+  private final RandomGenerator random = new SecureRandom();
+  private final ScaledClock clock;
+  private final RejoinGate gate;
+  private final PeerNetwork network;
+  private final Elections elections;
+  private final Acknowledger acknowledger;
+  private final RaftNodeImpl node;
+  private final RaftState state;
+  private @Nullable Leadership leadership;
+  private @Nullable Member reportedLeader;
+  private int reportedTerm;
+  private volatile boolean verified;
+  private volatile List<Member> members;
+
+  RaftDriver(
+      LogSettings settings,
+      RaftThread thread,
+      DurableLog log,
+      Applier applier,
+      LogListener listener)
+      throws IOException {
+    this.settings = settings;
+    this.thread = thread;
+    this.log = log;
+    this.applier = applier;
+    this.listener = listener;
+    verified = log.isVerifiedAtStart();
+    members = settings.initialMembers();
+    publishMembers();
+    clock = new ScaledClock(settings.electionTimeout(), System::nanoTime);
+    gate =
+        new RejoinGate(
+            settings.memberId(), verified ? PeerMessage.VERIFIED : random.nextLong() | 1);
+    network = new PeerNetwork(settings, thread.getLoop(), this);
+    elections = new Elections(this, settings.electionTimeout());
+    acknowledger = new Acknowledger(this, applier);
+    LibraryStore store = new LibraryStore(log, this::isSoleVoter, thread::fail);
+    node =
+        (RaftNodeImpl)
+            RaftNode.newBuilder()
+                .setGroupId(LibraryModels.GROUP_ID)
+                .setRestoredState(LibraryModels.restoreState(settings.getSelf(), log))
+                .setConfig(CONFIG)
+                .setClock(clock)
+                .setExecutor(new LibraryExecutor())
+                .setTransport(new LibraryTransport())
+                .setStore(store)
+                .setStateMachine(store)
+                .build();
+    state = node.state();
+  }
+
+  void start() {
+    thread.setAfterEvent(this::finishEvent);
+    if (!verified) {
+      LOG.info("Member {} is unverified until it has rejoined the cluster", settings.memberId());
+    }
+    node.start().join();
+  }
+
+  /** Releases the files of the streams, after the Raft thread has stopped. */
+  void close() throws IOException {
+    if (leadership != null) {
+      leadership.close();
+    }
+  }
+
+  /** Thread-safe. */
+  boolean isVerified() {
+    return verified;
+  }
+
+  /** Thread-safe. */
+  List<Member> getMembers() {
+    return members;
+  }
+
+  /** Returns the current leadership, or null on any other server. */
+  @Nullable Leadership findLeadership() throws IOException {
+    if (leadership != null && !leadership.isCurrent()) {
+      leadership.close();
+      leadership = null;
+    }
+    if (leadership == null && state.leaderState() != null) {
+      leadership = new Leadership(this);
+    }
+    return leadership;
+  }
+
+  @Override
+  public void onMessage(Member sender, PeerMessage message) {
+    thread.runGuarded(() -> handleMessage(new Endpoint(sender), message));
+  }
+
+  private void handleMessage(Endpoint sender, PeerMessage message) throws IOException {
+    Leadership leading = findLeadership();
+    switch (message) {
+      case VoteRequest request -> elections.onRequest(sender, request);
+      case VoteReply reply -> elections.onReply(sender, reply);
+      case TimeoutNow request -> node.handle(LibraryModels.convertMessage(sender, request));
+      case Append append -> {
+        node.handle(LibraryModels.convertMessage(sender, append));
+        gate.onAdmission(append.term(), append.admission());
+      }
+      case Manifest manifest -> handleManifest(sender, manifest);
+      case AppendReply reply -> {
+        if (leading != null && reply.term() == leading.getTerm()) {
+          leading.onReply(sender, reply);
+        } else if (leading != null && reply.term() > leading.getTerm()) {
+          node.handle(LibraryModels.convertMessage(sender, reply));
+        }
+      }
+    }
+    log.commitThrough(state.commitIndex());
+  }
+
+  /** The library sees a manifest only when the state that it stands for is durable. */
+  private void handleManifest(Endpoint sender, Manifest manifest) {
+    Append heartbeat =
+        new Append(
+            manifest.term(), manifest.generation(), Admission.NONE, FollowerStream.EMPTY_BATCH);
+    node.handle(LibraryModels.convertMessage(sender, heartbeat));
+    long index = manifest.point().index();
+    if (manifest.term() != state.term() || index <= state.commitIndex()) {
+      return;
+    }
+    if (applier.getStateIndex() >= index
+        || node.isSnapshotMatchingLog(index, manifest.point().term())) {
+      node.handle(LibraryModels.convertMessage(sender, manifest));
+    } else {
+      applier.requestCopy(sender.member(), index);
+    }
+  }
+
+  @Override
+  public void onReadComplete() {
+    thread.runGuarded(this::finishEvent);
+  }
+
+  @Override
+  public void onConnected(int memberId) {
+    if (leadership != null) {
+      leadership.onConnected(memberId);
+    }
+  }
+
+  /** A closed connection usually means that the leader's process has ended: do not wait. */
+  @Override
+  public void onRequesterLost(int memberId) {
+    if (Endpoint.forId(memberId).equals(state.leader())) {
+      clock.skipTimeout();
+    }
+  }
+
+  private void finishEvent() throws IOException {
+    Invariant.check(node.getStatus() != RaftNodeStatus.TERMINATED, "MicroRaft is running");
+    Leadership leading = findLeadership();
+    if (leading != null) {
+      leading.advanceLog();
+    }
+    log.commitThrough(state.commitIndex());
+    log.submitEntries();
+    gate.onDurableMatch(state.term(), acknowledger.getDurableMatch());
+    if (!verified && gate.isVerified()) {
+      log.markVerified();
+      verified = true;
+      LOG.info("Member {} is verified in term {}", settings.memberId(), state.term());
+    }
+    publishMembers();
+    reportLeader();
+    applier.applyThrough(log.getApplicableIndex());
+    long consumedIndex = applier.getAppliedIndex();
+    if (leading != null) {
+      leading.reportChange(members);
+      leading.sendUpdates();
+      consumedIndex = Math.min(consumedIndex, leading.getConsumedIndex());
+    } else {
+      acknowledger.sendAcknowledgment();
+    }
+    if (!thread.isStopped()) {
+      network.flush();
+    }
+    log.evictEntries(consumedIndex);
+  }
+
+  private void publishMembers() {
+    List<Member> committed = log.getTail().getCommitPoint().members();
+    if (!committed.isEmpty()) {
+      members = committed;
+    }
+  }
+
+  private void reportLeader() {
+    Member leader = findLeader();
+    if (!Objects.equals(leader, reportedLeader)
+        || (leader != null && state.term() != reportedTerm)) {
+      reportedLeader = leader;
+      reportedTerm = state.term();
+      if (leader != null) {
+        elections.onLeaderKnown();
+        LOG.info("Member {} leads term {}", leader.id(), reportedTerm);
+      }
+      listener.onLeaderChanged(reportedTerm, leader);
+    }
+  }
+
+  /** Prefers the membership's addresses to those that the leader announces. */
+  @Nullable Member findLeader() {
+    RaftEndpoint endpoint = state.leader();
+    if (endpoint == null) {
+      return null;
+    }
+    Member announced = Endpoint.getMember(endpoint);
+    for (Member member : members) {
+      if (member.id() == announced.id()) {
+        return member;
+      }
+    }
+    return announced;
+  }
+
+  boolean isSoleVoter() {
+    return state.votingMemberCount() == 1 && state.isVotingMember(state.localEndpoint());
+  }
+
+  @Override
+  public RaftNodeImpl getNode() {
+    return node;
+  }
+
+  @Override
+  public DurableLog getLog() {
+    return log;
+  }
+
+  @Override
+  public PeerNetwork getNetwork() {
+    return network;
+  }
+
+  @Override
+  public RejoinGate getGate() {
+    return gate;
+  }
+
+  @Override
+  public long getHeartbeatNanos() {
+    return clock.toRealNanos(500, TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public void runOnRaftThread(IoTask task) {
+    thread.execute(task);
+  }
+
+  @Override
+  public void runInBackground(IoTask task) {
+    thread.executeInBackground(task);
+  }
+
+  /** Runs the library's tasks on the Raft thread, in scaled time. */
+  private final class LibraryExecutor implements RaftNodeExecutor {
+    /** Only the node's API calls this, which the Raft thread uses between the library's tasks. */
+    @Override
+    public void execute(Runnable task) {
+      task.run();
+    }
+
+    /** A flush task would count entries that are not yet durable; see {@link Leadership}. */
+    @Override
+    public void submit(Runnable task) {
+      if (!(task instanceof FlushTask)) {
+        thread.execute(task::run);
+      }
+    }
+
+    @Override
+    public void schedule(Runnable task, long delay, TimeUnit unit) {
+      int term = state.term();
+      if (task instanceof LeaderElectionTimeoutTask) {
+        scheduleWithJitter(() -> elections.onCandidacyTimeout(term), elections.getTimeoutNanos());
+      } else if (task instanceof HeartbeatTask) {
+        scheduleWithJitter(() -> runHeartbeat(task, delay, unit), clock.toRealNanos(delay, unit));
+      } else {
+        scheduleWithJitter(task::run, clock.toRealNanos(delay, unit));
+      }
+    }
+
+    /** An unverified sole voter is replaying an old membership and must not elect itself. */
+    private void runHeartbeat(Runnable task, long delay, TimeUnit unit) {
+      if (!verified && isSoleVoter()) {
+        schedule(task, delay, unit);
+      } else {
+        task.run();
+      }
+    }
+
+    /** The library's own jitter is too small in scaled time to prevent split votes. */
+    private void scheduleWithJitter(IoTask task, long delayNanos) {
+      thread.schedule(task, (long) (delayNanos * random.nextDouble(0.5, 1.5)));
+    }
+  }
+
+  /** Routes the library's outgoing messages. */
+  private final class LibraryTransport implements Transport {
+    @Override
+    public void send(RaftEndpoint endpoint, RaftMessage message) {
+      Member target = Endpoint.getMember(endpoint);
+      int term = message.getTerm();
+      switch (message) {
+        case AppendEntriesSuccessResponse reply ->
+            acknowledger.onAccepted(
+                target, term, reply.getFlowControlSequenceNumber(), reply.getLastLogIndex());
+        case AppendEntriesFailureResponse reply ->
+            acknowledger.sendRejection(
+                target,
+                term,
+                reply.getFlowControlSequenceNumber(),
+                reply.getExpectedNextIndex() - 1);
+        case PreVoteRequest request ->
+            elections.sendRequest(
+                target,
+                new VoteRequest(
+                    term, true, true, request.getLastLogTerm(), request.getLastLogIndex()));
+        case io.microraft.model.message.VoteRequest request ->
+            elections.sendRequest(
+                target,
+                new VoteRequest(
+                    term,
+                    false,
+                    request.isSticky(),
+                    request.getLastLogTerm(),
+                    request.getLastLogIndex()));
+        case PreVoteResponse reply -> elections.sendReply(target, term, true, reply.isGranted());
+        case VoteResponse reply -> elections.sendReply(target, term, false, reply.isGranted());
+        case TriggerLeaderElectionRequest request ->
+            network.sendMessage(
+                target, new TimeoutNow(term, request.getLastLogTerm(), request.getLastLogIndex()));
+        // A FollowerStream sends the entries. The library's position stays at the end of its log,
+        // whose start it mishandles in the first snapshot after a restart.
+        default ->
+            state
+                .leaderState()
+                .getFollowerState(endpoint)
+                .nextIndex(state.log().lastLogOrSnapshotIndex() + 1);
+      }
+    }
+
+    @Override
+    public boolean isReachable(RaftEndpoint endpoint) {
+      return network.ensureConnection(Endpoint.getMember(endpoint));
+    }
+  }
+}

@@ -1,0 +1,149 @@
+package dev.tidemark.replication.microraft.peer;
+
+import dev.tidemark.replication.Member;
+import dev.tidemark.replication.ReplicatedLog;
+import dev.tidemark.replication.microraft.peer.PeerMessage.*;
+import dev.tidemark.replication.microraft.store.Batch;
+import dev.tidemark.replication.microraft.store.CommitPoint;
+import dev.tidemark.replication.microraft.store.MemberCodec;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.codec.CorruptedFrameException;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import java.util.UUID;
+import java.util.zip.CRC32C;
+
+/**
+ * The wire format between servers. Each side's first frame is its hello.
+ *
+ * <pre>
+ * frame:   length:i32 crc32c:i32 body      length counts the checksum and the body
+ * hello:   magic:i32 version:i32 databaseId:uuid member
+ * message: type:u8 term:i32 fields
+ * </pre>
+ */
+final class PeerCodec {
+  private static final int MAGIC = 0x544d5250; // "TMRP"
+  private static final int VERSION = 1;
+  private static final int FRAME_HEADER_BYTES = 8;
+  private static final int MAX_FRAME_BYTES = 2 * ReplicatedLog.MAX_ENTRY_BYTES;
+  private static final int MAX_FIELD_BYTES = 64;
+
+  private static final int APPEND = 1;
+  private static final int MANIFEST = 2;
+  private static final int APPEND_REPLY = 3;
+  private static final int VOTE_REQUEST = 4;
+  private static final int VOTE_REPLY = 5;
+  private static final int TIMEOUT_NOW = 6;
+
+  private PeerCodec() {}
+
+  static LengthFieldBasedFrameDecoder createFrameDecoder() {
+    return new LengthFieldBasedFrameDecoder(MAX_FRAME_BYTES, 0, 4, 0, 4);
+  }
+
+  static ByteBuf encodeHello(ByteBufAllocator allocator, UUID databaseId, Member self) {
+    ByteBuf frame = allocator.ioBuffer().writerIndex(FRAME_HEADER_BYTES);
+    frame.writeInt(MAGIC).writeInt(VERSION);
+    frame.writeLong(databaseId.getMostSignificantBits());
+    frame.writeLong(databaseId.getLeastSignificantBits());
+    MemberCodec.writeMember(frame, self);
+    return finishFrame(frame);
+  }
+
+  static Member decodeHello(ByteBuf frame, UUID databaseId) {
+    verifyChecksum(frame);
+    if (frame.readInt() != MAGIC) {
+      throw new CorruptedFrameException("The peer is not a Tidemark server");
+    }
+    int version = frame.readInt();
+    if (version != VERSION) {
+      throw new CorruptedFrameException(
+          "The peer uses protocol version " + version + ", this server version " + VERSION);
+    }
+    UUID peerDatabaseId = new UUID(frame.readLong(), frame.readLong());
+    if (!peerDatabaseId.equals(databaseId)) {
+      throw new CorruptedFrameException(
+          "The peer serves database " + peerDatabaseId + ", this server database " + databaseId);
+    }
+    return MemberCodec.readMember(frame);
+  }
+
+  static ByteBuf encodeMessage(ByteBufAllocator allocator, PeerMessage message) {
+    int batchBytes = message instanceof Append append ? append.batch().getEncodedBytes() : 0;
+    ByteBuf frame =
+        allocator.ioBuffer(MAX_FIELD_BYTES + batchBytes).writerIndex(FRAME_HEADER_BYTES);
+    switch (message) {
+      case Append(int term, long generation, Admission admission, Batch batch) -> {
+        frame.writeByte(APPEND).writeInt(term).writeLong(generation);
+        batch.writeTo(frame.writeLong(admission.nonce()).writeLong(admission.index()));
+      }
+      case Manifest(int term, long generation, CommitPoint point) ->
+          point.writeTo(frame.writeByte(MANIFEST).writeInt(term).writeLong(generation));
+      case AppendReply reply -> {
+        frame.writeByte(APPEND_REPLY).writeInt(reply.term()).writeLong(reply.generation());
+        frame.writeBoolean(reply.accepted()).writeLong(reply.index());
+        frame.writeLong(reply.stateIndex()).writeLong(reply.nonce());
+      }
+      case VoteRequest request -> {
+        frame.writeByte(VOTE_REQUEST).writeInt(request.term());
+        frame.writeBoolean(request.preVote()).writeBoolean(request.sticky());
+        frame.writeInt(request.lastTerm()).writeLong(request.lastIndex());
+      }
+      case VoteReply(int term, boolean preVote, boolean granted, long nonce) -> {
+        frame.writeByte(VOTE_REPLY).writeInt(term);
+        frame.writeBoolean(preVote).writeBoolean(granted).writeLong(nonce);
+      }
+      case TimeoutNow(int term, int lastTerm, long lastIndex) ->
+          frame.writeByte(TIMEOUT_NOW).writeInt(term).writeInt(lastTerm).writeLong(lastIndex);
+    }
+    return finishFrame(frame);
+  }
+
+  static PeerMessage decodeMessage(ByteBuf frame) {
+    verifyChecksum(frame);
+    int type = frame.readByte();
+    int term = frame.readInt();
+    return switch (type) {
+      case APPEND ->
+          new Append(
+              term,
+              frame.readLong(),
+              new Admission(frame.readLong(), frame.readLong()),
+              Batch.readFrom(frame));
+      case MANIFEST -> new Manifest(term, frame.readLong(), CommitPoint.readFrom(frame));
+      case APPEND_REPLY ->
+          new AppendReply(
+              term,
+              frame.readLong(),
+              frame.readBoolean(),
+              frame.readLong(),
+              frame.readLong(),
+              frame.readLong());
+      case VOTE_REQUEST ->
+          new VoteRequest(
+              term, frame.readBoolean(), frame.readBoolean(), frame.readInt(), frame.readLong());
+      case VOTE_REPLY ->
+          new VoteReply(term, frame.readBoolean(), frame.readBoolean(), frame.readLong());
+      case TIMEOUT_NOW -> new TimeoutNow(term, frame.readInt(), frame.readLong());
+      default -> throw new CorruptedFrameException("Unknown message type " + type);
+    };
+  }
+
+  private static ByteBuf finishFrame(ByteBuf frame) {
+    int end = frame.writerIndex();
+    return frame.setInt(0, end - 4).setInt(4, computeChecksum(frame, FRAME_HEADER_BYTES, end));
+  }
+
+  private static void verifyChecksum(ByteBuf frame) {
+    if (frame.readInt() != computeChecksum(frame, frame.readerIndex(), frame.writerIndex())) {
+      throw new CorruptedFrameException("A frame failed its checksum");
+    }
+  }
+
+  private static int computeChecksum(ByteBuf frame, int start, int end) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(frame.nioBuffer(start, end - start));
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,50 @@
+package dev.tidemark.replication.microraft.peer;
+
+import dev.tidemark.replication.microraft.store.Batch;
+import dev.tidemark.replication.microraft.store.CommitPoint;
+
+/**
+ * Raft's messages, with the fields that flow control and the rejoin rule add. A {@code nonce} is
+ * the sender's random number for this start, or {@link #VERIFIED}. A {@code generation} counts the
+ * restarts of the leader's stream to one follower, so that it can ignore outdated rejections.
+ */
+public sealed interface PeerMessage {
+  long VERIFIED = 0;
+
+  int term();
+
+  /** Tells the follower with {@code nonce} that it is verified once it has {@code index}. */
+  record Admission(long nonce, long index) {
+    public static final Admission NONE = new Admission(VERIFIED, 0);
+  }
+
+  record Append(int term, long generation, Admission admission, Batch batch)
+      implements PeerMessage {}
+
+  /** Asks a follower whose next entry is purged to resume at {@code point}. */
+  record Manifest(int term, long generation, CommitPoint point) implements PeerMessage {}
+
+  /**
+   * Answers {@link Append} and {@link Manifest}, not necessarily each one.
+   *
+   * @param index if accepted, the last durable entry that matches the leader's log; else the entry
+   *     after which the leader should try next
+   * @param stateIndex the index that the follower's durable state covers
+   */
+  record AppendReply(
+      int term, long generation, boolean accepted, long index, long stateIndex, long nonce)
+      implements PeerMessage {}
+
+  /**
+   * Asks for a vote or pre-vote.
+   *
+   * @param sticky false if the leader asked for this election
+   */
+  record VoteRequest(int term, boolean preVote, boolean sticky, int lastTerm, long lastIndex)
+      implements PeerMessage {}
+
+  record VoteReply(int term, boolean preVote, boolean granted, long nonce) implements PeerMessage {}
+
+  /** Asks a follower whose log ends at the given position to start an election. */
+  record TimeoutNow(int term, int lastTerm, long lastIndex) implements PeerMessage {}
+}

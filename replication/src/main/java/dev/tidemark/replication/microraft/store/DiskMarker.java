@@ -1,0 +1,152 @@
+package dev.tidemark.replication.microraft.store;
+
+import dev.tidemark.protocol.io.DurableFiles;
+import dev.tidemark.replication.LogSettings;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Proves after a process restart that the disk is the one last written. The marker counts the
+ * durable writes, before any vote or acknowledgment that depends on them leaves. It is kept in
+ * memory-backed storage, which no backup or disk snapshot rolls back and which a reboot clears.
+ * Only a verified server has one, and deleting one is always safe. Thread-safe.
+ *
+ * <pre>
+ * version:i64 incarnation:i64 stateWriteCounter:i64 logWriteCounter:i64 logDirectory:utf8
+ * </pre>
+ */
+final class DiskMarker implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskMarker.class);
+  private static final String SUFFIX = ".marker";
+  private static final long FORMAT_VERSION = 1;
+  private static final int HEADER_BYTES = 32;
+  private static final Set<PosixFilePermission> OWNER_ONLY =
+      PosixFilePermissions.fromString("rwx------");
+
+  private final @Nullable Path path;
+  private final Path logDirectory;
+  private final ByteBuffer header = ByteBuffer.allocateDirect(HEADER_BYTES);
+  private @Nullable FileChannel file;
+
+  DiskMarker(Path markerDirectory, LogSettings settings) {
+    logDirectory = settings.directory().toAbsolutePath();
+    path =
+        prepareDirectory(markerDirectory)
+            ? markerDirectory.resolve(settings.databaseId() + "-" + settings.memberId() + SUFFIX)
+            : null;
+    header.putLong(0, FORMAT_VERSION);
+  }
+
+  private static boolean prepareDirectory(Path directory) {
+    try {
+      Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(OWNER_ONLY));
+      if (!Set.of("tmpfs", "ramfs").contains(Files.getFileStore(directory).type())) {
+        throw new IOException("it is not on a tmpfs or ramfs file system");
+      }
+      PosixFileAttributes attributes =
+          Files.readAttributes(directory, PosixFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
+      if (!attributes.permissions().equals(OWNER_ONLY)
+          || !attributes.owner().equals(Files.getOwner(Path.of("/proc/self/")))) {
+        throw new IOException("it must be a directory of this user with permissions 0700");
+      }
+      deleteStaleMarkers(directory);
+      return true;
+    } catch (IOException | UnsupportedOperationException e) {
+      LOG.warn(
+          "Cannot use the marker directory {}, so every restart needs verification by the other"
+              + " servers: {}",
+          directory,
+          e.toString());
+      return false;
+    }
+  }
+
+  private static void deleteStaleMarkers(Path directory) throws IOException {
+    try (var markers = Files.newDirectoryStream(directory, "*" + SUFFIX)) {
+      for (Path marker : markers) {
+        ByteBuffer content = readMarker(marker);
+        if (content != null) {
+          String owner = StandardCharsets.UTF_8.decode(content.position(HEADER_BYTES)).toString();
+          if (Files.notExists(Path.of(owner))) {
+            Files.deleteIfExists(marker);
+          }
+        }
+      }
+    }
+  }
+
+  private static @Nullable ByteBuffer readMarker(Path marker) throws IOException {
+    try {
+      ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(marker));
+      return content.limit() > HEADER_BYTES && content.getLong(0) == FORMAT_VERSION
+          ? content
+          : null;
+    } catch (NoSuchFileException _) {
+      return null;
+    }
+  }
+
+  /** Returns whether a disk with these counters holds every write that the marker has counted. */
+  boolean provesDisk(long incarnation, long stateWriteCounter, long logWriteCounter)
+      throws IOException {
+    ByteBuffer content = path == null ? null : readMarker(path);
+    return content != null
+        && content.getLong(8) == incarnation
+        && content.getLong(16) <= stateWriteCounter
+        && content.getLong(24) <= logWriteCounter;
+  }
+
+  void deleteMarker() throws IOException {
+    if (path != null) {
+      Files.deleteIfExists(path);
+    }
+  }
+
+  /** Publishes the counters from now on. */
+  synchronized void activate(long incarnation) throws IOException {
+    if (path != null && file == null) {
+      byte[] owner = logDirectory.toString().getBytes(StandardCharsets.UTF_8);
+      ByteBuffer content = ByteBuffer.allocate(HEADER_BYTES + owner.length);
+      content.put(header.putLong(8, incarnation).clear()).put(owner).flip();
+      file = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+      DurableFiles.writeFully(file, content, 0);
+      file.truncate(content.limit());
+    }
+  }
+
+  synchronized void recordStateWrite(long counter) throws IOException {
+    writeCounter(16, counter);
+  }
+
+  synchronized void recordLogWrite(long counter) throws IOException {
+    writeCounter(24, counter);
+  }
+
+  private void writeCounter(int offset, long counter) throws IOException {
+    header.putLong(offset, counter);
+    if (file != null) {
+      DurableFiles.writeFully(file, header.clear(), 0);
+    }
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    if (file != null) {
+      file.close();
+    }
+  }
+}

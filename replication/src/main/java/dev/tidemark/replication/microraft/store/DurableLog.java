@@ -1,0 +1,323 @@
+package dev.tidemark.replication.microraft.store;
+
+import dev.tidemark.protocol.io.DurableFiles;
+import dev.tidemark.replication.LogPosition;
+import dev.tidemark.replication.LogSettings;
+import dev.tidemark.replication.Member;
+import dev.tidemark.replication.microraft.store.StateFile.Standing;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One server's Raft state on disk: entries, term and vote. Appends are asynchronous; the rare
+ * changes that accompany an election wait for them and are durable on return. It belongs to the
+ * Raft thread, except where a method says otherwise.
+ */
+public final class DurableLog implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(DurableLog.class);
+  private static final int MIN_SEGMENT_BYTES = 64 << 10;
+  private static final int MAX_SEGMENT_BYTES = 32 << 20;
+  private static final long MAX_UNWRITTEN_BYTES = 32 << 20;
+
+  /** A forced membership outranks the terms that the lost members may have reached. */
+  private static final int FORCED_TERM_INCREMENT = 1_000;
+
+  /** Receives the writer thread's events and must not block. */
+  public interface Listener {
+    default void onDurable() {}
+
+    /** Asks for a call of {@link DurableLog#maintainSpareFiles}. */
+    default void onSpareFileTaken() {}
+
+    default void onWriteFailure(Throwable cause) {}
+  }
+
+  private final LogSettings settings;
+  private final DiskMarker marker;
+  private final StateFile stateFile;
+  private final SegmentFiles files;
+  private final LogWriter writer;
+  private final LogTail tail = new LogTail();
+  private final List<Entry> unsubmittedEntries = new ArrayList<>();
+  private boolean verifiedAtStart;
+
+  /** Locks the directory. {@link #recover} or {@link #forceMembers} must follow. */
+  public DurableLog(LogSettings settings, Path markerDirectory, Listener listener)
+      throws IOException {
+    this.settings = settings;
+    DurableFiles.createDirectories(settings.directory());
+    marker = new DiskMarker(markerDirectory, settings);
+    stateFile = new StateFile(settings, marker);
+    int segmentBytes =
+        Math.clamp(settings.retainedBytes() / 16, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
+    try {
+      files = new SegmentFiles(settings.directory(), Blocks.roundUp(segmentBytes));
+    } catch (IOException e) {
+      stateFile.close();
+      throw e;
+    }
+    String threadName = "tidemark-log-writer-" + settings.memberId();
+    writer = new LogWriter(files, stateFile, marker, listener, threadName);
+  }
+
+  private record Scan(boolean intact, long writeCounter) {}
+
+  /**
+   * Reads the log from {@code checkpoint} on and opens it for appends. A damaged log keeps its
+   * intact prefix and is unverified; on a sole voter, which nobody can repair, it is refused.
+   */
+  public void recover(LogPosition checkpoint) throws IOException {
+    boolean isNew = files.getList().segments().isEmpty() && stateFile.getSegmentSequence() == 0;
+    Scan scan = scanSegments(checkpoint);
+    boolean isEmpty = tail.getLastIndex() == 0;
+    Standing standing = isEmpty ? Standing.JOINING : stateFile.getStanding();
+    if (isNew && settings.bootstrap()) {
+      tail.resetTo(createFoundingPoint(checkpoint, settings.initialMembers()));
+      standing = Standing.MEMBER;
+    }
+    boolean isSoleVoter =
+        isSoleVoter(isEmpty ? settings.initialMembers() : tail.getLatestMembers());
+    if (isSoleVoter && !(isNew && settings.bootstrap())) {
+      checkSoleVoterLog(scan, checkpoint, standing);
+    }
+    if (!scan.intact() && !isNew) {
+      LOG.warn(
+          "The log in {} is damaged after index {}; the other servers will supply the rest",
+          settings.directory(),
+          tail.getLastIndex());
+    }
+    boolean proven =
+        scan.intact()
+            && marker.provesDisk(
+                stateFile.getIncarnation(), stateFile.getWriteCounter(), scan.writeCounter());
+    verifiedAtStart =
+        proven || standing == Standing.TRUSTED || (isSoleVoter && standing == Standing.MEMBER);
+    if (!proven) {
+      marker.deleteMarker();
+      stateFile.saveStanding(
+          standing == Standing.JOINING ? standing : Standing.MEMBER, new SecureRandom().nextLong());
+    }
+    openForAppends(isEmpty);
+    if (verifiedAtStart) {
+      markVerified();
+    }
+  }
+
+  private void checkSoleVoterLog(Scan scan, LogPosition checkpoint, Standing standing)
+      throws IOException {
+    long lastIndex = tail.getLastIndex();
+    if (standing == Standing.JOINING && !isSoleVoter(settings.initialMembers())) {
+      return; // It is replaying the membership of the time before the cluster grew.
+    }
+    if (!scan.intact() || standing == Standing.JOINING || lastIndex < checkpoint.index()) {
+      throw new IOException(
+          ("The log in %s is missing or damaged after index %d (the checkpoint is at index %d),"
+                  + " and there is no other voter to repair it. Restore a backup, or force"
+                  + " recovery to continue without the later commits")
+              .formatted(settings.directory(), lastIndex, checkpoint.index()));
+    }
+  }
+
+  private boolean isSoleVoter(List<Member> members) {
+    return members.stream()
+        .filter(Member::voter)
+        .map(Member::id)
+        .toList()
+        .equals(List.of(settings.memberId()));
+  }
+
+  private static CommitPoint createFoundingPoint(LogPosition checkpoint, List<Member> members) {
+    long index = Math.max(checkpoint.index(), CommitPoint.FOUNDING_INDEX);
+    return new CommitPoint(index, Math.toIntExact(Math.max(checkpoint.term(), 1)), index, members);
+  }
+
+  private Scan scanSegments(LogPosition checkpoint) throws IOException {
+    SegmentList list = files.getList();
+    CommitPoint start = list.findCommitPoint(checkpoint.index());
+    if (start == null) {
+      return new Scan(false, 0);
+    }
+    // A write that the process did not outlive may be readable and yet not durable.
+    DurableFiles.syncFile(list.segments().getLast().path());
+    tail.resetTo(start);
+    try (LogReader reader = createReader()) {
+      Batch batch;
+      while ((batch = reader.readBatch(tail.getLastIndex() + 1, Long.MAX_VALUE)) != null) {
+        batch.entries().forEach(tail::appendEntry);
+        tail.commitThrough(Math.min(batch.commitIndex(), batch.getLastIndex()));
+        tail.evictEntries(Long.MAX_VALUE, Long.MAX_VALUE);
+      }
+      boolean hasLastSegment =
+          list.segments().getLast().sequence() >= stateFile.getSegmentSequence();
+      return new Scan(hasLastSegment && reader.isAtEndOfLog(), reader.getWriteCounter());
+    }
+  }
+
+  private void openForAppends(boolean startsLog) throws IOException {
+    int lastTerm = tail.getTerm(tail.getLastIndex());
+    if (stateFile.getTerm() < lastTerm) {
+      stateFile.saveVote(lastTerm, StateFile.NO_VOTE);
+    }
+    if (files.countSpareFiles() == 0) {
+      files.prepareSpareFile();
+    }
+    writer.startSegment(tail.getLastIndex(), lastTerm, tail.getCommitPoint(), startsLog);
+    writer.start();
+  }
+
+  /** Commits every intact entry, replaces the membership and trusts the disk. */
+  public void forceMembers(LogPosition checkpoint, List<Member> members) throws IOException {
+    scanSegments(checkpoint);
+    boolean startsLog = tail.getLastIndex() < Math.max(checkpoint.index(), 1);
+    if (startsLog) {
+      tail.resetTo(createFoundingPoint(checkpoint, members));
+    }
+    marker.deleteMarker();
+    openForAppends(startsLog);
+    int term = stateFile.getTerm() + FORCED_TERM_INCREMENT;
+    saveVote(term, StateFile.NO_VOTE);
+    appendEntry(Entry.createMembers(tail.getLastIndex() + 1, term, members));
+    commitThrough(tail.getLastIndex());
+    awaitDurable();
+    stateFile.saveStanding(Standing.TRUSTED, stateFile.getIncarnation());
+  }
+
+  /** Lets the next start count as verified without proof. */
+  public void trustDisk() throws IOException {
+    if (stateFile.getStanding() == Standing.JOINING) {
+      throw new IOException(
+          "The log in " + settings.directory() + " is empty or has never caught up");
+    }
+    marker.deleteMarker();
+    stateFile.saveStanding(Standing.TRUSTED, stateFile.getIncarnation());
+  }
+
+  public boolean isVerifiedAtStart() {
+    return verifiedAtStart;
+  }
+
+  /** Records that the disk holds all that this server has ever acknowledged. */
+  public void markVerified() throws IOException {
+    if (stateFile.getStanding() != Standing.MEMBER) {
+      stateFile.saveStanding(Standing.MEMBER, stateFile.getIncarnation());
+    }
+    marker.activate(stateFile.getIncarnation());
+  }
+
+  public StateFile getStateFile() {
+    return stateFile;
+  }
+
+  public LogTail getTail() {
+    return tail;
+  }
+
+  /** Any thread may create a reader. */
+  public LogReader createReader() {
+    return new LogReader(files);
+  }
+
+  /** Returns the index that precedes the oldest entry on disk. Thread-safe. */
+  public long getBaseIndex() {
+    return files.getList().getBaseIndex();
+  }
+
+  /** Returns the commit point from which a member with state through {@code stateIndex} resumes. */
+  public CommitPoint findCommitPoint(long stateIndex, long minIndex) {
+    SegmentList list = files.getList();
+    CommitPoint point = list.findCommitPoint(stateIndex);
+    return point != null && point.index() >= minIndex ? point : tail.getCommitPoint();
+  }
+
+  public long getDurableIndex() {
+    return writer.getDurableIndex();
+  }
+
+  /**
+   * Returns the index through which entries may be applied. A leader applies what its followers
+   * have made durable, but waits for its own disk once that is far behind.
+   */
+  public long getApplicableIndex() {
+    long commitIndex = tail.getCommitPoint().index();
+    return writer.getQueuedBytes() > MAX_UNWRITTEN_BYTES
+        ? Math.min(commitIndex, getDurableIndex())
+        : commitIndex;
+  }
+
+  public boolean hasUnwrittenEntries() {
+    return writer.getQueuedBytes() > 0;
+  }
+
+  public void appendEntry(Entry entry) {
+    tail.appendEntry(entry);
+    unsubmittedEntries.add(entry);
+  }
+
+  /** Starts to write the appended entries. */
+  public void submitEntries() {
+    if (!unsubmittedEntries.isEmpty()) {
+      writer.submitEntries(unsubmittedEntries, tail.getCommitPoint());
+      unsubmittedEntries.clear();
+    }
+  }
+
+  public void awaitDurable() throws IOException {
+    submitEntries();
+    writer.awaitIdle();
+  }
+
+  public void commitThrough(long index) {
+    tail.commitThrough(index);
+  }
+
+  /** Saves the entries first, so that the log on which a vote was decided cannot be lost. */
+  public void saveVote(int term, int votedFor) throws IOException {
+    awaitDurable();
+    stateFile.saveVote(term, votedFor);
+  }
+
+  public void truncateFrom(long index) throws IOException {
+    awaitDurable();
+    tail.truncateFrom(index);
+    writer.startSegment(index - 1, tail.getTerm(index - 1), tail.getCommitPoint(), false);
+  }
+
+  /** Replaces all entries with {@code point}, which the durable state must cover. */
+  public void resetTo(CommitPoint point) throws IOException {
+    awaitDurable();
+    writer.startSegment(point.index(), point.term(), point, true);
+    tail.resetTo(point);
+  }
+
+  /** Frees the memory of the entries through {@code consumedIndex}. */
+  public void evictEntries(long consumedIndex) {
+    tail.evictEntries(consumedIndex, getDurableIndex());
+  }
+
+  /** Frees the files of the entries through {@code index}, except for {@code retainedBytes}. */
+  public void purgeThrough(long index, long retainedBytes) {
+    files.purgeThrough(index, retainedBytes);
+  }
+
+  public long countObsoleteBytes(long index) {
+    return files.countObsoleteBytes(index);
+  }
+
+  /** Prepares files for future segments. Blocks; one background thread calls it. */
+  public void maintainSpareFiles() throws IOException {
+    files.maintainSpareFiles();
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (stateFile;
+        marker) {
+      writer.close();
+    }
+  }
+}

@@ -1,0 +1,147 @@
+package dev.tidemark.replication.microraft.store;
+
+import dev.tidemark.protocol.io.DurableFiles;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The segment files of a log directory. They are filled with zeros before their first use and
+ * reused after a purge, so that a synchronous write changes no file system metadata. Thread-safe.
+ */
+final class SegmentFiles {
+  private static final String PREFIX = "segment-";
+  private static final int SPARE_COUNT = 2;
+  private static final int FILL_CHUNK_BYTES = 256 << 10;
+  private static final long MAX_UNUSED_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  private record SpareFile(Path path, long unusedSinceNanos) {}
+
+  private final Path directory;
+  private final int segmentBytes;
+  private final Deque<SpareFile> spareFiles = new ArrayDeque<>();
+  private volatile SegmentList list;
+
+  SegmentFiles(Path directory, int segmentBytes) throws IOException {
+    this.directory = directory;
+    this.segmentBytes = segmentBytes;
+    List<Path> paths;
+    try (Stream<Path> files = Files.list(directory)) {
+      paths = files.filter(path -> path.getFileName().toString().startsWith(PREFIX)).toList();
+    }
+    List<Segment> found = new ArrayList<>();
+    ByteBuffer buffer = Blocks.allocateBuffer(Blocks.BLOCK_BYTES);
+    for (Path path : paths) {
+      Optional.ofNullable(Segment.readHeader(path, buffer)).ifPresent(found::add);
+    }
+    list = SegmentList.linkSegments(found);
+    Set<Path> unusedPaths = new HashSet<>(paths);
+    list.segments().forEach(segment -> unusedPaths.remove(segment.path()));
+    unusedPaths.forEach(this::addSpareFile);
+  }
+
+  SegmentList getList() {
+    return list;
+  }
+
+  int getSegmentBytes() {
+    return segmentBytes;
+  }
+
+  /** Returns a spare file or, if writes have outrun {@link #prepareSpareFile}, an empty one. */
+  Path takeFile() throws IOException {
+    SpareFile spare;
+    synchronized (this) {
+      spare = spareFiles.pollFirst();
+    }
+    return spare != null ? spare.path() : createFile(0);
+  }
+
+  synchronized void addSegment(Segment segment) {
+    if (segment.startsLog()) {
+      releaseSegments(list.segments().size());
+    }
+    List<Segment> segments = new ArrayList<>(list.segments());
+    segments.add(segment);
+    list = new SegmentList(segments);
+  }
+
+  /** Releases the segments that recovery from {@code index} does not need, but for a reserve. */
+  synchronized void purgeThrough(long index, long retainedBytes) {
+    releaseSegments((int) Math.max(0, (countObsoleteBytes(index) - retainedBytes) / segmentBytes));
+  }
+
+  synchronized long countObsoleteBytes(long index) {
+    CommitPoint point = list.findCommitPoint(index);
+    return point == null || point.index() > index
+        ? 0
+        : (long) list.findPosition(point.index() + 1) * segmentBytes;
+  }
+
+  private void releaseSegments(int count) {
+    if (count > 0) {
+      List<Segment> segments = list.segments();
+      list = new SegmentList(segments.subList(count, segments.size()));
+      segments.subList(0, count).forEach(segment -> addSpareFile(segment.path()));
+    }
+  }
+
+  /** Creates the missing spare files and deletes a surplus one. Blocks; one caller at a time. */
+  void maintainSpareFiles() throws IOException {
+    while (countSpareFiles() < SPARE_COUNT) {
+      prepareSpareFile();
+    }
+    Path surplus = takeSurplusFile();
+    if (surplus != null) {
+      Files.delete(surplus);
+    }
+  }
+
+  void prepareSpareFile() throws IOException {
+    addSpareFile(createFile(segmentBytes));
+  }
+
+  synchronized int countSpareFiles() {
+    return spareFiles.size();
+  }
+
+  private synchronized void addSpareFile(Path path) {
+    spareFiles.addLast(new SpareFile(path, System.nanoTime()));
+  }
+
+  private synchronized @Nullable Path takeSurplusFile() {
+    return spareFiles.size() > SPARE_COUNT
+            && System.nanoTime() - spareFiles.getFirst().unusedSinceNanos() > MAX_UNUSED_NANOS
+        ? spareFiles.removeFirst().path()
+        : null;
+  }
+
+  private Path createFile(int bytes) throws IOException {
+    Path path = directory.resolve(PREFIX + UUID.randomUUID());
+    try (FileChannel file = Blocks.openFillFile(path)) {
+      ByteBuffer zeros = Blocks.allocateBuffer(Math.min(bytes, FILL_CHUNK_BYTES));
+      for (long offset = 0; offset < bytes; offset += zeros.capacity()) {
+        DurableFiles.writeFully(file, zeros.clear(), offset);
+      }
+      file.force(true);
+    } catch (IOException e) {
+      Files.deleteIfExists(path);
+      throw e;
+    }
+    DurableFiles.syncDirectory(directory);
+    return path;
+  }
+}

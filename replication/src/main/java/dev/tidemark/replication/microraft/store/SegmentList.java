@@ -1,0 +1,70 @@
+package dev.tidemark.replication.microraft.store;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The segments that make up the log, oldest first. Immutable. */
+record SegmentList(List<Segment> segments) {
+  SegmentList {
+    segments = List.copyOf(segments);
+  }
+
+  /** Keeps the newest segment and its predecessors, back to a gap or the start of the log. */
+  static SegmentList linkSegments(Collection<Segment> found) {
+    List<Segment> sorted =
+        found.stream().sorted(Comparator.comparingLong(Segment::sequence)).toList();
+    int first = Math.max(0, sorted.size() - 1);
+    while (first > 0
+        && !sorted.get(first).startsLog()
+        && sorted.get(first - 1).sequence() == sorted.get(first).sequence() - 1) {
+      first--;
+    }
+    return new SegmentList(sorted.subList(first, sorted.size()));
+  }
+
+  /** Returns the index that precedes the oldest entry. */
+  long getBaseIndex() {
+    return getEndIndex(-1);
+  }
+
+  /** Returns the position of the segment for the entry {@code index}, or -1 if it is purged. */
+  int findPosition(long index) {
+    int position = segments.size() - 1;
+    while (position >= 0 && segments.get(position).previousIndex() >= index) {
+      position--;
+    }
+    return position;
+  }
+
+  /** Returns the highest index that no segment after {@code position} replaces. */
+  long getEndIndex(int position) {
+    long endIndex = Long.MAX_VALUE;
+    for (int i = position + 1; i < segments.size(); i++) {
+      endIndex = Math.min(endIndex, segments.get(i).previousIndex());
+    }
+    return endIndex;
+  }
+
+  /**
+   * Returns a commit point whose successors are all in the log: the newest at or below {@code
+   * maxIndex}, else the oldest, else null.
+   */
+  @Nullable CommitPoint findCommitPoint(long maxIndex) {
+    long baseIndex = getBaseIndex();
+    long endIndex = Long.MAX_VALUE;
+    CommitPoint oldest = null;
+    for (Segment segment : segments.reversed()) {
+      endIndex = Math.min(endIndex, segment.previousIndex());
+      CommitPoint point = segment.commitPoint();
+      if (point.index() >= baseIndex && point.index() <= endIndex) {
+        if (point.index() <= maxIndex) {
+          return point;
+        }
+        oldest = point;
+      }
+    }
+    return oldest;
+  }
+}

@@ -1,0 +1,155 @@
+package dev.tidemark.replication.microraft.store;
+
+import dev.tidemark.protocol.io.DurableFiles;
+import dev.tidemark.replication.LogSettings;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * The log's identity, term and vote. Two blocks are overwritten in turn, so a torn write leaves the
+ * previous state. The file's lock excludes other processes from the directory. Thread-safe.
+ */
+public final class StateFile implements AutoCloseable {
+  public static final int NO_VOTE = Integer.MIN_VALUE;
+  private static final int MAGIC = 0x544d4c56; // "TMLV"
+
+  /** What is known about the disk apart from the marker. The order is part of the format. */
+  public enum Standing {
+    /** The log was empty at some start and has not been verified since. */
+    JOINING,
+    MEMBER,
+    /** An operator has declared the disk current, for the next start only. */
+    TRUSTED
+  }
+
+  private static final List<Standing> STANDINGS = List.of(Standing.values());
+
+  private final FileChannel file;
+  private final LogSettings settings;
+  private final DiskMarker marker;
+  private final ByteBuffer buffer = Blocks.allocateBuffer(Blocks.BLOCK_BYTES);
+  private long writeCounter;
+  private long incarnation;
+  private long segmentSequence;
+  private int term;
+  private int votedFor = NO_VOTE;
+  private Standing standing = Standing.JOINING;
+
+  StateFile(LogSettings settings, DiskMarker marker) throws IOException {
+    this.settings = settings;
+    this.marker = marker;
+    file = Blocks.openFile(settings.directory().resolve("state"), StandardOpenOption.CREATE);
+    try {
+      if (file.tryLock() == null) {
+        throw new IOException("Another process uses the log directory " + settings.directory());
+      }
+      DurableFiles.syncDirectory(settings.directory());
+      readBlock(0);
+      readBlock(1);
+    } catch (IOException | RuntimeException e) {
+      file.close();
+      throw e;
+    }
+  }
+
+  private void readBlock(long block) throws IOException {
+    ByteBuf body = Blocks.readHeader(file, block * Blocks.BLOCK_BYTES, buffer, MAGIC);
+    if (body == null) {
+      return;
+    }
+    UUID databaseId = new UUID(body.readLong(), body.readLong());
+    int memberId = body.readInt();
+    if (!databaseId.equals(settings.databaseId()) || memberId != settings.memberId()) {
+      throw new IOException(
+          "%s belongs to member %d of database %s, not to member %d of database %s"
+              .formatted(
+                  settings.directory(),
+                  memberId,
+                  databaseId,
+                  settings.memberId(),
+                  settings.databaseId()));
+    }
+    long counter = body.readLong();
+    if (counter > writeCounter) {
+      writeCounter = counter;
+      incarnation = body.readLong();
+      segmentSequence = body.readLong();
+      term = body.readInt();
+      votedFor = body.readInt();
+      standing = STANDINGS.get(body.readByte());
+    }
+  }
+
+  public synchronized int getTerm() {
+    return term;
+  }
+
+  public synchronized int getVotedFor() {
+    return votedFor;
+  }
+
+  public synchronized Standing getStanding() {
+    return standing;
+  }
+
+  synchronized long getWriteCounter() {
+    return writeCounter;
+  }
+
+  /** Returns the random number that tells this history of the disk from those of its copies. */
+  synchronized long getIncarnation() {
+    return incarnation;
+  }
+
+  /** Returns the sequence of the newest segment, by which recovery notices its loss. */
+  synchronized long getSegmentSequence() {
+    return segmentSequence;
+  }
+
+  synchronized void saveVote(int newTerm, int newVotedFor) throws IOException {
+    term = newTerm;
+    votedFor = newVotedFor;
+    writeBlock();
+  }
+
+  synchronized void saveStanding(Standing newStanding, long newIncarnation) throws IOException {
+    standing = newStanding;
+    incarnation = newIncarnation;
+    writeBlock();
+  }
+
+  synchronized void saveSegmentSequence(long sequence) throws IOException {
+    segmentSequence = sequence;
+    writeBlock();
+  }
+
+  private void writeBlock() throws IOException {
+    writeCounter++;
+    Blocks.writeRecord(
+        file,
+        writeCounter % 2 * Blocks.BLOCK_BYTES,
+        buffer,
+        Blocks.createHeaderTag(MAGIC),
+        body ->
+            body.writeLong(settings.databaseId().getMostSignificantBits())
+                .writeLong(settings.databaseId().getLeastSignificantBits())
+                .writeInt(settings.memberId())
+                .writeLong(writeCounter)
+                .writeLong(incarnation)
+                .writeLong(segmentSequence)
+                .writeInt(term)
+                .writeInt(votedFor)
+                .writeByte(STANDINGS.indexOf(standing)));
+    marker.recordStateWrite(writeCounter);
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+}
