@@ -36,6 +36,18 @@ public final class Envelope {
         && getChecksum(envelope) == computeChecksum(envelope);
   }
 
+  /**
+   * Verifies the envelope that fills {@code envelope} from index 0, without moving its position.
+   */
+  public static boolean isIntact(ByteBuffer envelope) {
+    if (envelope.limit() <= HEADER_BYTES || envelope.get(Integer.BYTES) != FORMAT_PLAIN) {
+      return false;
+    }
+    CRC32C crc = new CRC32C();
+    crc.update(envelope.duplicate().position(Integer.BYTES));
+    return envelope.getInt(0) == (int) crc.getValue();
+  }
+
   public static int getChecksum(byte[] envelope) {
     return ByteBuffer.wrap(envelope).getInt();
   }

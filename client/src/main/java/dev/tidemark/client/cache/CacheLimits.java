@@ -11,7 +11,7 @@ package dev.tidemark.client.cache;
 public record CacheLimits(long capacityBytes, int maxEntryCount, long memoryBytes) {
   public static final long MIN_CAPACITY_BYTES = 4096;
   public static final int MAX_ENTRY_COUNT = 1 << 28;
-  private static final long DEFAULT_MEMORY_BYTES = 64 << 20;
+  private static final long DEFAULT_MEMORY_BYTES = 96 << 20;
   private static final int BYTES_PER_DEFAULT_ENTRY = 512;
 
   public CacheLimits {

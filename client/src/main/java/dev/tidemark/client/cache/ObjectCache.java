@@ -25,7 +25,10 @@ public interface ObjectCache extends AutoCloseable {
   /** Cached versions with their envelopes' checksums, or 0 for an absence. */
   record Sample(long[] oids, long[] startTids, int[] checksums) {}
 
-  /** Returns a verified copy of the version or absence at {@code snapshotTid}, or null. */
+  /**
+   * Returns a verified copy of the version or absence at {@code snapshotTid}, or null. Hit or miss,
+   * it counts as an access for eviction.
+   */
   @Nullable Version get(long oid, long snapshotTid);
 
   /**
@@ -36,7 +39,7 @@ public interface ObjectCache extends AutoCloseable {
 
   /**
    * Returns the {@code startTid} of the version or absence at {@code snapshotTid}, or {@link
-   * #MISS}, from the index alone. Counts as an access for eviction.
+   * #MISS}, from the index alone. A hit counts as an access.
    */
   long getStartTid(long oid, long snapshotTid);
 

@@ -1,0 +1,56 @@
+package dev.tidemark.client.cache;
+
+/**
+ * Decides which records deserve space in the main log. Owned by the writer thread.
+ *
+ * <p>A record's value is the load time that it saves per byte: its repeated accesses times the cost
+ * of a miss, divided by its size. An object that was read once has no value, which makes the cache
+ * scan-resistant. Records at or above a threshold are admitted, and kept when they reach the tail.
+ *
+ * <p>Keeping a record means copying it, so feedback holds the kept fraction of the tail near a
+ * target: kept bytes raise the threshold, while reclaimed and rejected bytes lower it.
+ */
+final class AdmissionPolicy {
+  /** The size at which a load takes twice as long as a bare round trip. */
+  private static final double BYTES_PER_ROUND_TRIP = 128 << 10;
+
+  private static final double MIN_THRESHOLD = 1 / BYTES_PER_ROUND_TRIP;
+
+  /** The change of the threshold's logarithm for one log's worth of weighted bytes. */
+  private static final double GAIN = 4;
+
+  private static final double REJECTION_WEIGHT = 0.02;
+
+  private final FrequencySketch sketch;
+  private final double targetKeptFraction;
+  private final double gainPerByte;
+  private double threshold = MIN_THRESHOLD;
+
+  AdmissionPolicy(FrequencySketch sketch, long capacityBytes, boolean fullyBuffered) {
+    this.sketch = sketch;
+    // On disk every kept byte is written again; in memory it costs only a copy.
+    targetKeptFraction = fullyBuffered ? 0.75 : 0.5;
+    gainPerByte = GAIN / capacityBytes;
+  }
+
+  boolean isValuable(RecordHeader header) {
+    double repeatCount = sketch.getFrequency(header.oid()) - 1;
+    return repeatCount * (1.0 / header.getRecordBytes() + 1 / BYTES_PER_ROUND_TRIP) >= threshold;
+  }
+
+  void recordKept(int recordBytes) {
+    threshold *= 1 + gainPerByte * recordBytes * (1 - targetKeptFraction);
+  }
+
+  void recordReclaimed(int recordBytes) {
+    lowerThreshold(recordBytes * targetKeptFraction);
+  }
+
+  void recordRejected(int recordBytes) {
+    lowerThreshold(recordBytes * REJECTION_WEIGHT);
+  }
+
+  private void lowerThreshold(double weightedBytes) {
+    threshold = Math.max(MIN_THRESHOLD, threshold / (1 + gainPerByte * weightedBytes));
+  }
+}

@@ -1,0 +1,88 @@
+package dev.tidemark.client.cache;
+
+import java.io.IOException;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
+
+/**
+ * Runs one cache's disk work in submission order on an executor that many caches share. Each
+ * submitter bounds the number of its own queued tasks.
+ */
+final class BackgroundQueue {
+  private static final System.Logger LOGGER = System.getLogger(BackgroundQueue.class.getName());
+
+  /** A file operation whose failure costs cache hits, but no correctness. */
+  interface DiskOperation {
+    void run() throws IOException;
+  }
+
+  private final Executor executor;
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean scheduled = new AtomicBoolean();
+  private final ReentrantLock runLock = new ReentrantLock();
+  private final AtomicLong diskErrorCount = new AtomicLong();
+
+  BackgroundQueue(Executor executor) {
+    this.executor = executor;
+  }
+
+  void submit(Runnable task) {
+    tasks.add(task);
+    scheduleTasks();
+  }
+
+  /** Returns once every task that was submitted before the call has run. */
+  void runPendingTasks() {
+    runLock.lock();
+    try {
+      for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+        task.run();
+      }
+    } finally {
+      runLock.unlock();
+    }
+  }
+
+  /** Runs {@code operation} on this thread and returns whether it succeeded. */
+  boolean tryDiskOperation(String description, DiskOperation operation) {
+    try {
+      operation.run();
+      return true;
+    } catch (IOException e) {
+      reportDiskError(description, e);
+      return false;
+    }
+  }
+
+  void reportDiskError(String description, IOException e) {
+    long errorCount = diskErrorCount.incrementAndGet();
+    if (Long.bitCount(errorCount) == 1) {
+      LOGGER.log(
+          System.Logger.Level.WARNING,
+          "The object cache cannot %s (disk error %d); affected objects are loaded again: %s"
+              .formatted(description, errorCount, e));
+    }
+  }
+
+  long getDiskErrorCount() {
+    return diskErrorCount.get();
+  }
+
+  private void scheduleTasks() {
+    if (!tasks.isEmpty() && scheduled.compareAndSet(false, true)) {
+      executor.execute(
+          () -> {
+            try {
+              runPendingTasks();
+            } finally {
+              scheduled.set(false);
+              scheduleTasks();
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package dev.tidemark.client.cache;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The two files of a cache, used by one thread at a time. The cache verifies all that it reads, so
+ * after a crash any part of any write may be missing.
+ */
+public interface CacheFiles extends AutoCloseable {
+  /** Writes a checkpoint's contents. */
+  interface CheckpointWriter {
+    void writeTo(OutputStream output) throws IOException;
+  }
+
+  /**
+   * Sets the record file's length and returns a view of it that reflects later writes. Any thread
+   * may read the view; a read that the disk cannot serve throws {@link InternalError}.
+   */
+  MemorySegment mapRecords(long sizeBytes) throws IOException;
+
+  void writeRecords(long offset, MemorySegment source) throws IOException;
+
+  /** Returns null if there is no checkpoint. */
+  @Nullable InputStream openCheckpoint() throws IOException;
+
+  /** Replaces the checkpoint atomically. */
+  void replaceCheckpoint(CheckpointWriter writer) throws IOException;
+
+  void deleteCheckpoint() throws IOException;
+
+  @Override
+  void close() throws IOException;
+}

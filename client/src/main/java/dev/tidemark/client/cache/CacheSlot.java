@@ -1,0 +1,184 @@
+package dev.tidemark.client.cache;
+
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.RandomAccessFile;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One locked subdirectory {@code slot-N} of a cache directory, with the files {@code lock}, {@code
+ * records} and {@code checkpoint}. Only the owner may access them.
+ */
+final class CacheSlot implements CacheFiles {
+  private static final Pattern SLOT_NAME = Pattern.compile("slot-[0-9]+");
+  private static final String CHECKPOINT_NAME = "checkpoint";
+  private static final int STREAM_BUFFER_BYTES = 1 << 16;
+
+  /**
+   * The slots that this JVM holds. A process must not even open such a lock file: on POSIX systems,
+   * closing any descriptor of a file releases the process's lock on it.
+   */
+  private static final Set<Path> LOCKED_SLOTS = ConcurrentHashMap.newKeySet();
+
+  private final Path directory;
+  private final FileChannel lockChannel;
+  private final RandomAccessFile recordFile;
+
+  @SuppressWarnings("MustBeClosedChecker") // close() closes it.
+  private final Arena arena = Arena.ofShared();
+
+  private CacheSlot(Path directory, FileChannel lockChannel) throws IOException {
+    this.directory = directory;
+    this.lockChannel = lockChannel;
+    Path recordPath = directory.resolve("records");
+    openPrivateFile(recordPath).close();
+    recordFile = new RandomAccessFile(recordPath.toFile(), "rw");
+  }
+
+  /** Locks the free slot with the largest checkpoint, or a new slot if all are in use. */
+  static CacheSlot lockWarmestSlot(Path cacheDirectory) throws IOException {
+    createPrivateDirectories(cacheDirectory);
+    Path root = cacheDirectory.toRealPath();
+    Map<Path, Long> checkpointSizes = new TreeMap<>();
+    try (Stream<Path> children = Files.list(root)) {
+      children
+          .filter(child -> SLOT_NAME.matcher(child.getFileName().toString()).matches())
+          .forEach(
+              slot -> checkpointSizes.put(slot, slot.resolve(CHECKPOINT_NAME).toFile().length()));
+    }
+    Iterator<Path> candidates =
+        checkpointSizes.entrySet().stream()
+            .sorted(Map.Entry.<Path, Long>comparingByValue().reversed())
+            .map(Map.Entry::getKey)
+            .iterator();
+    for (int nextNumber = 0; ; ) {
+      CacheSlot slot =
+          tryLockSlot(
+              candidates.hasNext() ? candidates.next() : root.resolve("slot-" + nextNumber++));
+      if (slot != null) {
+        return slot;
+      }
+    }
+  }
+
+  private static @Nullable CacheSlot tryLockSlot(Path directory) throws IOException {
+    if (!LOCKED_SLOTS.add(directory)) {
+      return null;
+    }
+    CacheSlot slot = null;
+    FileChannel lockChannel = null;
+    try {
+      createPrivateDirectories(directory);
+      lockChannel = openPrivateFile(directory.resolve("lock"));
+      if (lockChannel.tryLock() != null) {
+        slot = new CacheSlot(directory, lockChannel);
+      }
+      return slot;
+    } finally {
+      if (slot == null) {
+        try (FileChannel _ = lockChannel) {
+          // Closes the channel before another thread may open the lock file.
+        } finally {
+          LOCKED_SLOTS.remove(directory);
+        }
+      }
+    }
+  }
+
+  @Override
+  public MemorySegment mapRecords(long sizeBytes) throws IOException {
+    // The file is sparse. The mapping is read-only, so a full disk fails a write, not a page fault.
+    recordFile.setLength(sizeBytes);
+    return recordFile.getChannel().map(FileChannel.MapMode.READ_ONLY, 0, sizeBytes, arena);
+  }
+
+  @Override
+  public void writeRecords(long offset, MemorySegment source) throws IOException {
+    ByteBuffer buffer = source.asByteBuffer();
+    while (buffer.hasRemaining()) {
+      recordFile.getChannel().write(buffer, offset + buffer.position());
+    }
+  }
+
+  @Override
+  public @Nullable InputStream openCheckpoint() throws IOException {
+    Path path = directory.resolve(CHECKPOINT_NAME);
+    return Files.exists(path)
+        ? new BufferedInputStream(Files.newInputStream(path), STREAM_BUFFER_BYTES)
+        : null;
+  }
+
+  @Override
+  public void replaceCheckpoint(CheckpointWriter writer) throws IOException {
+    Path temporaryPath = directory.resolve(CHECKPOINT_NAME + ".tmp");
+    try {
+      try (FileChannel channel = openPrivateFile(temporaryPath)) {
+        OutputStream output =
+            new BufferedOutputStream(
+                Channels.newOutputStream(channel.truncate(0)), STREAM_BUFFER_BYTES);
+        writer.writeTo(output);
+        output.flush();
+        channel.force(false);
+      }
+      // The directory is not synced: the previous checkpoint is as valid as this one.
+      Files.move(temporaryPath, directory.resolve(CHECKPOINT_NAME), StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(temporaryPath);
+    }
+  }
+
+  @Override
+  public void deleteCheckpoint() throws IOException {
+    Files.deleteIfExists(directory.resolve(CHECKPOINT_NAME));
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (lockChannel;
+        recordFile) {
+      NativeMemory.closeArena(arena);
+    } finally {
+      LOCKED_SLOTS.remove(directory);
+    }
+  }
+
+  private static void createPrivateDirectories(Path path) throws IOException {
+    Files.createDirectories(path, getPermissions(path, "rwx------"));
+  }
+
+  private static FileChannel openPrivateFile(Path path) throws IOException {
+    return FileChannel.open(
+        path,
+        Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE),
+        getPermissions(path, "rw-------"));
+  }
+
+  private static FileAttribute<?>[] getPermissions(Path path, String permissions) {
+    return path.getFileSystem().supportedFileAttributeViews().contains("posix")
+        ? new FileAttribute<?>[] {
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions))
+        }
+        : new FileAttribute<?>[0];
+  }
+}

@@ -1,0 +1,83 @@
+package dev.tidemark.client.cache;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Opens caches. These methods wait for the disk, so an event loop does not call them. */
+public final class ObjectCaches {
+  private static final int DISK_THREAD_COUNT = 4;
+
+  /** Shared by all caches of this JVM, each of which has at most one task in its queue. */
+  private static final Executor DISK_EXECUTOR = createDiskExecutor();
+
+  private ObjectCaches() {}
+
+  /** Opens an empty cache that keeps all of its capacity off-heap in memory. */
+  public static ObjectCache openInMemory(CacheLimits limits) {
+    return open(null, limits, DISK_EXECUTOR, createRandom());
+  }
+
+  /**
+   * Opens the warmest slot of {@code directory} that no other cache is using.
+   *
+   * @throws UncheckedIOException if the directory cannot be created or written
+   */
+  public static ObjectCache openInDirectory(Path directory, CacheLimits limits) {
+    try {
+      CacheSlot slot = CacheSlot.lockWarmestSlot(directory);
+      try {
+        return new LogStructuredCache(slot, limits, DISK_EXECUTOR, createRandom());
+      } catch (IOException | RuntimeException e) {
+        try (slot) {
+          throw e;
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot open a cache in " + directory + ": " + e, e);
+    }
+  }
+
+  /**
+   * Opens a cache with no threads or randomness of its own.
+   *
+   * @param files where the cache is stored, or null to keep it in memory
+   * @param diskExecutor runs all file operations after this call
+   */
+  public static ObjectCache open(
+      @Nullable CacheFiles files,
+      CacheLimits limits,
+      Executor diskExecutor,
+      RandomGenerator random) {
+    try {
+      return new LogStructuredCache(files, limits, diskExecutor, random);
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot open the cache's record file: " + e, e);
+    }
+  }
+
+  private static RandomGenerator createRandom() {
+    return new SplittableRandom(new SecureRandom().nextLong());
+  }
+
+  private static Executor createDiskExecutor() {
+    ThreadPoolExecutor executor =
+        new ThreadPoolExecutor(
+            DISK_THREAD_COUNT,
+            DISK_THREAD_COUNT,
+            30,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name("tidemark-cache-", 0).daemon().factory());
+    executor.allowCoreThreadTimeOut(true);
+    return executor;
+  }
+}
