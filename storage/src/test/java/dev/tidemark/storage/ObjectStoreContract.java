@@ -106,11 +106,13 @@ public abstract class ObjectStoreContract {
       long syncedTid = model.getLastTid();
       store.sync();
       model.applyCommits(store, 50);
-      try (ObjectStore reopened = openAfterCrash(directory.resolve("crash" + round))) {
-        assertThat(reopened.getLastTid()).isGreaterThanOrEqualTo(syncedTid);
-        model.verifyStore(reopened, 0);
-        model.replayCommits(reopened);
-        model.verifyStore(reopened, 0);
+      ObjectStore reopened = openAfterCrash(directory.resolve("crash" + round));
+      assertThat(reopened.getLastTid()).isGreaterThanOrEqualTo(syncedTid);
+      model.verifyStore(reopened, 0);
+      model.replayCommits(reopened);
+      model.verifyStore(reopened, 0);
+      if (!reopened.equals(store)) {
+        reopened.close();
       }
     }
   }

@@ -1,0 +1,150 @@
+package dev.tidemark.storage.segment;
+
+import dev.tidemark.protocol.io.DurableFiles;
+import dev.tidemark.storage.StoreFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Makes a store's state durable, and deletes the files that the durable state no longer needs. */
+final class Checkpointer {
+  private final StoreState store;
+
+  /** Guarded by the checkpoint lock. */
+  private Manifest manifest;
+
+  Checkpointer(StoreState store, Manifest manifest) {
+    this.store = store;
+    this.manifest = manifest;
+  }
+
+  void writeCheckpoint() {
+    store.checkpointLock.lock();
+    try {
+      writeCheckpoint(false);
+    } finally {
+      store.checkpointLock.unlock();
+    }
+  }
+
+  void exportTo(Path directory) throws IOException {
+    DurableFiles.createDirectories(directory);
+    store.checkpointLock.lock();
+    try {
+      writeCheckpoint(true);
+      Set<String> names = Set.copyOf(StoreFiles.listNames(store.directory, Segment.SUFFIX));
+      for (Segment.State segment : manifest.segments()) {
+        // A restart lists unreferenced segments whose files were already deleted.
+        if (segment.liveBytes() > 0 || names.contains(Segment.formatName(segment.id()))) {
+          StoreFiles.linkFile(store.directory.resolve(Segment.formatName(segment.id())), directory);
+        }
+      }
+      for (long fileId : manifest.indexFileSizes().keySet()) {
+        StoreFiles.linkFile(store.indexFiles.getPath(fileId), directory);
+      }
+      manifest.writeTo(directory);
+    } finally {
+      store.checkpointLock.unlock();
+    }
+  }
+
+  /** The store at one instant between two commits. */
+  private record Snapshot(
+      long lastTid,
+      long historyBytes,
+      Map<Segment, Segment.State> segments,
+      List<Segment> unreferencedSegments,
+      List<IndexPage.Delta> deltas) {}
+
+  /** Writes a checkpoint; with {@code seal}, one whose files will never change. */
+  private void writeCheckpoint(boolean seal) {
+    try {
+      Snapshot snapshot = takeSnapshot(seal);
+      if (snapshot != null) {
+        writeSnapshot(snapshot);
+      }
+    } catch (IOException e) {
+      store.recordFailure(e);
+      throw new UncheckedIOException(e);
+    } catch (RuntimeException | Error e) {
+      store.recordFailure(e);
+      throw e;
+    }
+  }
+
+  /** Returns null if the last checkpoint is still up to date. */
+  private @Nullable Snapshot takeSnapshot(boolean seal) {
+    store.relocationLock.lock();
+    store.writeLock.lock();
+    try {
+      store.checkFailure();
+      if (seal) {
+        store.hotWriter.sealSegment();
+        store.coldWriter.sealSegment();
+      } else if (store.lastTid == manifest.lastTid() && store.index.getUnsavedUpdateCount() == 0) {
+        return null;
+      }
+      Map<Segment, Segment.State> segments = new LinkedHashMap<>();
+      List<Segment> unreferenced = new ArrayList<>();
+      for (Segment segment : store.segments.getSegments()) {
+        segments.put(segment, segment.getState());
+        if (segment.sealed && segment.liveBytes == 0) {
+          unreferenced.add(segment);
+        }
+      }
+      return new Snapshot(
+          store.lastTid, store.getHistoryBytes(), segments, unreferenced, store.index.takeDeltas());
+    } finally {
+      store.writeLock.unlock();
+      store.relocationLock.unlock();
+    }
+  }
+
+  private void writeSnapshot(Snapshot snapshot) throws IOException {
+    store.hotWriter.flushBytes();
+    store.coldWriter.flushBytes();
+    snapshot.segments().forEach((segment, state) -> segment.syncBytes(state.sizeBytes()));
+    List<IndexPage.State> pages =
+        IndexCheckpoint.writeCheckpoint(store.indexFiles, snapshot.deltas());
+    long firstFileId = pages.stream().mapToLong(IndexPage.State::imageFileId).min().orElse(0);
+    manifest =
+        new Manifest(
+            snapshot.lastTid(),
+            snapshot.historyBytes(),
+            store.segments.getLastId(),
+            List.copyOf(snapshot.segments().values()),
+            new TreeMap<>(store.indexFiles.getSizesByFileId().tailMap(firstFileId)),
+            pages);
+    manifest.writeTo(store.directory);
+    store.indexFiles.deleteFilesBefore(firstFileId);
+    snapshot.unreferencedSegments().forEach(segment -> segment.unreferenced = true);
+  }
+
+  /**
+   * Deletes one segment that neither the durable index nor a version above the horizon points to.
+   * Returns false if there is none, or if a checkpoint is running.
+   */
+  boolean deleteObsoleteSegment() throws IOException {
+    if (!store.checkpointLock.tryLock()) {
+      return false;
+    }
+    try {
+      for (Segment segment : store.segments.getSegments()) {
+        if (segment.unreferenced && segment.supersededTid <= store.horizonTid) {
+          store.segments.deleteSegment(segment);
+          return true;
+        }
+      }
+      return false;
+    } finally {
+      store.checkpointLock.unlock();
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package dev.tidemark.storage.segment;
+
+import dev.tidemark.storage.DamagedRecordException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Empties segments by copying their current records to the cold stream. Superseded records stay
+ * where their successors point, and the segment is deleted once the horizon passes the last of
+ * them. Confined to the maintenance thread.
+ */
+final class Compactor {
+  private static final Logger logger = LoggerFactory.getLogger(Compactor.class);
+  private static final int READ_BYTES = 256 << 10;
+
+  /** Bounds the time for which a batch keeps {@code apply} from the write lock. */
+  private static final int MAX_BATCH_RECORDS = 128;
+
+  /** Copying cannot free history, so a long retention makes it worth waiting for more garbage. */
+  private static final double HISTORY_GARBAGE_RATIO = 0.25;
+
+  private record LiveRecord(RecordHeader header, long address, MemorySegment bytes) {}
+
+  private final StoreState store;
+  private final BooleanSupplier stopping;
+
+  Compactor(StoreState store, BooleanSupplier stopping) {
+    this.store = store;
+    this.stopping = stopping;
+  }
+
+  /** Compacts one segment if there is too much garbage, and returns whether there was. */
+  boolean compactSegment() {
+    Segment segment = selectSegment();
+    if (segment == null) {
+      return false;
+    }
+    try {
+      relocateRecords(segment);
+    } catch (DamagedRecordException e) {
+      logger.warn(e.getMessage());
+    }
+    if (segment.liveBytes > 0 && !stopping.getAsBoolean()) {
+      segment.damaged = true;
+      logger.warn("Segment {} is kept until its damaged records are replaced", segment.getPath());
+    }
+    return true;
+  }
+
+  private @Nullable Segment selectSegment() {
+    long liveBytes = 0;
+    long garbageBytes = 0;
+    Segment best = null;
+    double bestScore = 0;
+    for (Segment segment : store.segments.getSegments()) {
+      long segmentLiveBytes = segment.liveBytes;
+      long segmentGarbageBytes = segment.sizeBytes - segmentLiveBytes;
+      liveBytes += segmentLiveBytes;
+      if (segment.sealed && !segment.damaged && segmentLiveBytes > 0 && segmentGarbageBytes > 0) {
+        garbageBytes += segmentGarbageBytes;
+        // Garbage in an old segment grows slowly, so waiting for more gains less.
+        double ageWeight = Math.pow(1.0 + store.lastTid - segment.createdTid, AGE);
+        double score = ageWeight * segmentGarbageBytes / segmentLiveBytes;
+        if (score > bestScore) {
+          best = segment;
+          bestScore = score;
+        }
+      }
+    }
+    double allowedBytes =
+        store.settings.garbageRatio() * liveBytes
+            + HISTORY_GARBAGE_RATIO * store.getHistoryBytes()
+            + 2 * store.settings.minSegmentBytes();
+    return garbageBytes > allowedBytes ? best : null;
+  }
+
+  private static final double AGE = Double.parseDouble(System.getProperty("age", "0.5"));
+
+  private void relocateRecords(Segment segment) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment buffer = arena.allocate(READ_BYTES);
+      long offset = 0;
+      while (offset + RecordHeader.MIN_BYTES <= segment.sizeBytes
+          && segment.liveBytes > 0
+          && !stopping.getAsBoolean()) {
+        offset += relocateWindow(segment, offset, buffer);
+      }
+    }
+  }
+
+  /** Relocates the records that start in one buffer's worth. Returns the length consumed. */
+  private long relocateWindow(Segment segment, long offset, MemorySegment buffer) {
+    MemorySegment window =
+        readExactly(
+            segment, offset, buffer.asSlice(0, Math.min(READ_BYTES, segment.sizeBytes - offset)));
+    boolean last = offset + window.byteSize() == segment.sizeBytes;
+    long limit = window.byteSize() - (last ? RecordHeader.MIN_BYTES : RecordHeader.MAX_BYTES);
+    List<LiveRecord> batch = new ArrayList<>();
+    long position = 0;
+    try (Arena arena = Arena.ofConfined()) {
+      while (position <= limit) {
+        RecordHeader header = RecordHeader.parseHeader(window, position);
+        if (header == null) {
+          // Search for the next intact header; only the index can declare a record current.
+          position++;
+          continue;
+        }
+        int recordBytes = header.getRecordBytes();
+        long address = RecordAddress.encodeAddress(segment.id, offset + position, recordBytes);
+        if (store.index.getAddress(header.oid()) == address) {
+          MemorySegment bytes =
+              position + recordBytes <= window.byteSize()
+                  ? window.asSlice(position, recordBytes)
+                  : readExactly(segment, offset + position, arena.allocate(recordBytes));
+          batch.add(new LiveRecord(header, address, bytes));
+        }
+        position += recordBytes;
+      }
+      for (int start = 0; start < batch.size(); start += MAX_BATCH_RECORDS) {
+        relocateBatch(batch.subList(start, Math.min(batch.size(), start + MAX_BATCH_RECORDS)));
+      }
+    }
+    return position;
+  }
+
+  private static MemorySegment readExactly(Segment segment, long offset, MemorySegment target) {
+    if (segment.readBytes(target, offset, true) < target.byteSize()) {
+      throw new DamagedRecordException("Segment " + segment.getPath() + " is truncated");
+    }
+    return target;
+  }
+
+  /** Copies records, then points the index at the copies of those that are still current. */
+  private void relocateBatch(List<LiveRecord> batch) {
+    long[] newAddresses = new long[batch.size()];
+    store.relocationLock.lock();
+    try {
+      for (int index = 0; index < batch.size(); index++) {
+        LiveRecord record = batch.get(index);
+        // Below the horizon, the TID in the index is all that remains of a delete.
+        if (!record.header().isDelete() || record.header().tid() > store.horizonTid) {
+          store.coldWriter.prepareSegment(store.lastTid);
+          newAddresses[index] = store.coldWriter.getNextAddress(record.header().getRecordBytes());
+          store.coldWriter.appendBytes(record.bytes());
+        }
+      }
+      store.writeLock.lock();
+      try {
+        for (int index = 0; index < batch.size(); index++) {
+          long oid = batch.get(index).header().oid();
+          long oldAddress = batch.get(index).address();
+          if (store.index.getAddress(oid) == oldAddress) {
+            store.replaceEntry(oid, store.index.getTid(oid), oldAddress, newAddresses[index]);
+          }
+        }
+      } finally {
+        store.writeLock.unlock();
+      }
+    } finally {
+      store.relocationLock.unlock();
+    }
+  }
+}

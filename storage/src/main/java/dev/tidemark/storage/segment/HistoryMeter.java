@@ -1,0 +1,38 @@
+package dev.tidemark.storage.segment;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** Estimates the bytes superseded above the horizon. The store's write lock guards it. */
+final class HistoryMeter {
+  private static final long MIN_SAMPLE_BYTES = 16 << 10;
+
+  /** The commits up to {@code tid} superseded {@code totalBytes}. */
+  private record Sample(long tid, long totalBytes) {}
+
+  private final Deque<Sample> samples = new ArrayDeque<>();
+  private long totalBytes;
+  private long sampledBytes;
+  private long expiredBytes;
+
+  void addBytes(long tid, long supersededBytes) {
+    totalBytes += supersededBytes;
+    if (totalBytes - sampledBytes > Math.max(MIN_SAMPLE_BYTES, getHistoryBytes() / 1024)) {
+      samples.add(new Sample(tid, totalBytes));
+      sampledBytes = totalBytes;
+    }
+  }
+
+  void expireBytes(long horizonTid, long lastTid) {
+    while (!samples.isEmpty() && samples.getFirst().tid() <= horizonTid) {
+      expiredBytes = samples.removeFirst().totalBytes();
+    }
+    if (horizonTid >= lastTid) {
+      expiredBytes = totalBytes;
+    }
+  }
+
+  long getHistoryBytes() {
+    return totalBytes - expiredBytes;
+  }
+}

@@ -1,0 +1,133 @@
+package dev.tidemark.storage.segment;
+
+import dev.tidemark.protocol.Invariant;
+import dev.tidemark.storage.segment.IndexChunk.Pointer;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The index entries of 131,072 consecutive OIDs, in 2 MiB off the heap that are loaded at first
+ * use. An entry is the TID of the last write, negated for a delete, and the address of its record.
+ *
+ * <p>Reads take no lock. The store's write lock guards changes, and the monitor guards loading
+ * against a checkpoint that replaces the stored chain.
+ */
+final class IndexPage {
+  static final int SLOT_BITS = 17;
+  static final int SLOT_COUNT = 1 << SLOT_BITS;
+  static final int ENTRY_BYTES = 16;
+  static final int PAGE_BYTES = SLOT_COUNT * ENTRY_BYTES;
+  static final ValueLayout.OfLong WORD = ValueLayout.JAVA_LONG.withOrder(ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle WORDS = WORD.varHandle();
+
+  /**
+   * What a checkpoint stores about a page.
+   *
+   * @param imageFileId the file of the oldest chunk
+   * @param head the newest chunk
+   */
+  record State(int number, int entryCount, long imageFileId, Pointer head) {}
+
+  /**
+   * The changes between two checkpoints.
+   *
+   * @param updates slot, TID and address of each change, in order
+   */
+  record Delta(IndexPage page, int entryCount, LongArrayList updates) {}
+
+  final int number;
+  private final IndexFiles files;
+  private final Arena arena;
+  private final boolean dense;
+  private volatile @Nullable MemorySegment entries;
+  private State storedState;
+  private boolean closed;
+  private int entryCount;
+  private LongArrayList updates = new LongArrayList();
+
+  /**
+   * Creates a page that is not loaded yet.
+   *
+   * @param dense whether most slots will be used, so that a huge memory page wastes little
+   */
+  IndexPage(State state, boolean dense, IndexFiles files, Arena arena) {
+    this.files = files;
+    this.arena = arena;
+    this.dense = dense;
+    number = state.number();
+    entryCount = state.entryCount();
+    storedState = state;
+  }
+
+  boolean isLoaded() {
+    return entries != null;
+  }
+
+  MemorySegment getEntries() {
+    MemorySegment loaded = entries;
+    return loaded != null ? loaded : loadEntries();
+  }
+
+  private synchronized MemorySegment loadEntries() {
+    MemorySegment loaded = entries;
+    if (loaded == null) {
+      Invariant.check(!closed, "the store is open");
+      loaded = files.readPage(storedState, () -> Libc.mapMemory(PAGE_BYTES, dense, arena));
+      entries = loaded;
+    }
+    return loaded;
+  }
+
+  /** Waits for a running load, after which the index files may be closed. */
+  synchronized void disableLoading() {
+    closed = true;
+  }
+
+  long getTid(long oid) {
+    return (long) WORDS.getAcquire(getEntries(), getEntryOffset(oid));
+  }
+
+  long getAddress(long oid) {
+    return (long) WORDS.getAcquire(getEntries(), getEntryOffset(oid) + Long.BYTES);
+  }
+
+  /** Writes the address first, so that a reader who sees the TID also sees its record. */
+  void putEntry(long oid, long tid, long address) {
+    if (getTid(oid) == 0) {
+      entryCount++;
+    }
+    WORDS.setRelease(getEntries(), getEntryOffset(oid) + Long.BYTES, address);
+    WORDS.setRelease(getEntries(), getEntryOffset(oid), tid);
+    updates.add(oid % SLOT_COUNT);
+    updates.add(tid);
+    updates.add(address);
+  }
+
+  int getEntryCount() {
+    return entryCount;
+  }
+
+  /** Returns the changes since the last call. */
+  Delta takeDelta() {
+    Delta delta = new Delta(this, entryCount, updates);
+    updates = new LongArrayList();
+    return delta;
+  }
+
+  synchronized State getStoredState() {
+    return storedState;
+  }
+
+  synchronized void setStoredState(State state) {
+    storedState = state;
+  }
+
+  private static long getEntryOffset(long oid) {
+    return (oid & (SLOT_COUNT - 1)) * ENTRY_BYTES;
+  }
+}

@@ -1,0 +1,76 @@
+package dev.tidemark.storage.segment;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The background threads of a store: they load the index, compact and delete segments. */
+final class Maintenance implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(Maintenance.class);
+  private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final int LOADER_COUNT = 4;
+
+  /** Bounds the heap used by index changes when the owner rarely syncs, as in a bulk load. */
+  private static final long MAX_UNSAVED_UPDATES = 4_000_000;
+
+  private final StoreState store;
+  private final Checkpointer checkpointer;
+  private final List<Thread> threads = new ArrayList<>();
+  private volatile boolean stopping;
+
+  Maintenance(StoreState store, Checkpointer checkpointer) {
+    this.store = store;
+    this.checkpointer = checkpointer;
+    Queue<IndexPage> unloadedPages = new ConcurrentLinkedQueue<>(store.index.getPages());
+    for (int count = Math.min(LOADER_COUNT, unloadedPages.size()); count > 0; count--) {
+      startThread("store-index-loader", () -> loadPages(unloadedPages));
+    }
+    startThread("store-compactor", this::reclaimSpace);
+  }
+
+  private void startThread(String name, Runnable task) {
+    threads.add(Thread.ofPlatform().name(name).daemon().start(task));
+  }
+
+  private void loadPages(Queue<IndexPage> pages) {
+    for (IndexPage page; !stopping && (page = pages.poll()) != null; ) {
+      try {
+        page.getEntries();
+      } catch (RuntimeException e) {
+        logger.error("Cannot load index page {}", page.number, e);
+        store.recordFailure(e);
+      }
+    }
+  }
+
+  private void reclaimSpace() {
+    Compactor compactor = new Compactor(store, () -> stopping);
+    try {
+      while (!stopping) {
+        boolean deleted = checkpointer.deleteObsoleteSegment();
+        boolean compacted = compactor.compactSegment();
+        if (store.index.getUnsavedUpdateCount() > MAX_UNSAVED_UPDATES) {
+          checkpointer.writeCheckpoint();
+        } else if (!deleted && !compacted) {
+          LockSupport.parkNanos(IDLE_NANOS);
+        }
+      }
+    } catch (IOException | RuntimeException | Error e) {
+      logger.error("Compaction of {} failed", store.directory, e);
+      store.recordFailure(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    stopping = true;
+    threads.forEach(LockSupport::unpark);
+    threads.forEach(Threads::joinThread);
+  }
+}

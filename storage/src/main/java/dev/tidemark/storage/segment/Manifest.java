@@ -1,0 +1,106 @@
+package dev.tidemark.storage.segment;
+
+import dev.tidemark.protocol.io.DurableFiles;
+import dev.tidemark.storage.ChecksummedFiles;
+import dev.tidemark.storage.StoreFiles;
+import dev.tidemark.storage.segment.IndexChunk.Pointer;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * A checkpoint: the complete state of a store after {@code lastTid}. Replacing this file is the
+ * commit point, and opening discards whatever it does not name. Its format number covers all files
+ * of the store.
+ */
+record Manifest(
+    long lastTid,
+    long historyBytes,
+    int lastSegmentId,
+    List<Segment.State> segments,
+    Map<Long, Long> indexFileSizes,
+    List<IndexPage.State> pages) {
+  static final String FILE_NAME = "manifest";
+  private static final int FORMAT = 1;
+  private static final int MAX_ENTRY_BYTES = 40;
+
+  /** Reads or creates the manifest, and deletes the files written after it. */
+  static Manifest recoverDirectory(Path directory) throws IOException {
+    StoreFiles.prepareDirectory(directory);
+    List<String> names = StoreFiles.listNames(directory, "");
+    if (names.isEmpty()) {
+      new Manifest(0, 0, 0, List.of(), Map.of(), List.of()).writeTo(directory);
+    } else if (!names.contains(FILE_NAME)) {
+      throw new IOException(
+          "Directory %s has files but no %s; it is damaged or belongs to another storage engine"
+              .formatted(directory, FILE_NAME));
+    }
+    Manifest manifest =
+        parseManifest(ChecksummedFiles.readFile(directory.resolve(FILE_NAME), FORMAT));
+    // The previous process may have died between renaming the manifest and syncing the rename.
+    DurableFiles.syncDirectory(directory);
+    Set<String> obsoleteNames = new HashSet<>(names);
+    manifest.segments.forEach(segment -> obsoleteNames.remove(Segment.formatName(segment.id())));
+    manifest.indexFileSizes.keySet().forEach(id -> obsoleteNames.remove(IndexFiles.formatName(id)));
+    for (String name : obsoleteNames) {
+      if (name.endsWith(Segment.SUFFIX) || name.endsWith(IndexFiles.SUFFIX)) {
+        Files.delete(directory.resolve(name));
+      }
+    }
+    return manifest;
+  }
+
+  /** Makes the directory entries of the named files durable, and then the manifest. */
+  void writeTo(Path directory) throws IOException {
+    int entryCount = 1 + segments.size() + indexFileSizes.size() + pages.size();
+    ByteBuffer buffer = ByteBuffer.allocate(entryCount * MAX_ENTRY_BYTES);
+    buffer.putLong(lastTid).putLong(historyBytes).putInt(lastSegmentId).putInt(segments.size());
+    for (Segment.State segment : segments) {
+      buffer.putInt(segment.id()).putLong(segment.createdTid()).putLong(segment.sizeBytes());
+      buffer.putLong(segment.liveBytes()).putLong(segment.supersededTid());
+    }
+    buffer.putInt(indexFileSizes.size());
+    indexFileSizes.forEach((fileId, sizeBytes) -> buffer.putLong(fileId).putLong(sizeBytes));
+    buffer.putInt(pages.size());
+    for (IndexPage.State page : pages) {
+      buffer.putInt(page.number()).putInt(page.entryCount()).putLong(page.imageFileId());
+      page.head().writeTo(buffer);
+    }
+    DurableFiles.syncDirectory(directory);
+    ChecksummedFiles.writeFile(directory.resolve(FILE_NAME), FORMAT, buffer.flip());
+  }
+
+  private static Manifest parseManifest(ByteBuffer buffer) {
+    long lastTid = buffer.getLong();
+    long historyBytes = buffer.getLong();
+    int lastSegmentId = buffer.getInt();
+    List<Segment.State> segments = new ArrayList<>();
+    for (int count = buffer.getInt(); count > 0; count--) {
+      segments.add(
+          new Segment.State(
+              buffer.getInt(),
+              buffer.getLong(),
+              buffer.getLong(),
+              buffer.getLong(),
+              buffer.getLong()));
+    }
+    Map<Long, Long> indexFileSizes = new TreeMap<>();
+    for (int count = buffer.getInt(); count > 0; count--) {
+      indexFileSizes.put(buffer.getLong(), buffer.getLong());
+    }
+    List<IndexPage.State> pages = new ArrayList<>();
+    for (int count = buffer.getInt(); count > 0; count--) {
+      pages.add(
+          new IndexPage.State(
+              buffer.getInt(), buffer.getInt(), buffer.getLong(), Pointer.readPointer(buffer)));
+    }
+    return new Manifest(lastTid, historyBytes, lastSegmentId, segments, indexFileSizes, pages);
+  }
+}

@@ -1,0 +1,113 @@
+package dev.tidemark.storage.segment;
+
+import dev.tidemark.storage.DamagedRecordException;
+import dev.tidemark.storage.segment.Libc.CFunction;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.file.Path;
+
+/**
+ * A file descriptor with non-blocking reads and explicit write-back. Unlike a channel, it is not
+ * closed by an interrupt. The owner keeps buffers alive during a call and closes it after the last.
+ */
+final class NativeFile implements AutoCloseable {
+  private static final CFunction OPEN = CFunction.findFunction("open", true);
+  private static final CFunction CLOSE = CFunction.findFunction("close", true);
+  private static final CFunction PREAD = CFunction.findFunction("pread", false);
+  private static final CFunction PREADV2 = CFunction.findFunction("preadv2", false);
+  private static final CFunction PWRITE = CFunction.findFunction("pwrite", false);
+  private static final CFunction FDATASYNC = CFunction.findFunction("fdatasync", true);
+  private static final CFunction FADVISE = CFunction.findFunction("posix_fadvise", true);
+  private static final CFunction SYNC_FILE_RANGE = CFunction.findFunction("sync_file_range", true);
+
+  private static final int O_RDONLY_CLOEXEC = 0x80000;
+  private static final int O_RDWR_CREAT_EXCL = 0xc2;
+  private static final int FILE_MODE = 0666;
+  private static final int POSIX_FADV_RANDOM = 1;
+  private static final int RWF_NOWAIT = 8;
+  private static final int SYNC_FILE_RANGE_WRITE = 2;
+  private static final int SYNC_FILE_RANGE_WAIT_AFTER = 4;
+
+  private final Path path;
+  private final long descriptor;
+
+  private NativeFile(Path path, int flags) {
+    this.path = path;
+    try (Arena arena = Arena.ofConfined()) {
+      long result = OPEN.call(arena.allocateFrom(path.toString()).address(), flags, FILE_MODE);
+      if (result == -Libc.ENOENT && flags == O_RDONLY_CLOEXEC) {
+        throw new DamagedRecordException("File " + path + " is missing");
+      }
+      descriptor = OPEN.checkResult(result, path);
+    }
+  }
+
+  static NativeFile openFile(Path path) {
+    return new NativeFile(path, O_RDONLY_CLOEXEC);
+  }
+
+  static NativeFile createFile(Path path) {
+    return new NativeFile(path, O_RDONLY_CLOEXEC | O_RDWR_CREAT_EXCL);
+  }
+
+  void disableReadahead() {
+    FADVISE.call(descriptor, 0, 0, POSIX_FADV_RANDOM);
+  }
+
+  /** Fills {@code target} unless the file ends first. Returns the number of bytes read. */
+  long readBytes(MemorySegment target, long offset) {
+    long byteCount = 0;
+    while (byteCount < target.byteSize()) {
+      long result =
+          PREAD.call(
+              descriptor,
+              target.address() + byteCount,
+              target.byteSize() - byteCount,
+              offset + byteCount);
+      if (PREAD.checkResult(result, path) == 0) {
+        break;
+      }
+      byteCount += result;
+    }
+    return byteCount;
+  }
+
+  /** Reads the prefix of {@code target} that the page cache holds, and returns its length. */
+  long readResidentBytes(MemorySegment target, long offset) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment vector = arena.allocate(ValueLayout.JAVA_LONG, 2);
+      vector.setAtIndex(ValueLayout.JAVA_LONG, 0, target.address());
+      vector.setAtIndex(ValueLayout.JAVA_LONG, 1, target.byteSize());
+      // The blocking read that follows a failure reports any real error.
+      return Math.max(0, PREADV2.call(arena, descriptor, vector.address(), 1, offset, RWF_NOWAIT));
+    }
+  }
+
+  void writeBytes(MemorySegment source, long offset) {
+    for (long byteCount = 0; byteCount < source.byteSize(); ) {
+      long result =
+          PWRITE.call(
+              descriptor,
+              source.address() + byteCount,
+              source.byteSize() - byteCount,
+              offset + byteCount);
+      byteCount += PWRITE.checkResult(result, path);
+    }
+  }
+
+  /** Sends a range to the device, and waits for it if {@code wait}. It does not make it durable. */
+  void startWriteBack(long offset, long length, boolean wait) {
+    int flags = SYNC_FILE_RANGE_WRITE | (wait ? SYNC_FILE_RANGE_WAIT_AFTER : 0);
+    SYNC_FILE_RANGE.checkResult(SYNC_FILE_RANGE.call(descriptor, offset, length, flags), path);
+  }
+
+  void syncData() {
+    FDATASYNC.checkResult(FDATASYNC.call(descriptor), path);
+  }
+
+  @Override
+  public void close() {
+    CLOSE.call(descriptor);
+  }
+}

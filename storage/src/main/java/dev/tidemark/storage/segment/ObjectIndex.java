@@ -1,0 +1,69 @@
+package dev.tidemark.storage.segment;
+
+import dev.tidemark.storage.segment.IndexChunk.Pointer;
+import java.lang.foreign.Arena;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link IndexPage}s that have entries. Reads take no lock; the write lock guards changes. */
+final class ObjectIndex {
+  private final Map<Long, IndexPage> pages = new ConcurrentHashMap<>();
+  private final IndexFiles files;
+  private final Arena arena;
+  private volatile long unsavedUpdateCount;
+
+  ObjectIndex(List<IndexPage.State> states, IndexFiles files, Arena arena) {
+    this.files = files;
+    this.arena = arena;
+    for (IndexPage.State state : states) {
+      boolean dense = state.entryCount() > IndexPage.SLOT_COUNT / 2;
+      pages.put((long) state.number(), new IndexPage(state, dense, files, arena));
+    }
+  }
+
+  /** Returns null if no object near {@code oid} has ever existed. */
+  @Nullable IndexPage findPage(long oid) {
+    return pages.get(oid >>> IndexPage.SLOT_BITS);
+  }
+
+  long getTid(long oid) {
+    IndexPage page = findPage(oid);
+    return page == null ? 0 : page.getTid(oid);
+  }
+
+  long getAddress(long oid) {
+    IndexPage page = findPage(oid);
+    return page == null ? RecordAddress.NONE : page.getAddress(oid);
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // The write lock admits one writer.
+  void putEntry(long oid, long tid, long address) {
+    IndexPage page = findPage(oid);
+    if (page == null) {
+      IndexPage previous = findPage(oid - IndexPage.SLOT_COUNT);
+      boolean dense = previous != null && previous.getEntryCount() > IndexPage.SLOT_COUNT / 2;
+      int number = (int) (oid >>> IndexPage.SLOT_BITS);
+      page = new IndexPage(new IndexPage.State(number, 0, 0, Pointer.NONE), dense, files, arena);
+      pages.put((long) number, page);
+    }
+    page.putEntry(oid, tid, address);
+    unsavedUpdateCount++;
+  }
+
+  long getUnsavedUpdateCount() {
+    return unsavedUpdateCount;
+  }
+
+  Collection<IndexPage> getPages() {
+    return pages.values();
+  }
+
+  /** Returns every page's changes since the last call. */
+  List<IndexPage.Delta> takeDeltas() {
+    unsavedUpdateCount = 0;
+    return pages.values().stream().map(IndexPage::takeDelta).toList();
+  }
+}

@@ -1,0 +1,43 @@
+package dev.tidemark.storage.segment;
+
+import dev.tidemark.protocol.Invariant;
+
+/**
+ * The location of a record in 64 bits, so that readers get it atomically. The size is a
+ * floating-point number rounded up by at most 3%, which lets one read fetch the whole record.
+ *
+ * <pre>
+ * bits: segmentId:24  offset:30  sizeExponent:5  sizeMantissa:5
+ * </pre>
+ */
+final class RecordAddress {
+  static final long NONE = 0;
+
+  /** A pointer that was lost with a damaged header. It names segment 0, which never exists. */
+  static final long LOST = 1;
+
+  static final int MAX_SEGMENT_ID = (1 << 24) - 1;
+  static final int MAX_OFFSET = (1 << 30) - 1;
+
+  private RecordAddress() {}
+
+  /** Encodes the address of a record of at least 32 bytes. */
+  static long encodeAddress(int segmentId, long offset, int sizeBytes) {
+    Invariant.check(offset <= MAX_OFFSET, "a record offset fits its address", offset, MAX_OFFSET);
+    int exponent = 26 - Integer.numberOfLeadingZeros(sizeBytes);
+    long mantissa = Math.ceilDiv(sizeBytes, 1 << exponent) - 32L;
+    return (long) segmentId << 40 | offset << 10 | (32L * exponent + mantissa);
+  }
+
+  static int getSegmentId(long address) {
+    return (int) (address >>> 40);
+  }
+
+  static long getOffset(long address) {
+    return (address >>> 10) & MAX_OFFSET;
+  }
+
+  static long getRoundedBytes(long address) {
+    return (32 + (address & 31)) << ((address >>> 5) & 31);
+  }
+}

@@ -1,0 +1,227 @@
+package dev.tidemark.storage.segment;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.tidemark.protocol.Invariant;
+import dev.tidemark.protocol.Limits;
+import dev.tidemark.protocol.Version;
+import dev.tidemark.protocol.Write;
+import dev.tidemark.storage.DamagedRecordException;
+import dev.tidemark.storage.ObjectStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A store of append-only segments with a direct-address index, for 64-bit Linux.
+ *
+ * <p>The index holds 16 bytes per object and points to its current record, so a load is one read.
+ * Each record points to its predecessor, so history takes no memory and nothing has to be rebuilt
+ * at startup. {@link #apply} copies into a buffer and makes no system call.
+ *
+ * <p>The store always opens exactly at its last {@link Manifest}. Nothing that a manifest needs is
+ * overwritten, or deleted before a newer one is durable, so recovery scans nothing.
+ */
+public final class SegmentObjectStore implements ObjectStore {
+  private static final long REPAIRED_HISTORY_BYTES = 2L * Limits.MAX_OBJECT_BYTES;
+
+  private record VersionKey(long oid, long startTid) {}
+
+  private final StoreState store;
+  private final VersionReader reader;
+  private final Checkpointer checkpointer;
+  private final Maintenance maintenance;
+  private final SkipPointers skipPointers = new SkipPointers();
+  private final AtomicBoolean closed = new AtomicBoolean();
+
+  /** Intact copies of superseded versions, which cannot be rewritten where successors point. */
+  private final Cache<VersionKey, Version> repairedHistory =
+      Caffeine.newBuilder()
+          .maximumWeight(REPAIRED_HISTORY_BYTES)
+          .<VersionKey, Version>weigher(
+              (_, version) -> 4096 + (version.envelope() == null ? 0 : version.envelope().length))
+          .build();
+
+  private SegmentObjectStore(Path directory, SegmentSettings settings, Manifest manifest) {
+    store = new StoreState(directory, settings, manifest);
+    reader = new VersionReader(store);
+    checkpointer = new Checkpointer(store, manifest);
+    maintenance = new Maintenance(store, checkpointer);
+  }
+
+  /** Opens the store in {@code directory}, or creates an empty one. */
+  public static SegmentObjectStore open(Path directory) {
+    return open(directory, SegmentSettings.DEFAULT);
+  }
+
+  public static SegmentObjectStore open(Path directory, SegmentSettings settings) {
+    try {
+      return new SegmentObjectStore(directory, settings, Manifest.recoverDirectory(directory));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public long getLastTid() {
+    return store.lastTid;
+  }
+
+  @Override
+  public void apply(long tid, List<Write> writes) {
+    Invariant.check(tid > store.lastTid, "TIDs increase", store.lastTid, tid);
+    store.writeLock.lock();
+    try {
+      store.checkFailure();
+      long supersededBytes = 0;
+      for (Write write : writes) {
+        long oid = write.oid();
+        Invariant.check(oid >= 0 && oid <= Limits.MAX_OID, "an OID is in range", oid, tid);
+        long previousAddress = store.index.getAddress(oid);
+        if (previousAddress != RecordAddress.NONE) {
+          store.segments.getSegment(previousAddress).supersededTid = tid;
+          supersededBytes += RecordAddress.getRoundedBytes(previousAddress);
+        } else if (store.index.getTid(oid) != 0) {
+          previousAddress = restoreTombstone(oid, tid);
+        }
+        long skipAddress = skipPointers.addVersion(oid, previousAddress);
+        appendRecord(
+            RecordHeader.createHeader(oid, tid, write.envelope(), previousAddress, skipAddress),
+            write.envelope());
+      }
+      store.history.addBytes(tid, supersededBytes);
+      store.lastTid = tid;
+    } catch (RuntimeException | Error e) {
+      // A checkpoint must not include a part of a commit.
+      store.recordFailure(e);
+      throw e;
+    } finally {
+      store.writeLock.unlock();
+    }
+  }
+
+  /** Gives a compacted delete a record again, for its successor {@code tid} to point to. */
+  private long restoreTombstone(long oid, long tid) {
+    long deleteTid = -store.index.getTid(oid);
+    appendRecord(
+        RecordHeader.createHeader(oid, deleteTid, null, RecordAddress.LOST, RecordAddress.NONE),
+        null);
+    long address = store.index.getAddress(oid);
+    store.segments.getSegment(address).supersededTid = tid;
+    return address;
+  }
+
+  private void appendRecord(RecordHeader header, byte @Nullable [] payload) {
+    SegmentWriter writer = store.hotWriter;
+    writer.prepareSegment(store.lastTid);
+    long address = writer.getNextAddress(header.getRecordBytes());
+    writer.appendBytes(MemorySegment.ofArray(header.encodeHeader()));
+    if (payload != null) {
+      writer.appendBytes(MemorySegment.ofArray(payload));
+    }
+    long signedTid = header.isDelete() ? -header.tid() : header.tid();
+    store.replaceEntry(header.oid(), signedTid, store.index.getAddress(header.oid()), address);
+  }
+
+  @Override
+  public Version load(long oid, long snapshotTid) {
+    try {
+      return Objects.requireNonNull(reader.readVersion(oid, snapshotTid, true));
+    } catch (DamagedRecordException e) {
+      Invariant.check(!closed.get(), "the store is open");
+      return repairedHistory.asMap().values().stream()
+          .filter(version -> version.oid() == oid)
+          .filter(version -> version.startTid() <= snapshotTid && snapshotTid < version.endTid())
+          .findAny()
+          .orElseThrow(() -> e);
+    }
+  }
+
+  @Override
+  public @Nullable Version loadIfResident(long oid, long snapshotTid) {
+    return reader.readVersion(oid, snapshotTid, false);
+  }
+
+  @Override
+  public long getCurrentTid(long oid) {
+    return store.index.getTid(oid);
+  }
+
+  @Override
+  public synchronized void setHorizon(long horizonTid) {
+    store.horizonTid = Math.max(store.horizonTid, horizonTid);
+  }
+
+  @Override
+  public void repair(Version version) {
+    long oid = version.oid();
+    long damagedAddress = store.index.getAddress(oid);
+    RecordHeader damaged = reader.readHeader(damagedAddress, oid, Version.OPEN);
+    store.writeLock.lock();
+    try {
+      store.checkFailure();
+      if (version.startTid() != 0 && version.startTid() == Math.abs(store.index.getTid(oid))) {
+        long previousAddress =
+            damaged != null && damaged.tid() == version.startTid()
+                ? damaged.previousAddress()
+                : RecordAddress.LOST;
+        appendRecord(
+            RecordHeader.createHeader(
+                oid, version.startTid(), version.envelope(), previousAddress, RecordAddress.NONE),
+            version.envelope());
+      } else if (version.endTid() != Version.OPEN) {
+        repairedHistory.put(new VersionKey(oid, version.startTid()), version);
+      }
+    } finally {
+      store.writeLock.unlock();
+    }
+  }
+
+  @Override
+  public void sync() {
+    checkpointer.writeCheckpoint();
+  }
+
+  @Override
+  public void exportTo(Path directory) {
+    try {
+      checkpointer.exportTo(directory);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public long getSizeBytes() {
+    return store.segments.getSizeBytes() + store.indexFiles.getSizeBytes();
+  }
+
+  @Override
+  public long getHistoryBytes() {
+    return store.getHistoryBytes();
+  }
+
+  /** Closes without a checkpoint, so the store reopens at its last {@link #sync}. */
+  @Override
+  public void close() {
+    if (closed.getAndSet(true)) {
+      return;
+    }
+    maintenance.close();
+    store.checkpointLock.lock();
+    store.relocationLock.lock();
+    store.writeLock.lock();
+    try {
+      store.close();
+    } finally {
+      store.writeLock.unlock();
+      store.relocationLock.unlock();
+      store.checkpointLock.unlock();
+    }
+  }
+}

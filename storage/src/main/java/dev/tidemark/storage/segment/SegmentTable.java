@@ -1,0 +1,74 @@
+package dev.tidemark.storage.segment;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The segments of a store by ID. Any thread may look one up. */
+final class SegmentTable {
+  /** Segments grow with the database, which keeps the number of open files in the thousands. */
+  private static final int TARGET_SEGMENT_COUNT = 1024;
+
+  private static final long MAX_SEGMENT_BYTES = 512 << 20;
+
+  private final Path directory;
+  private final long minSegmentBytes;
+  private final Map<Integer, Segment> segments = new ConcurrentHashMap<>();
+  private int lastId;
+
+  SegmentTable(Path directory, long minSegmentBytes, Manifest manifest) {
+    this.directory = directory;
+    this.minSegmentBytes = minSegmentBytes;
+    lastId = manifest.lastSegmentId();
+    for (Segment.State state : manifest.segments()) {
+      segments.put(state.id(), new Segment(directory, state, null, 0));
+    }
+  }
+
+  /** Returns null if the segment of {@code address} is deleted. */
+  @Nullable Segment findSegment(long address) {
+    return segments.get(RecordAddress.getSegmentId(address));
+  }
+
+  Segment getSegment(long address) {
+    return Objects.requireNonNull(findSegment(address), "the index points to a deleted segment");
+  }
+
+  Collection<Segment> getSegments() {
+    return segments.values();
+  }
+
+  long getSizeBytes() {
+    return segments.values().stream().mapToLong(segment -> segment.sizeBytes).sum();
+  }
+
+  long getTargetSegmentBytes() {
+    return Math.clamp(getSizeBytes() / TARGET_SEGMENT_COUNT, minSegmentBytes, MAX_SEGMENT_BYTES);
+  }
+
+  synchronized int getLastId() {
+    return lastId;
+  }
+
+  /** Adds a segment with the next free ID. IDs wrap around after 16 million segments. */
+  synchronized Segment createSegment(SegmentWriter writer, long streamPosition, long tid) {
+    do {
+      lastId = lastId % RecordAddress.MAX_SEGMENT_ID + 1;
+    } while (segments.containsKey(lastId));
+    Segment segment =
+        new Segment(directory, new Segment.State(lastId, tid, 0, 0, 0), writer, streamPosition);
+    segments.put(lastId, segment);
+    return segment;
+  }
+
+  void deleteSegment(Segment segment) throws IOException {
+    segments.remove(segment.id);
+    segment.closeFile();
+    Files.deleteIfExists(segment.getPath());
+  }
+}

@@ -1,0 +1,103 @@
+package dev.tidemark.storage.segment;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.nio.file.Path;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/** What the parts of one open {@link SegmentObjectStore} share, and the locks that guard it. */
+final class StoreState implements AutoCloseable {
+  /** Serializes checkpoints, exports and deletions of files. Taken first. */
+  final ReentrantLock checkpointLock = new ReentrantLock();
+
+  /** Guards {@link #coldWriter}. Taken second. */
+  final ReentrantLock relocationLock = new ReentrantLock();
+
+  /** Guards {@link #hotWriter} and changes to the index and space accounting. Taken last. */
+  final ReentrantLock writeLock = new ReentrantLock();
+
+  final Path directory;
+  final SegmentSettings settings;
+  final SegmentTable segments;
+  final IndexFiles indexFiles;
+  final ObjectIndex index;
+  final HistoryMeter history = new HistoryMeter();
+
+  /** Receives new versions. */
+  final SegmentWriter hotWriter;
+
+  /** Receives the versions that survived a compaction, which tend to survive longer still. */
+  final SegmentWriter coldWriter;
+
+  volatile long lastTid;
+  volatile long horizonTid;
+
+  private final Arena arena = Arena.ofShared();
+  private volatile @Nullable Throwable failure;
+
+  StoreState(Path directory, SegmentSettings settings, Manifest manifest) {
+    this.directory = directory;
+    this.settings = settings;
+    lastTid = manifest.lastTid();
+    history.addBytes(lastTid, manifest.historyBytes());
+    segments = new SegmentTable(directory, settings.minSegmentBytes(), manifest);
+    indexFiles = new IndexFiles(directory, manifest.indexFileSizes());
+    index = new ObjectIndex(manifest.pages(), indexFiles, arena);
+    hotWriter = new SegmentWriter("store-writer", segments, settings, false, arena);
+    coldWriter = new SegmentWriter("store-cold-writer", segments, settings, true, arena);
+  }
+
+  /** Points the index at another record, and moves the live bytes. Requires the write lock. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // The write lock admits one writer.
+  void replaceEntry(long oid, long signedTid, long oldAddress, long newAddress) {
+    if (newAddress != RecordAddress.NONE) {
+      segments.getSegment(newAddress).liveBytes += RecordAddress.getRoundedBytes(newAddress);
+    }
+    index.putEntry(oid, signedTid, newAddress);
+    if (oldAddress != RecordAddress.NONE) {
+      segments.getSegment(oldAddress).liveBytes -= RecordAddress.getRoundedBytes(oldAddress);
+    }
+  }
+
+  long getHistoryBytes() {
+    writeLock.lock();
+    try {
+      history.expireBytes(horizonTid, lastTid);
+      return history.getHistoryBytes();
+    } finally {
+      writeLock.unlock();
+    }
+  }
+
+  /** Refuses all later changes: after a failed write or sync, only a restart is safe. */
+  void recordFailure(Throwable cause) {
+    if (failure == null) {
+      failure = cause;
+    }
+  }
+
+  void checkFailure() {
+    Throwable cause = failure;
+    if (cause != null) {
+      throw new UncheckedIOException(
+          new IOException(
+              "The store in " + directory + " has stopped: " + cause.getMessage(), cause));
+    }
+    hotWriter.checkFailure();
+    coldWriter.checkFailure();
+  }
+
+  /** Requires all three locks. */
+  @Override
+  public void close() {
+    recordFailure(new IllegalStateException("it is closed"));
+    hotWriter.close();
+    coldWriter.close();
+    segments.getSegments().forEach(Segment::closeFile);
+    index.getPages().forEach(IndexPage::disableLoading);
+    indexFiles.close();
+    arena.close();
+  }
+}

@@ -1,0 +1,154 @@
+package dev.tidemark.storage.segment;
+
+import dev.tidemark.protocol.Version;
+import dev.tidemark.storage.DamagedRecordException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a version by following the index to the current record, and each record to its predecessor.
+ * It takes no lock that a writer holds. If compaction deletes a segment under a read, the index has
+ * moved on and the read starts again.
+ */
+final class VersionReader {
+  /** A walk that long is too slow for an event loop. */
+  private static final int MAX_RESIDENT_READS = 64;
+
+  private final StoreState store;
+
+  VersionReader(StoreState store) {
+    this.store = store;
+  }
+
+  /** Returns null only if not {@code blocking}; a blocking read then reports any damage. */
+  @Nullable Version readVersion(long oid, long snapshotTid, boolean blocking) {
+    IndexPage page = store.index.findPage(oid);
+    if (page == null) {
+      return new Version(oid, 0, Version.OPEN, null);
+    }
+    if (!blocking && !page.isLoaded()) {
+      return null;
+    }
+    while (true) {
+      long tid = Math.abs(page.getTid(oid));
+      long address = page.getAddress(oid);
+      if (address == RecordAddress.NONE) {
+        // The TID is read again because a delete may have been both applied and compacted since.
+        if (tid == Math.abs(page.getTid(oid)) && page.getAddress(oid) == RecordAddress.NONE) {
+          return tid <= snapshotTid
+              ? new Version(oid, tid, Version.OPEN, null)
+              : reportUnreadable(oid, snapshotTid, address);
+        }
+        continue;
+      }
+      Version version = walkChain(oid, address, tid <= snapshotTid, snapshotTid, blocking);
+      if (version != null || !blocking) {
+        return version;
+      }
+      if (page.getAddress(oid) == address) {
+        return reportUnreadable(oid, snapshotTid, address);
+      }
+    }
+  }
+
+  private Version reportUnreadable(long oid, long snapshotTid, long address) {
+    if (snapshotTid < store.horizonTid) {
+      return new Version(oid, snapshotTid, snapshotTid + 1, null);
+    }
+    throw new DamagedRecordException(
+        "Object %d at TID %d is damaged or missing; its current record is in %s at offset %d"
+            .formatted(
+                oid,
+                snapshotTid,
+                store.directory.resolve(Segment.formatName(RecordAddress.getSegmentId(address))),
+                RecordAddress.getOffset(address)));
+  }
+
+  /** Returns null if a record on the way is unreadable. */
+  private @Nullable Version walkChain(
+      long oid, long address, boolean expectCurrent, long snapshotTid, boolean blocking) {
+    long endTid = Version.OPEN;
+    for (int readCount = 0; address != RecordAddress.NONE; readCount++) {
+      if (!blocking && readCount > MAX_RESIDENT_READS) {
+        return null;
+      }
+      RecordHeader header;
+      try (Arena arena = Arena.ofConfined()) {
+        boolean whole = expectCurrent && readCount == 0;
+        MemorySegment bytes = readRecord(address, whole, blocking, arena);
+        header = parseHeader(bytes, oid, endTid);
+        if (header == null) {
+          return null;
+        }
+        if (header.tid() <= snapshotTid) {
+          if (!whole && !header.isDelete()) {
+            bytes = readRecord(address, true, blocking, arena);
+          }
+          return decodeVersion(header, bytes, endTid);
+        }
+      }
+      header = followSkipPointers(header, snapshotTid, blocking);
+      endTid = header.tid();
+      address = header.previousAddress();
+    }
+    return new Version(oid, 0, endTid, null);
+  }
+
+  /** Returns the oldest record above the snapshot that skip pointers lead to. */
+  private RecordHeader followSkipPointers(RecordHeader header, long snapshotTid, boolean blocking) {
+    while (blocking && header.skipAddress() != RecordAddress.NONE) {
+      RecordHeader older = readHeader(header.skipAddress(), header.oid(), header.tid());
+      if (older == null || older.tid() <= snapshotTid) {
+        break;
+      }
+      header = older;
+    }
+    return header;
+  }
+
+  /**
+   * Returns null unless {@code address} holds an intact header of {@code oid} below {@code endTid}.
+   */
+  @Nullable RecordHeader readHeader(long address, long oid, long endTid) {
+    try (Arena arena = Arena.ofConfined()) {
+      return parseHeader(readRecord(address, false, true, arena), oid, endTid);
+    }
+  }
+
+  /** Returns as much of the record, or of only its header, as is available. */
+  private MemorySegment readRecord(long address, boolean whole, boolean blocking, Arena arena) {
+    Segment segment = store.segments.findSegment(address);
+    if (segment == null) {
+      return MemorySegment.NULL;
+    }
+    MemorySegment bytes =
+        arena.allocate(whole ? RecordAddress.getRoundedBytes(address) : RecordHeader.MAX_BYTES);
+    try {
+      return bytes.asSlice(0, segment.readBytes(bytes, RecordAddress.getOffset(address), blocking));
+    } catch (DamagedRecordException _) {
+      return MemorySegment.NULL;
+    }
+  }
+
+  private static @Nullable RecordHeader parseHeader(MemorySegment bytes, long oid, long endTid) {
+    RecordHeader header = RecordHeader.parseHeader(bytes, 0);
+    return header != null && header.oid() == oid && header.tid() < endTid ? header : null;
+  }
+
+  private static @Nullable Version decodeVersion(
+      RecordHeader header, MemorySegment bytes, long endTid) {
+    if (header.isDelete()) {
+      return new Version(header.oid(), header.tid(), endTid, null);
+    }
+    if (bytes.byteSize() < header.getRecordBytes()) {
+      return null;
+    }
+    byte[] payload =
+        bytes.asSlice(header.getHeaderBytes(), header.length()).toArray(ValueLayout.JAVA_BYTE);
+    return header.matchesPayload(payload)
+        ? new Version(header.oid(), header.tid(), endTid, payload)
+        : null;
+  }
+}

@@ -1,0 +1,268 @@
+package dev.tidemark.storage.segment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.tidemark.protocol.Version;
+import dev.tidemark.protocol.Write;
+import dev.tidemark.storage.DamagedRecordException;
+import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.ObjectStoreContract;
+import dev.tidemark.storage.StoreFiles;
+import dev.tidemark.storage.StoreModel;
+import dev.tidemark.storage.TestFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+
+final class SegmentObjectStoreTest extends ObjectStoreContract {
+  /** Small enough that every test wraps the buffers, rolls segments and compacts. */
+  static final SegmentSettings SETTINGS = new SegmentSettings(0.2, 20_000, 64 << 10, 16 << 10);
+
+  @Override
+  protected ObjectStore openStore(Path storeDirectory) {
+    return SegmentObjectStore.open(storeDirectory, SETTINGS);
+  }
+
+  @Override
+  protected ObjectStore openAfterCrash(Path scratchDirectory) {
+    // Closing writes nothing, so it leaves the files as a killed process would.
+    store.close();
+    store = openStore(directory.resolve("store"));
+    return store;
+  }
+
+  private List<Path> listFiles(String suffix) throws IOException {
+    Path storeDirectory = directory.resolve("store");
+    return StoreFiles.listNames(storeDirectory, suffix).stream()
+        .map(storeDirectory::resolve)
+        .toList();
+  }
+
+  private void syncAndAwaitSize(long maxBytes) {
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .until(
+            () -> {
+              store.sync();
+              return store.getSizeBytes() < maxBytes;
+            });
+  }
+
+  @Test
+  void spaceStaysBoundedUnderOverwrites() throws IOException {
+    for (int round = 0; round < 40; round++) {
+      model.applyCommits(store, 200);
+      store.setHorizon(model.getLastTid() - 50);
+      store.sync();
+    }
+    store.setHorizon(model.getLastTid());
+    // The commits wrote 10 MB, of which 100 KB are current.
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .ignoreException(NoSuchFileException.class)
+        .until(
+            () -> {
+              store.sync();
+              return listFiles(Segment.SUFFIX).size() < 14;
+            });
+    model.verifyStore(store, model.getLastTid());
+    model.verifyStore(openAfterCrash(directory), model.getLastTid());
+  }
+
+  @Test
+  void powerLossDuringAppendsOrCheckpointLeavesLastCheckpoint() throws IOException {
+    RandomGenerator random = new SplittableRandom(3);
+    Path storeDirectory = directory.resolve("store");
+    for (int round = 0; round < 25; round++) {
+      model.applyCommits(store, random.nextInt(1, 300));
+      long horizonTid = Math.max(0, model.getLastTid() - 100);
+      store.setHorizon(horizonTid);
+      store.sync();
+      long syncedTid = model.getLastTid();
+      store.close();
+      Path durable = TestFiles.copyDirectory(storeDirectory, directory.resolve("durable" + round));
+
+      // Any part of the next checkpoint reaches the disk, except the rename of its manifest.
+      store = openStore(storeDirectory);
+      model.applyCommits(store, random.nextInt(1, 300));
+      store.sync();
+      store.close();
+      for (Path file : listFiles("")) {
+        String name = file.getFileName().toString();
+        Path copy = durable.resolve(name.equals(Manifest.FILE_NAME) ? name + ".tmp" : name);
+        if (!Files.exists(copy) && Files.size(file) > 0 && random.nextBoolean()) {
+          Files.copy(file, copy);
+          TestFiles.truncateFile(copy, random.nextLong(1, Files.size(copy) + 1));
+          TestFiles.flipByte(copy, random.nextLong(Files.size(copy)));
+        }
+      }
+      try (ObjectStore recovered = openStore(durable)) {
+        assertThat(recovered.getLastTid()).isEqualTo(syncedTid);
+        model.verifyStore(recovered, horizonTid);
+        model.replayCommits(recovered);
+        recovered.sync();
+        model.verifyStore(recovered, horizonTid);
+      }
+      store = openStore(storeDirectory);
+    }
+  }
+
+  @Test
+  void crashAfterUnsyncedOverwritesAndCompactionKeepsCheckpoint() {
+    for (int round = 0; round < 20; round++) {
+      model.replayCommits(store);
+      store.sync();
+      long syncedTid = model.getLastTid();
+      model.applyCommits(store, 1500);
+      store.setHorizon(model.getLastTid());
+      model.verifyStore(store, model.getLastTid());
+      assertThat(openAfterCrash(directory).getLastTid()).isEqualTo(syncedTid);
+      model.verifyStore(store, syncedTid);
+    }
+  }
+
+  @Test
+  void indexFilesRotateAcrossManyCheckpoints() throws IOException {
+    StoreModel sparseModel = new StoreModel(4, 3000, 10);
+    for (int round = 0; round < 250; round++) {
+      sparseModel.applyCommits(store, round == 0 ? 3000 : 2);
+      store.sync();
+    }
+    assertThat(listFiles(IndexFiles.SUFFIX).size()).isLessThan(200);
+    sparseModel.verifyStore(openAfterCrash(directory), 0);
+  }
+
+  @Test
+  void oldSnapshotOfFrequentlyWrittenObjectSkipsLaterVersions() throws IOException {
+    for (long tid = 1; tid <= 5000; tid++) {
+      store.apply(tid, createWrites(7, tid));
+    }
+    for (long tid = 1; tid < 5000; tid += 13) {
+      assertThat(store.load(7, tid))
+          .extracting(Version::startTid, Version::endTid)
+          .containsExactly(tid, tid + 1);
+    }
+    store.sync();
+    // Versions 3,073 to 4,095 lie between two long skips, so their loss does not matter to TID 10.
+    List<Path> segments = listFiles(Segment.SUFFIX);
+    TestFiles.truncateFile(segments.get(segments.size() * 7 / 10), 0);
+    assertThat(store.load(7, 10).startTid()).isEqualTo(10);
+  }
+
+  @Test
+  void compactedDeleteKeepsItsTidAndCanBeSuperseded() {
+    store.apply(1, createWrites(7, 1));
+    store.apply(2, List.of(new Write(7, 1, null)));
+    for (long tid = 3; tid <= 20_000; tid++) {
+      store.apply(tid, createWrites(tid % 50 == 0 ? tid : 8, tid));
+      store.setHorizon(tid);
+    }
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .until(
+            () -> {
+              store.sync();
+              return !Files.exists(directory.resolve("store").resolve(Segment.formatName(1)));
+            });
+    syncAndAwaitSize(2_000_000);
+    assertThat(openAfterCrash(directory).getCurrentTid(7)).isEqualTo(-2);
+    assertThat(store.load(7, 20_000)).isEqualTo(new Version(7, 2, Version.OPEN, null));
+    store.apply(20_001, createWrites(7, 3));
+    assertThat(store.load(7, 20_000)).isEqualTo(new Version(7, 2, 20_001, null));
+  }
+
+  @Test
+  void anyFlippedByteIsDetectedAndRepairable() throws IOException {
+    byte[] first = {1, 2, 3};
+    byte[] second = {4, 5, 6};
+    store.apply(1, List.of(new Write(7, Write.CREATE, first)));
+    store.apply(2, List.of(new Write(7, 1, second)));
+    store.sync();
+    store.close();
+    Path segment = listFiles(Segment.SUFFIX).getFirst();
+    for (long offset = 0; offset < Files.size(segment); offset++) {
+      Path copy =
+          TestFiles.copyDirectory(directory.resolve("store"), directory.resolve("c" + offset));
+      TestFiles.flipByte(copy.resolve(segment.getFileName()), offset);
+      long damagedTid = offset < Files.size(segment) / 2 ? 1 : 2;
+      Version intact =
+          damagedTid == 1 ? new Version(7, 1, 2, first) : new Version(7, 2, Version.OPEN, second);
+      try (ObjectStore damaged = openStore(copy)) {
+        assertThatThrownBy(() -> damaged.load(7, damagedTid))
+            .isInstanceOf(DamagedRecordException.class);
+        assertThat(damaged.loadIfResident(7, damagedTid)).isNull();
+        damaged.repair(intact);
+        assertThat(damaged.load(7, damagedTid)).usingRecursiveComparison().isEqualTo(intact);
+      }
+    }
+  }
+
+  @Test
+  void compactionPassesDamagedHeaderAndKeepsItDetectable() throws IOException {
+    store.apply(1, createWrites(1, 1));
+    store.sync();
+    Path segment = listFiles(Segment.SUFFIX).getFirst();
+    TestFiles.flipByte(segment, 10);
+    for (long tid = 2; tid <= 20_000; tid++) {
+      store.apply(tid, createWrites(tid % 50 == 0 ? tid : 8, tid));
+      store.setHorizon(tid);
+    }
+    syncAndAwaitSize(1_000_000);
+    assertThatThrownBy(() -> store.load(1, 20_000)).isInstanceOf(DamagedRecordException.class);
+    store.repair(new Version(1, 1, Version.OPEN, createWrites(1, 1).getFirst().envelope()));
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .until(
+            () -> {
+              store.sync();
+              return !Files.exists(segment);
+            });
+    assertThat(openAfterCrash(directory).load(1, 20_000).startTid()).isEqualTo(1);
+    assertThat(store.load(50, 20_000).startTid()).isEqualTo(50);
+  }
+
+  @Test
+  void damagedIndexOrManifestIsReported() throws IOException {
+    store.apply(1, createWrites(7, 1));
+    store.sync();
+    TestFiles.flipByte(listFiles(IndexFiles.SUFFIX).getFirst(), 40);
+    assertThatThrownBy(() -> openAfterCrash(directory).getCurrentTid(7))
+        .isInstanceOf(DamagedRecordException.class);
+    Path manifest = listFiles(Manifest.FILE_NAME).getFirst();
+    TestFiles.flipByte(manifest, 12);
+    assertThatThrownBy(() -> openAfterCrash(directory)).isInstanceOf(DamagedRecordException.class);
+    Files.delete(manifest);
+    assertThatThrownBy(() -> openAfterCrash(directory)).hasMessageContaining("no manifest");
+    assertThat(listFiles(Segment.SUFFIX)).hasSize(1);
+  }
+
+  @Test
+  void failedWriteStopsStore() throws IOException {
+    Files.createDirectory(directory.resolve("store").resolve(Segment.formatName(1)));
+    store.apply(1, createWrites(7, 1));
+    assertThatThrownBy(store::sync)
+        .isInstanceOf(UncheckedIOException.class)
+        .hasMessageContaining("open failed");
+    assertThatThrownBy(() -> store.apply(2, createWrites(7, 2)))
+        .isInstanceOf(UncheckedIOException.class);
+  }
+
+  @Test
+  void addressRoundsSizeUpByAtMostThreePercent() {
+    for (int size = RecordHeader.MIN_BYTES; size < 1 << 28; size += 1 + size / 1000) {
+      long address = RecordAddress.encodeAddress(RecordAddress.MAX_SEGMENT_ID, 12_345, size);
+      assertThat(RecordAddress.getRoundedBytes(address)).isBetween((long) size, size + size / 32L);
+      assertThat(RecordAddress.getOffset(address)).isEqualTo(12_345);
+      assertThat(RecordAddress.getSegmentId(address)).isEqualTo(RecordAddress.MAX_SEGMENT_ID);
+    }
+  }
+}
