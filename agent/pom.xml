@@ -14,9 +14,5 @@
       <groupId>dev.tidemark</groupId>
       <artifactId>tidemark-client</artifactId>
     </dependency>
-    <dependency>
-      <groupId>info.picocli</groupId>
-      <artifactId>picocli</artifactId>
-    </dependency>
   </dependencies>
 </project>

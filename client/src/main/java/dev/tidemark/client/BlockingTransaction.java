@@ -3,6 +3,7 @@ package dev.tidemark.client;
 import dev.tidemark.client.core.ClientCore;
 import dev.tidemark.client.core.Snapshot;
 import dev.tidemark.client.core.WritableSnapshot;
+import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Write;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -114,6 +116,12 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
   public Transaction afterCommit(LongConsumer hook) {
     snapshot.checkWritable();
     afterCommitHooks.add(Objects.requireNonNull(hook));
+    return this;
+  }
+
+  @Override
+  public Transaction observeCommitIds(Consumer<CommitId> observer) {
+    snapshot.setCommitIdObserver(Objects.requireNonNull(observer));
     return this;
   }
 

@@ -7,6 +7,9 @@ package dev.tidemark.client;
 public interface InvalidationListener {
   void onCommit(Change change);
 
+  /** Reports that every commit up to {@code tid}, which may not be a commit's, was delivered. */
+  default void onWatermark(long tid) {}
+
   /**
    * Reports that the commits in {@code (previousTid, lastTid]} are not delivered one by one. {@link
    * TidemarkClient#changesSince} lists them while the servers retain them.

@@ -93,9 +93,11 @@ final class ListenerQueue implements SessionObserver {
     try {
       for (Event event = take(); event != null; event = take()) {
         switch (event) {
-          case Batch batch ->
-              ChangeReader.decode(batch.invalidations())
-                  .forEach(change -> callListener(() -> listener.onCommit(change)));
+          case Batch batch -> {
+            ChangeReader.decode(batch.invalidations())
+                .forEach(change -> callListener(() -> listener.onCommit(change)));
+            callListener(() -> listener.onWatermark(batch.invalidations().lastTid()));
+          }
           case Gap gap -> callListener(() -> listener.onGap(gap.previousTid(), gap.lastTid()));
           case Reset reset ->
               callListener(() -> listener.onReset(reset.cacheGeneration(), reset.lastTid()));

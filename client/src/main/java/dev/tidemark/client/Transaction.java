@@ -1,6 +1,8 @@
 package dev.tidemark.client;
 
+import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Limits;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
@@ -52,6 +54,13 @@ public interface Transaction extends ReadTransaction {
 
   /** Runs {@code hook} at the start of {@link #commit} or {@link #vote}. It may read and write. */
   Transaction beforeCommit(Runnable hook);
+
+  /**
+   * Passes the ID of each commit attempt to {@code observer} before it is sent, so that another
+   * process can call {@link TidemarkClient#resolveCommit} if this one dies. A new ID means that the
+   * earlier ones were not saved. It runs on the network thread and must neither block nor throw.
+   */
+  Transaction observeCommitIds(Consumer<CommitId> observer);
 
   /** Makes a later commit or vote fail with a {@link TidemarkException} that has this cause. */
   void doom(Throwable cause);

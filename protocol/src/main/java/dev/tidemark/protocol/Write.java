@@ -5,8 +5,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One object of a commit.
  *
- * @param readTid the {@code startTid} of the version that the transaction read, {@link #BLIND} or
- *     {@link #CREATE}
+ * @param readTid the {@code startTid} of the version that the transaction read, {@link #BLIND},
+ *     {@link #CREATE} or {@link #toExplicit an explicit TID}
  * @param envelope the new bytes, or null to delete the object
  */
 public record Write(long oid, long readTid, byte @Nullable [] envelope) {
@@ -15,4 +15,12 @@ public record Write(long oid, long readTid, byte @Nullable [] envelope) {
 
   /** The OID must never have existed. */
   public static final long CREATE = -1;
+
+  /**
+   * Returns the {@code readTid} for a {@code startTid} that the application supplied, so that a
+   * mismatch says nothing about the cache. The mapping is its own inverse.
+   */
+  public static long toExplicit(long startTid) {
+    return CREATE - startTid;
+  }
 }

@@ -5,14 +5,13 @@ import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Message.Conflict;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Write;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * What a transaction asks the primary to validate and save.
  *
- * @param explicitOids objects whose read TID the application supplied, so that a mismatch says
- *     nothing about the cache
+ * @param commitIdObserver learns each commit ID before it is sent
  * @param cacheAdmission whether the written versions enter the cache
  */
 record CommitRequest(
@@ -20,12 +19,13 @@ record CommitRequest(
     List<Write> writes,
     long[] checkedOids,
     long[] checkedTids,
-    LongOpenHashSet explicitOids,
+    Consumer<CommitId> commitIdObserver,
     String label,
     long reservationId,
     boolean cacheAdmission) {
 
   Vote toVote(CommitId commitId, boolean finish) {
+    commitIdObserver.accept(commitId);
     return new Vote(
         commitId, point.tid(), writes, checkedOids, checkedTids, label, reservationId, finish);
   }
@@ -35,7 +35,7 @@ record CommitRequest(
     session.counters.conflicts.increment();
     for (int index = 0; conflict.cacheFault() && index < conflict.oids().length; index++) {
       long oid = conflict.oids()[index];
-      if (conflict.currentTids()[index] <= point.tid() && !explicitOids.contains(oid)) {
+      if (conflict.currentTids()[index] <= point.tid()) {
         session.reportCacheFault(point.generation(), oid);
         break;
       }

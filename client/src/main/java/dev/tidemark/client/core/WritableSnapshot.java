@@ -1,6 +1,7 @@
 package dev.tidemark.client.core;
 
 import dev.tidemark.client.ObjectVersion;
+import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message.Abort;
 import dev.tidemark.protocol.Version;
@@ -13,6 +14,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,7 @@ public final class WritableSnapshot extends Snapshot {
   private long writtenBytes;
   private boolean serializable;
   private String label = "";
+  private Consumer<CommitId> commitIdObserver = _ -> {};
   private long reservationId;
   private boolean voteStarted;
   private VoteOperation.@Nullable Grant grant;
@@ -100,6 +103,11 @@ public final class WritableSnapshot extends Snapshot {
               + Limits.MAX_LABEL_CHARS);
     }
     label = newLabel;
+  }
+
+  public void setCommitIdObserver(Consumer<CommitId> observer) {
+    checkWritable();
+    commitIdObserver = observer;
   }
 
   /** Names the reservation that this transaction's vote consumes. */
@@ -206,15 +214,11 @@ public final class WritableSnapshot extends Snapshot {
 
   private CommitRequest startVote() {
     checkWritable();
-    LongOpenHashSet explicitOids = new LongOpenHashSet(0);
     List<Write> sortedWrites = new ArrayList<>(writes.size());
     for (Write write : writes.values()) {
       long condition = mergeConditions(write.oid(), write.readTid(), checkedTids.get(write.oid()));
       sortedWrites.add(
-          new Write(
-              write.oid(),
-              resolveCondition(write.oid(), condition, explicitOids),
-              write.envelope()));
+          new Write(write.oid(), resolveCondition(write.oid(), condition), write.envelope()));
     }
     sortedWrites.sort(Comparator.comparingLong(Write::oid));
     long[] checkedOids = collectCheckedOids();
@@ -222,16 +226,14 @@ public final class WritableSnapshot extends Snapshot {
     long[] resolvedTids = new long[checkedOids.length];
     Arrays.setAll(
         resolvedTids,
-        index ->
-            resolveCondition(
-                checkedOids[index], checkedTids.get(checkedOids[index]), explicitOids));
+        index -> resolveCondition(checkedOids[index], checkedTids.get(checkedOids[index])));
     voteStarted = true;
     return new CommitRequest(
         point,
         sortedWrites,
         checkedOids,
         resolvedTids,
-        explicitOids,
+        commitIdObserver,
         label,
         reservationId,
         isAdmittedToCache());
@@ -249,12 +251,11 @@ public final class WritableSnapshot extends Snapshot {
   }
 
   /** Returns the TID to send; an object that was not read gives {@link Write#BLIND}. */
-  private long resolveCondition(long oid, long condition, LongOpenHashSet explicitOids) {
+  private long resolveCondition(long oid, long condition) {
     if (condition == AS_READ) {
       return readTids.getOrDefault(oid, Write.BLIND);
     }
-    explicitOids.add(oid);
-    return condition;
+    return condition == Write.CREATE ? condition : Write.toExplicit(condition);
   }
 
   /** Completes with the snapshot's TID once the client holds a lease (P5). */

@@ -64,8 +64,8 @@ final class VoteValidation {
 
   private void compareRead(long oid, long readTid, long currentTid) {
     boolean current;
-    if (readTid == Write.CREATE) {
-      current = currentTid == 0;
+    if (readTid <= Write.CREATE) {
+      current = currentTid == Write.toExplicit(readTid);
     } else if (readTid == Write.BLIND) {
       current = currentTid <= vote.snapshotTid();
     } else {

@@ -1,0 +1,97 @@
+package dev.tidemark.agent;
+
+import dev.tidemark.client.Change;
+import dev.tidemark.client.InvalidationListener;
+import dev.tidemark.client.TidemarkClient;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest commits, from which each worker learns what changed between two of its snapshots. One
+ * list serves all workers, so an idle one costs nothing. Thread-safe.
+ */
+final class RecentChanges implements InvalidationListener {
+  /** Past this many changes, dropping its objects costs a worker less than going through them. */
+  private static final int MAX_OIDS = 200_000;
+
+  /** A snapshot in one cache generation. TIDs of different generations are not comparable. */
+  record Snapshot(long generation, long tid) {}
+
+  private final Deque<Change> changes = new ArrayDeque<>();
+  private int oidCount;
+  private long generation;
+
+  /** The list is complete over {@code (floorTid, lastTid]}. */
+  private long floorTid;
+
+  private long lastTid;
+
+  /** Holds the monitor, so that no event is handled before the starting position is set. */
+  synchronized void follow(TidemarkClient client) {
+    generation = client.getCacheGeneration();
+    floorTid = client.addListener(this);
+    lastTid = floorTid;
+  }
+
+  /**
+   * Returns the commits after {@code from} up to {@code to}, or null if they are not all known.
+   * Waits for the listener, which runs just behind the watermark.
+   */
+  synchronized @Nullable List<Change> findChanges(Snapshot from, Snapshot to)
+      throws InterruptedException {
+    if (from.generation() != to.generation()) {
+      return null;
+    }
+    while (generation < to.generation() || (generation == to.generation() && lastTid < to.tid())) {
+      wait();
+    }
+    if (generation != to.generation() || from.tid() < floorTid) {
+      return null;
+    }
+    List<Change> found = new ArrayList<>();
+    for (Change change : changes.reversed()) {
+      if (change.tid() <= from.tid()) {
+        break;
+      }
+      if (change.tid() <= to.tid()) {
+        found.add(change);
+      }
+    }
+    return found;
+  }
+
+  @Override
+  public synchronized void onCommit(Change change) {
+    changes.add(change);
+    oidCount += change.oids().length;
+    while (oidCount > MAX_OIDS) {
+      Change dropped = changes.remove();
+      oidCount -= dropped.oids().length;
+      floorTid = Math.max(floorTid, dropped.tid());
+    }
+  }
+
+  @Override
+  public synchronized void onWatermark(long tid) {
+    lastTid = Math.max(lastTid, tid);
+    notifyAll();
+  }
+
+  @Override
+  public synchronized void onGap(long previousTid, long gapLastTid) {
+    onReset(generation, gapLastTid);
+  }
+
+  @Override
+  public synchronized void onReset(long cacheGeneration, long resetTid) {
+    changes.clear();
+    oidCount = 0;
+    generation = cacheGeneration;
+    floorTid = resetTid;
+    lastTid = resetTid;
+    notifyAll();
+  }
+}

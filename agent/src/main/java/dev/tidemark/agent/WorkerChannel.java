@@ -1,0 +1,90 @@
+package dev.tidemark.agent;
+
+import dev.tidemark.protocol.CommitId;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.SocketChannel;
+import java.nio.charset.StandardCharsets;
+
+/** The framing of one worker's socket, as docs/agent.md describes it. */
+final class WorkerChannel {
+  /** The first byte of a reply. The wire carries the ordinal: append only. */
+  enum Status {
+    OK,
+    CONFLICT,
+    UNAVAILABLE,
+    SNAPSHOT_TOO_OLD,
+    OUTCOME_UNKNOWN,
+    ERROR,
+    NEW_COMMIT_ID
+  }
+
+  private static final int COMMIT_ID_BYTES = 24;
+  private static final int HEADER_BYTES = Integer.BYTES + 1;
+
+  private final SocketChannel socket;
+  final DataInputStream in;
+
+  WorkerChannel(SocketChannel socket) {
+    this.socket = socket;
+    this.in =
+        new DataInputStream(new BufferedInputStream(Channels.newInputStream(socket), 32 << 10));
+  }
+
+  /** Reads a count or length, and refuses it before anything is allocated for it. */
+  int readCount(int limit) throws IOException {
+    int count = in.readInt();
+    if (count < 0 || count > limit) {
+      throw new ProtocolException("A count or length is " + count + "; the limit is " + limit);
+    }
+    return count;
+  }
+
+  byte[] readBytes(int limit) throws IOException {
+    byte[] bytes = new byte[readCount(limit)];
+    in.readFully(bytes);
+    return bytes;
+  }
+
+  long[] readLongs(int count) throws IOException {
+    long[] values = new long[count];
+    for (int index = 0; index < count; index++) {
+      values[index] = in.readLong();
+    }
+    return values;
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The protocol defines a status by its ordinal.
+  static ByteBuffer createReply(Status status, int bodyBytes) {
+    return ByteBuffer.allocate(HEADER_BYTES + bodyBytes)
+        .putInt(bodyBytes)
+        .put((byte) status.ordinal());
+  }
+
+  static ByteBuffer createReply(long value) {
+    return createReply(Status.OK, Long.BYTES).putLong(value);
+  }
+
+  static ByteBuffer createReply(Status status, CommitId commitId) {
+    return createReply(status, COMMIT_ID_BYTES)
+        .putLong(commitId.baseTid())
+        .putLong(commitId.clientId())
+        .putLong(commitId.sequence());
+  }
+
+  static ByteBuffer createReply(Status status, Exception failure) {
+    byte[] message = String.valueOf(failure.getMessage()).getBytes(StandardCharsets.UTF_8);
+    return createReply(status, message.length).put(message);
+  }
+
+  void send(ByteBuffer reply) throws IOException {
+    reply.flip();
+    while (reply.hasRemaining()) {
+      socket.write(reply);
+    }
+  }
+}
