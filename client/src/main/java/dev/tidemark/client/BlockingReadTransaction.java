@@ -46,7 +46,7 @@ class BlockingReadTransaction implements ReadTransaction {
         return reader.read(pinned.getStartTid(), Envelope.viewData(envelope));
       }
     }
-    Version version = fetch(oid)[0];
+    Version version = fetchAfterMiss(oid);
     ByteBuffer envelope = ByteBuffer.wrap(requireExisting(oid, version.envelope()));
     return reader.read(version.startTid(), Envelope.viewData(envelope.asReadOnlyBuffer()));
   }
@@ -71,7 +71,7 @@ class BlockingReadTransaction implements ReadTransaction {
   @Override
   public long getStartTid(long oid) {
     long startTid = snapshot.findCachedStartTid(oid);
-    return startTid != Snapshot.MISS ? startTid : fetch(oid)[0].startTid();
+    return startTid != Snapshot.MISS ? startTid : fetchAfterMiss(oid).startTid();
   }
 
   @Override
@@ -105,7 +105,15 @@ class BlockingReadTransaction implements ReadTransaction {
 
   private Version[] fetch(long... oids) {
     awaitLease();
-    CompletableFuture<Version[]> versions = snapshot.load(oids);
+    return await(snapshot.load(oids));
+  }
+
+  /** A lookup also misses without a lease; only then is it worth repeating. */
+  private Version fetchAfterMiss(long oid) {
+    return await(awaitLease() ? snapshot.load(oid) : snapshot.loadAfterMiss(oid))[0];
+  }
+
+  private Version[] await(CompletableFuture<Version[]> versions) {
     try {
       return Futures.await(versions);
     } catch (TidemarkException e) {

@@ -1,8 +1,16 @@
 package dev.tidemark.client;
 
+import dev.tidemark.client.cache.CacheLimits;
+import dev.tidemark.client.cache.ObjectCache;
+import dev.tidemark.client.cache.ObjectCaches;
+import dev.tidemark.client.core.ClientCore;
+import dev.tidemark.client.core.SessionOptions;
+import dev.tidemark.protocol.tls.TlsCredentials;
+import dev.tidemark.protocol.transport.Addresses;
+import dev.tidemark.protocol.transport.NettyTransport;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongConsumer;
@@ -10,29 +18,39 @@ import org.jspecify.annotations.Nullable;
 
 /** Configures a {@link TidemarkClient}. It needs the servers and a cache directory. */
 public final class TidemarkClientBuilder {
-  List<String> servers = List.of();
-  @Nullable Path cacheDirectory;
-  boolean inMemoryCache;
-  long cacheSizeBytes = 4L << 30;
-  String name = "pid-" + ProcessHandle.current().pid();
-  Isolation isolation = Isolation.SNAPSHOT;
-  Duration lease = Duration.ofSeconds(3);
-  Duration unavailableTimeout = Duration.ofSeconds(10);
-  Duration commitTimeout = Duration.ofSeconds(30);
-  Duration retryTimeout = Duration.ofSeconds(30);
-  boolean reservations = true;
-  boolean discoverServers = true;
-  LongConsumer watermarkObserver = _ -> {};
+  private static final Duration MIN_LEASE = Duration.ofMillis(100);
+  private static final Duration MAX_DURATION = Duration.ofDays(365);
+
+  private List<String> servers = List.of();
+  private @Nullable Path cacheDirectory;
+  private boolean inMemoryCache;
+  private long cacheSizeBytes = 4L << 30;
+  private String name = "pid-" + ProcessHandle.current().pid();
+  private Isolation isolation = Isolation.SNAPSHOT;
+  private Duration lease = Duration.ofSeconds(3);
+  private Duration unavailableTimeout = Duration.ofSeconds(10);
+  private Duration commitTimeout = Duration.ofSeconds(30);
+  private Duration retryTimeout = Duration.ofSeconds(30);
+  private boolean reservations = true;
+  private @Nullable Boolean discoverServers;
+  private @Nullable Integer cacheMaxEntryCount;
+  private @Nullable Path certificateDirectory;
+  private Duration checkpointInterval = Duration.ofMinutes(1);
+  private Duration auditInterval = Duration.ofSeconds(30);
+  private LongConsumer watermarkObserver = _ -> {};
 
   TidemarkClientBuilder() {}
 
   /** Sets the servers' addresses, as comma-separated {@code host:port}. */
   public TidemarkClientBuilder servers(String addresses) {
-    servers = Arrays.stream(addresses.split(",")).map(String::strip).toList();
+    servers = Addresses.parseList(addresses);
     return this;
   }
 
-  /** Sets whether the client also uses members that {@link #servers} omits. Default: true. */
+  /**
+   * Sets whether the client also uses members that {@link #servers} omits. Default: only if it
+   * names several, so that a single address pins the client to one server.
+   */
   public TidemarkClientBuilder discoverServers(boolean enabled) {
     discoverServers = enabled;
     return this;
@@ -58,6 +76,33 @@ public final class TidemarkClientBuilder {
     return this;
   }
 
+  /** Sets the most versions in the cache's index. Default: one for each 512 bytes of capacity. */
+  public TidemarkClientBuilder cacheMaxEntryCount(int entryCount) {
+    cacheMaxEntryCount = entryCount;
+    return this;
+  }
+
+  /**
+   * Sets how often the disk cache stores its index. A crash loses the later entries. Default: 1
+   * min.
+   */
+  public TidemarkClientBuilder cacheCheckpointInterval(Duration interval) {
+    checkpointInterval = checkRange("cacheCheckpointInterval", interval, Duration.ofMillis(10));
+    return this;
+  }
+
+  /** Sets how often a server checks a small sample of the cache. Default: 30 s. */
+  public TidemarkClientBuilder cacheAuditInterval(Duration interval) {
+    auditInterval = checkRange("cacheAuditInterval", interval, Duration.ofMillis(10));
+    return this;
+  }
+
+  /** Connects with mutual TLS, using the certificates in {@code directory}. */
+  public TidemarkClientBuilder certificates(Path directory) {
+    certificateDirectory = directory;
+    return this;
+  }
+
   /** Sets the name under which the servers list this client. */
   public TidemarkClientBuilder name(String clientName) {
     name = clientName;
@@ -72,25 +117,25 @@ public final class TidemarkClientBuilder {
 
   /** Sets how stale a new snapshot can be behind a silent partition. Default: 3 s. */
   public TidemarkClientBuilder lease(Duration duration) {
-    lease = duration;
+    lease = checkRange("lease", duration, MIN_LEASE);
     return this;
   }
 
   /** Sets how long a call waits for a server. Default: 10 s. */
   public TidemarkClientBuilder unavailableTimeout(Duration timeout) {
-    unavailableTimeout = timeout;
+    unavailableTimeout = checkRange("unavailableTimeout", timeout, Duration.ofMillis(1));
     return this;
   }
 
   /** Sets how long a commit waits for its outcome. Default: 30 s. */
   public TidemarkClientBuilder commitTimeout(Duration timeout) {
-    commitTimeout = timeout;
+    commitTimeout = checkRange("commitTimeout", timeout, Duration.ofMillis(1));
     return this;
   }
 
   /** Sets how long {@code run} and {@code read} start new attempts. Default: 30 s. */
   public TidemarkClientBuilder retryTimeout(Duration timeout) {
-    retryTimeout = timeout;
+    retryTimeout = checkRange("retryTimeout", timeout, Duration.ZERO);
     return this;
   }
 
@@ -115,7 +160,72 @@ public final class TidemarkClientBuilder {
    * @throws UnavailableException if no server does so within {@code unavailableTimeout}
    */
   public TidemarkClient connect() {
-    Objects.checkIndex(0, servers.size());
-    throw new UnsupportedOperationException("This build contains only the client's interfaces");
+    if (servers.isEmpty()) {
+      throw new IllegalStateException("Call servers(\"host:port,...\") before connect()");
+    }
+    SessionOptions sessionOptions =
+        new SessionOptions(
+            name,
+            servers,
+            Objects.requireNonNullElse(discoverServers, servers.size() > 1),
+            lease,
+            unavailableTimeout,
+            commitTimeout,
+            checkpointInterval,
+            auditInterval);
+    TlsCredentials credentials =
+        certificateDirectory == null ? null : TlsCredentials.load(certificateDirectory);
+    ObjectCache cache = openCache();
+    NettyTransport transport = SharedTransport.acquire();
+    Listeners listeners = new Listeners(watermarkObserver);
+    ClientCore core =
+        new ClientCore(
+            sessionOptions,
+            transport.getNextScheduler(),
+            transport.createConnector(credentials),
+            new SecureRandom(),
+            cache,
+            listeners);
+    BlockingClient client =
+        new BlockingClient(
+            core,
+            new BlockingClient.Options(isolation, retryTimeout, reservations),
+            listeners,
+            () -> {
+              try (cache) {
+                SharedTransport.release();
+              }
+            });
+    try {
+      Futures.await(core.chooseSnapshot());
+      return client;
+    } catch (RuntimeException e) {
+      client.close();
+      throw e;
+    }
+  }
+
+  private ObjectCache openCache() {
+    CacheLimits limits = CacheLimits.ofCapacity(cacheSizeBytes);
+    if (cacheMaxEntryCount != null) {
+      limits = limits.withMaxEntryCount(cacheMaxEntryCount);
+    }
+    if (inMemoryCache) {
+      return ObjectCaches.openInMemory(limits);
+    }
+    if (cacheDirectory == null) {
+      throw new IllegalStateException(
+          "Call cacheDirectory(path) or inMemoryCache() before connect()");
+    }
+    return ObjectCaches.openInDirectory(cacheDirectory, limits);
+  }
+
+  private static Duration checkRange(String setting, Duration value, Duration minimum) {
+    if (value.compareTo(minimum) < 0 || value.compareTo(MAX_DURATION) > 0) {
+      throw new IllegalArgumentException(
+          "%s is %s; it must be from %d ms to %d days"
+              .formatted(setting, value, minimum.toMillis(), MAX_DURATION.toDays()));
+    }
+    return value;
   }
 }

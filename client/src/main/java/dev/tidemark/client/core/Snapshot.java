@@ -100,15 +100,25 @@ public sealed class Snapshot permits WritableSnapshot {
    * lease it waits for one and bypasses the cache. The caller does not modify {@code oids}
    * afterwards.
    */
-  @SuppressWarnings("NullAway") // No element of versions is null when missCount is 0.
   public final CompletableFuture<Version[]> load(long... oids) {
+    return load(oids, true);
+  }
+
+  /** Like {@link #load}, after a lookup has missed. A second one would count as another access. */
+  public final CompletableFuture<Version[]> loadAfterMiss(long oid) {
+    return load(new long[] {oid}, false);
+  }
+
+  @SuppressWarnings("NullAway") // No element of versions is null when missCount is 0.
+  private CompletableFuture<Version[]> load(long[] oids, boolean lookUp) {
     boolean serving = isServing();
     @Nullable Version[] versions = new Version[oids.length];
     int missCount = 0;
     for (int index = 0; index < oids.length; index++) {
       long oid = checkOid(oids[index]);
       Write write = findOwnWrite(oid);
-      Version cached = serving && write == null ? session.cache.get(oid, point.tid()) : null;
+      Version cached =
+          lookUp && serving && write == null ? session.cache.get(oid, point.tid()) : null;
       if (write != null) {
         versions[index] =
             new Version(oid, ObjectVersion.UNCOMMITTED, Version.OPEN, write.envelope());

@@ -2,6 +2,7 @@ package dev.tidemark.client.core;
 
 import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message.Abort;
 import dev.tidemark.protocol.Version;
@@ -9,6 +10,7 @@ import dev.tidemark.protocol.Write;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -294,6 +296,6 @@ public final class WritableSnapshot extends Snapshot {
   }
 
   private static int getSize(byte @Nullable [] envelope) {
-    return envelope == null ? 0 : envelope.length;
+    return envelope == null ? 0 : Envelope.viewData(ByteBuffer.wrap(envelope)).remaining();
   }
 }

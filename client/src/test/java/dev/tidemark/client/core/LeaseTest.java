@@ -1,0 +1,110 @@
+package dev.tidemark.client.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.protocol.Message.KeepAlive;
+import dev.tidemark.protocol.Message.Pong;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** The lease, pings and the choice of snapshots (P5, P6). */
+class LeaseTest extends ScriptedSession {
+  @Test
+  void pausedClientRefusesHitsBeforeAnyTimerHasRun() {
+    cacheVersion(X, 5);
+    Snapshot open = begin();
+    scheduler.pause(LEASE);
+
+    assertThat(open.findCachedStartTid(X)).isEqualTo(Snapshot.MISS);
+    assertThat(open.pinCached(X)).isNull();
+    assertThat(open.load(X)).isNotDone();
+    assertThat(core.chooseSnapshot()).isNotDone();
+  }
+
+  @Test
+  void bufferedPongDoesNotReviveAPausedClient() {
+    scheduler.advance(Duration.ofMillis(600));
+    Pong buffered = new Pong(server.getLastPing().sendNanos());
+    ScriptedConnection first = server;
+    scheduler.pause(Duration.ofMinutes(1));
+    server.push(buffered);
+    CompletableFuture<SnapshotPoint> begin = core.chooseSnapshot();
+    invalidate(20, X);
+    assertThat(begin).isNotDone();
+    server.answerLastPing();
+
+    assertThat(getResult(begin).tid()).isEqualTo(20);
+    assertThat(first.isClosed()).isFalse();
+  }
+
+  @Test
+  void silentServerIsLeftForAnotherWellBeforeTheLeaseEnds() {
+    ScriptedConnection first = server;
+    scheduler.advance(Duration.ofMillis(1300));
+
+    assertThat(first.isClosed()).isTrue();
+    assertThat(server.getRemoteAddress()).isNotEqualTo(first.getRemoteAddress());
+    assertThat(getStatistics().serving()).isFalse();
+  }
+
+  @Test
+  void keepAlivesHoldTheConnectionThroughAnElectionButNotForever() {
+    ScriptedConnection first = server;
+    for (int count = 0; count < 6; count++) {
+      assertThat(first.isClosed()).isFalse();
+      first.push(new KeepAlive());
+      scheduler.advance(Duration.ofMillis(500));
+    }
+
+    assertThat(first.isClosed()).isTrue();
+  }
+
+  @Test
+  void clientThatIsBehindStaysConnectedButRefusesReads() {
+    for (long tid = 11; tid < 30; tid++) {
+      invalidate(tid, Y);
+      scheduler.advance(Duration.ofMillis(500));
+    }
+
+    assertThat(connections).hasSize(1);
+    assertThat(core.chooseSnapshot()).isNotDone();
+  }
+
+  @Test
+  void latestSnapshotWaitsForAPingSentAfterTheCall() {
+    scheduler.advance(Duration.ofMillis(500));
+    Pong earlier = new Pong(server.getLastPing().sendNanos());
+    CompletableFuture<SnapshotPoint> latest = core.chooseLatestSnapshot();
+    assertThat(server.getLastPing().urgent()).isTrue();
+    server.push(earlier);
+    invalidate(20, X);
+    assertThat(latest).isNotDone();
+    server.answerLastPing();
+
+    assertThat(getResult(latest).tid()).isEqualTo(20);
+  }
+
+  @Test
+  void snapshotAboveTheDatabasesLastTidIsRefused() {
+    CompletableFuture<SnapshotPoint> reachable = core.chooseSnapshotAtLeast(20);
+    CompletableFuture<SnapshotPoint> future = core.chooseSnapshotAtLeast(21);
+    invalidate(20, X);
+    server.answerLastPing();
+
+    assertThat(getResult(reachable).tid()).isEqualTo(20);
+    assertThat(getFailure(future)).isInstanceOf(IllegalArgumentException.class);
+  }
+
+  @Test
+  void pingsReportTheOldestOpenSnapshot() {
+    Snapshot old = begin();
+    invalidate(20, X);
+    idle(Duration.ofSeconds(1));
+    assertThat(server.getLastPing().oldestSnapshotTid()).isEqualTo(START_TID);
+    old.close();
+    idle(Duration.ofSeconds(1));
+
+    assertThat(server.getLastPing().oldestSnapshotTid()).isEqualTo(20);
+  }
+}

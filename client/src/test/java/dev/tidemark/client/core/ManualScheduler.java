@@ -1,0 +1,50 @@
+package dev.tidemark.client.core;
+
+import dev.tidemark.protocol.transport.Scheduler;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+
+/** A scheduler that runs only when the test steps it, on a clock that the test moves. */
+final class ManualScheduler implements Scheduler {
+  private record Task(long dueNanos, long order, Runnable action) {}
+
+  private final PriorityQueue<Task> tasks =
+      new PriorityQueue<>(Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::order));
+  private long nowNanos = 1_000_000_000;
+  private long taskCount;
+
+  @Override
+  public long getNanos() {
+    return nowNanos;
+  }
+
+  @Override
+  public void execute(Runnable action) {
+    schedule(0, action);
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable action) {
+    tasks.add(new Task(nowNanos + delayNanos, taskCount++, action));
+  }
+
+  void runDueTasks() {
+    advance(Duration.ZERO);
+  }
+
+  void advance(Duration duration) {
+    long endNanos = nowNanos + duration.toNanos();
+    while (!tasks.isEmpty() && tasks.element().dueNanos() <= endNanos) {
+      Task task = tasks.remove();
+      nowNanos = Math.max(nowNanos, task.dueNanos());
+      task.action().run();
+    }
+    nowNanos = endNanos;
+  }
+
+  /** Moves the clock without running anything, as a stopped process experiences it. */
+  void pause(Duration duration) {
+    nowNanos += duration.toNanos();
+  }
+}

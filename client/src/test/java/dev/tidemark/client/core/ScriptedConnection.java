@@ -1,0 +1,132 @@
+package dev.tidemark.client.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.Message.Ping;
+import dev.tidemark.protocol.Message.Pong;
+import dev.tidemark.protocol.transport.Connection;
+import dev.tidemark.protocol.transport.ConnectionHandler;
+import dev.tidemark.protocol.transport.Role;
+import dev.tidemark.protocol.transport.Scheduler;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
+/** The server's end of a connection, played by the test. */
+final class ScriptedConnection implements Connection {
+  record Request<M extends Message>(long id, M message) {}
+
+  private final String address;
+  private final ManualScheduler scheduler;
+  private final ConnectionHandler handler;
+  private final List<Request<Message>> unflushed = new ArrayList<>();
+  private final Deque<Request<Message>> received = new ArrayDeque<>();
+  private Ping lastPing;
+  private boolean closed;
+
+  ScriptedConnection(String address, ManualScheduler scheduler, ConnectionHandler handler) {
+    this.address = address;
+    this.scheduler = scheduler;
+    this.handler = handler;
+  }
+
+  /** Returns the client's next message other than a ping, which must be of the given type. */
+  <M extends Message> Request<M> expect(Class<M> type) {
+    scheduler.runDueTasks();
+    assertThat(received).as("messages from the client").isNotEmpty();
+    Request<Message> request = received.remove();
+    assertThat(request.message()).isInstanceOf(type);
+    return new Request<>(request.id(), type.cast(request.message()));
+  }
+
+  void expectNothing() {
+    scheduler.runDueTasks();
+    assertThat(received).as("messages from the client").isEmpty();
+  }
+
+  boolean hasRequest() {
+    return !received.isEmpty();
+  }
+
+  Ping getLastPing() {
+    scheduler.runDueTasks();
+    return lastPing;
+  }
+
+  void answerLastPing() {
+    push(new Pong(getLastPing().sendNanos()));
+  }
+
+  void push(Message message) {
+    deliver(0, message);
+  }
+
+  void reply(Request<?> request, Message message) {
+    deliver(request.id(), message);
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** Delivers even after a close, so that the client's own guard is what discards the message. */
+  private void deliver(long requestId, Message message) {
+    handler.onMessage(requestId, message);
+    handler.onReadComplete();
+    scheduler.runDueTasks();
+  }
+
+  @Override
+  public Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  @Override
+  public String getRemoteAddress() {
+    return address;
+  }
+
+  @Override
+  public Role getRemoteRole() {
+    return Role.SERVER;
+  }
+
+  @Override
+  public void send(long requestId, Message message) {
+    if (!closed) {
+      unflushed.add(new Request<>(requestId, message));
+    }
+  }
+
+  @Override
+  public void flush() {
+    for (Request<Message> request : unflushed) {
+      if (request.message() instanceof Ping ping) {
+        lastPing = ping;
+      } else {
+        received.add(request);
+      }
+    }
+    unflushed.clear();
+  }
+
+  @Override
+  public boolean isWritable() {
+    return true;
+  }
+
+  @Override
+  public void setReading(boolean reading) {
+    throw new AssertionError("The client never stops reading");
+  }
+
+  @Override
+  public void close() {
+    if (!closed) {
+      closed = true;
+      scheduler.execute(() -> handler.onClosed("closed"));
+    }
+  }
+}

@@ -1,0 +1,210 @@
+package dev.tidemark.client.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.client.ClientStatistics;
+import dev.tidemark.client.cache.CacheLimits;
+import dev.tidemark.client.cache.ObjectCache;
+import dev.tidemark.client.cache.ObjectCaches;
+import dev.tidemark.client.core.ScriptedConnection.Request;
+import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.HistoryPosition;
+import dev.tidemark.protocol.InvalidationRecords;
+import dev.tidemark.protocol.Message.ChangeSummary;
+import dev.tidemark.protocol.Message.Hello;
+import dev.tidemark.protocol.Message.Invalidations;
+import dev.tidemark.protocol.Message.Load;
+import dev.tidemark.protocol.Message.Loaded;
+import dev.tidemark.protocol.Message.Verdict;
+import dev.tidemark.protocol.Message.Welcome;
+import dev.tidemark.protocol.Version;
+import dev.tidemark.protocol.transport.Connector;
+import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.roaringbitmap.longlong.Roaring64NavigableMap;
+
+/**
+ * The real core and cache against a server that each test plays message by message. The client
+ * starts out serving at TID 10. A version's bytes are the text {@code oid@startTid}.
+ */
+abstract class ScriptedSession {
+  static final long X = 1;
+  static final long Y = 2;
+  static final long START_TID = 10;
+  static final UUID DATABASE = new UUID(1, 1);
+  static final UUID EPOCH = new UUID(2, 2);
+  static final Duration LEASE = Duration.ofSeconds(3);
+  static final Duration UNAVAILABLE_TIMEOUT = Duration.ofSeconds(10);
+  static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(30);
+  static final Duration AUDIT_INTERVAL = Duration.ofMinutes(10);
+
+  final ManualScheduler scheduler = new ManualScheduler();
+  final List<ScriptedConnection> connections = new ArrayList<>();
+  final List<String> observedEvents = new ArrayList<>();
+  Runnable onWatermarkPublished = () -> {};
+  ObjectCache cache;
+  ClientCore core;
+
+  /** The most recent connection. */
+  ScriptedConnection server;
+
+  @BeforeEach
+  void connectClient() {
+    startClient(ObjectCaches.open(null, CacheLimits.ofCapacity(1 << 20), scheduler, new Random(1)));
+    server.expect(Hello.class);
+    welcome(Verdict.RESET, START_TID);
+    server.answerLastPing();
+    observedEvents.clear();
+  }
+
+  @AfterEach
+  void closeClient() {
+    var _ = core.close();
+    scheduler.runDueTasks();
+    cache.close();
+  }
+
+  void startClient(ObjectCache clientCache) {
+    cache = clientCache;
+    SessionOptions options =
+        new SessionOptions(
+            "test",
+            List.of("a:1", "b:1"),
+            true,
+            LEASE,
+            UNAVAILABLE_TIMEOUT,
+            COMMIT_TIMEOUT,
+            Duration.ofHours(8),
+            AUDIT_INTERVAL);
+    Connector connector =
+        (address, _, handler) -> {
+          server = new ScriptedConnection(address, scheduler, handler);
+          connections.add(server);
+          return server;
+        };
+    SessionObserver observer =
+        new SessionObserver() {
+          @Override
+          public void onInvalidations(Invalidations batch) {
+            onWatermarkPublished.run();
+          }
+
+          @Override
+          public void onReset(long cacheGeneration, long lastTid) {
+            observedEvents.add("reset to " + lastTid);
+          }
+        };
+    core = new ClientCore(options, scheduler, connector, new Random(1), cache, observer);
+    scheduler.runDueTasks();
+  }
+
+  void welcome(Verdict verdict, long tid) {
+    server.push(new Welcome(verdict, new HistoryPosition(DATABASE, EPOCH, tid), List.of()));
+  }
+
+  /** Breaks the connection, and returns the next one's hello. */
+  Hello breakConnection() {
+    ScriptedConnection broken = server;
+    broken.close();
+    while (server.equals(broken)) {
+      scheduler.advance(Duration.ofMillis(1));
+    }
+    return server.expect(Hello.class).message();
+  }
+
+  /** Breaks the connection and verifies the next one without any missed commit. */
+  void reconnect() {
+    welcome(Verdict.RESUME, breakConnection().position().tid());
+    server.answerLastPing();
+  }
+
+  /** Lets time pass while the server answers pings and nothing else. */
+  void idle(Duration duration) {
+    Duration step = Duration.ofMillis(500);
+    for (long count = duration.dividedBy(step); count > 0; count--) {
+      scheduler.advance(step);
+      server.answerLastPing();
+    }
+  }
+
+  void invalidate(long tid, long... oids) {
+    server.push(
+        new Invalidations(core.getWatermark(), tid, InvalidationRecords.encodeCommit(tid, oids)));
+  }
+
+  void summarize(long lastTid, boolean last, long... oids) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    Roaring64NavigableMap.bitmapOf(oids).serializePortable(new DataOutputStream(bytes));
+    server.push(new ChangeSummary(core.getWatermark(), lastTid, EPOCH, bytes.toByteArray(), last));
+  }
+
+  WritableSnapshot begin() {
+    return core.openTransaction(getResult(core.chooseSnapshot()));
+  }
+
+  /** Makes the client load and cache the open version {@code oid@startTid}. */
+  void cacheVersion(long oid, long startTid) {
+    expectMiss(begin(), oid, startTid);
+  }
+
+  /** Asserts that a read of {@code oid} asks the server, and answers with an open version. */
+  void expectMiss(Snapshot snapshot, long oid, long startTid) {
+    CompletableFuture<Version[]> load = snapshot.load(oid);
+    Request<Load> request = server.expect(Load.class);
+    assertThat(request.message().snapshotTid()).isEqualTo(snapshot.getTid());
+    assertThat(request.message().oids()).containsExactly(oid);
+    replyOpen(request, oid, startTid);
+    assertLoaded(load, oid, startTid);
+  }
+
+  void expectHit(Snapshot snapshot, long oid, long startTid) {
+    CompletableFuture<Version[]> load = snapshot.load(oid);
+    server.expectNothing();
+    assertLoaded(load, oid, startTid);
+  }
+
+  void replyOpen(Request<Load> request, long oid, long startTid) {
+    replyRange(request, oid, startTid, Version.OPEN);
+  }
+
+  void replyRange(Request<Load> request, long oid, long startTid, long endTid) {
+    server.reply(
+        request,
+        new Loaded(List.of(new Version(oid, startTid, endTid, encodeVersion(oid, startTid)))));
+  }
+
+  void assertLoaded(CompletableFuture<Version[]> load, long oid, long startTid) {
+    Version version = getResult(load)[0];
+    assertThat(version.startTid()).isEqualTo(startTid);
+    assertThat(version.envelope()).isEqualTo(encodeVersion(oid, startTid));
+  }
+
+  <T> T getResult(CompletableFuture<T> future) {
+    scheduler.runDueTasks();
+    return future.resultNow();
+  }
+
+  Throwable getFailure(CompletableFuture<?> future) {
+    scheduler.runDueTasks();
+    return future.exceptionNow();
+  }
+
+  ClientStatistics getStatistics() {
+    return core.getStatistics(Instant.EPOCH);
+  }
+
+  static byte[] encodeVersion(long oid, long startTid) {
+    return Envelope.encode((oid + "@" + startTid).getBytes(StandardCharsets.UTF_8), new long[0]);
+  }
+}
