@@ -109,6 +109,20 @@ public final class LogCluster implements AutoCloseable {
       leader = null;
     }
 
+    public State getCheckpoint() {
+      return checkpoint;
+    }
+
+    /** Replaces the durable state of a stopped server. */
+    public void setCheckpoint(State state) {
+      checkpoint = state;
+    }
+
+    /** Returns the term that this server leads, or -1. */
+    public long getLedTerm() {
+      return ledTerm;
+    }
+
     public LogPosition writeCheckpoint() {
       checkpoint = getState();
       getLog().onCheckpoint(checkpoint.position());

@@ -1,0 +1,251 @@
+package dev.tidemark.replication.microraft;
+
+import static dev.tidemark.replication.LogCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.tidemark.replication.LogCluster;
+import dev.tidemark.replication.LogCluster.Node;
+import dev.tidemark.replication.LogCluster.State;
+import dev.tidemark.replication.LogPosition;
+import dev.tidemark.replication.LogSettings;
+import dev.tidemark.replication.ReplicatedLog;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A {@link LogCluster} of real logs whose disks, markers and connections a test can break. */
+final class FaultyCluster implements AutoCloseable {
+  static final Duration ELECTION_TIMEOUT = Duration.ofMillis(250);
+
+  /** A copy of a stopped server's disk. */
+  record Backup(Map<Path, byte[]> files, State checkpoint) {}
+
+  static final Backup EMPTY_DISK = new Backup(Map.of(), new State(LogPosition.START, List.of()));
+
+  private final Map<Integer, PeerProxy> proxies = new HashMap<>();
+  private final Map<Integer, LogSettings> settingsById = new HashMap<>();
+  private final LogCluster cluster;
+  private final List<Node> nodes;
+  private volatile Set<Integer> cutOffIds = Set.of();
+  private long nextValue;
+
+  /** The longest sequence of values that any server has applied. */
+  private List<Long> appliedValues = List.of();
+
+  FaultyCluster(Path directory, int voterCount) {
+    cluster = new LogCluster(directory, voterCount, this::openLog);
+    nodes = new ArrayList<>(IntStream.range(0, voterCount).mapToObj(cluster::getNode).toList());
+  }
+
+  private ReplicatedLog openLog(LogSettings given) {
+    int id = given.memberId();
+    try {
+      if (!proxies.containsKey(id)) {
+        proxies.put(id, new PeerProxy(given.listenAddress(), sender -> isCutOff(sender, id)));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    settingsById.put(
+        id,
+        new LogSettings(
+            given.directory(),
+            given.databaseId(),
+            id,
+            given.initialMembers(),
+            proxies.get(id).getTarget(),
+            ELECTION_TIMEOUT,
+            given.retainedBytes(),
+            given.bootstrap(),
+            null));
+    return new MicroRaftLog(settingsById.get(id));
+  }
+
+  private boolean isCutOff(int firstId, int secondId) {
+    Set<Integer> ids = cutOffIds;
+    return ids.contains(firstId) != ids.contains(secondId);
+  }
+
+  /** Separates the given servers from the others; without any, heals the network. */
+  void partition(List<Node> side) {
+    cutOffIds = Set.copyOf(side.stream().map(node -> node.getMember().id()).toList());
+  }
+
+  List<Node> getNodes() {
+    return nodes;
+  }
+
+  List<Node> getRunningNodes() {
+    return cluster.getRunningNodes();
+  }
+
+  LogSettings getSettings(Node node) {
+    return settingsById.get(node.getMember().id());
+  }
+
+  Node addNode(boolean voter) {
+    nodes.add(cluster.addNode(voter));
+    nodes.getLast().start(false);
+    return nodes.getLast();
+  }
+
+  Node waitForLeader() {
+    return cluster.waitForLeader().node();
+  }
+
+  /** Returns the running servers, the leader first. */
+  List<Node> getNodesByRole() {
+    Node leader = waitForLeader();
+    return getRunningNodes().stream()
+        .sorted(Comparator.comparing(node -> !node.equals(leader)))
+        .toList();
+  }
+
+  void stop(Node node) {
+    node.stop();
+    checkAppliedValues(node);
+  }
+
+  /** Clears the stopped server's marker, as a reboot does. */
+  void clearMarker(Node node) throws IOException {
+    LogSettings settings = getSettings(node);
+    Files.deleteIfExists(
+        MicroRaftLog.getDefaultMarkerDirectory()
+            .resolve(settings.databaseId() + "-" + settings.memberId() + ".marker"));
+  }
+
+  Backup takeBackup(Node node) throws IOException {
+    Map<Path, byte[]> files = new HashMap<>();
+    for (Path file : listFiles(node)) {
+      files.put(file, Files.readAllBytes(file));
+    }
+    return new Backup(files, node.getCheckpoint());
+  }
+
+  void restoreBackup(Node node, Backup backup) throws IOException {
+    for (Path file : listFiles(node)) {
+      Files.delete(file);
+    }
+    for (Map.Entry<Path, byte[]> file : backup.files().entrySet()) {
+      Files.write(file.getKey(), file.getValue());
+    }
+    node.setCheckpoint(backup.checkpoint());
+  }
+
+  /** Changes one byte of the stored entry with {@code value}. */
+  void damageEntry(Node node, long value) throws IOException {
+    String pattern = new String(createEntry(value, 16), StandardCharsets.ISO_8859_1);
+    int count = 0;
+    for (Path file : listFiles(node)) {
+      byte[] content = Files.readAllBytes(file);
+      int offset = new String(content, StandardCharsets.ISO_8859_1).indexOf(pattern);
+      if (offset >= 0) {
+        content[offset] ^= 1;
+        Files.write(file, content);
+        count++;
+      }
+    }
+    assertThat(count).as("files with the entry").isPositive();
+  }
+
+  private static List<Path> listFiles(Node node) throws IOException {
+    try (Stream<Path> files = Files.list(node.getDirectory())) {
+      return files.toList();
+    }
+  }
+
+  private static byte[] createEntry(long value, int entryBytes) {
+    return ByteBuffer.allocate(entryBytes).putLong(value).putLong(0x0123456789abcdefL).array();
+  }
+
+  /** Proposes a new value on every server that believes it leads. */
+  void propose(int entryBytes) {
+    for (Node node : getRunningNodes()) {
+      long term = node.getLedTerm();
+      if (term >= 0) {
+        node.getLog().append(term, createEntry(nextValue++, entryBytes));
+      }
+    }
+  }
+
+  /** Commits at least {@code count} new values, one after the other, and returns the last. */
+  long commit(int count, int entryBytes) {
+    for (int i = 0; i < count; i++) {
+      long firstValue = nextValue;
+      Map<Node, Long> proposedTerms = new HashMap<>();
+      waitUntil(
+          "a new value is committed",
+          () -> {
+            for (Node node : getRunningNodes()) {
+              long term = node.getLedTerm();
+              if (term >= 0 && !Long.valueOf(term).equals(proposedTerms.put(node, term))) {
+                node.getLog().append(term, createEntry(nextValue++, entryBytes));
+              }
+              checkAppliedValues(node);
+            }
+            return !appliedValues.isEmpty() && appliedValues.getLast() >= firstValue;
+          });
+    }
+    return appliedValues.getLast();
+  }
+
+  long commit() {
+    return commit(3, 16);
+  }
+
+  /** Fails if the server has applied anything that differs from what another has applied. */
+  void checkAppliedValues(Node node) {
+    List<Long> values = node.getState().values();
+    int commonCount = Math.min(values.size(), appliedValues.size());
+    assertThat(values.subList(0, commonCount)).isEqualTo(appliedValues.subList(0, commonCount));
+    appliedValues = values.size() > commonCount ? values : appliedValues;
+  }
+
+  /** Waits until every running server is verified and has every value applied so far. */
+  void waitUntilCaughtUp() {
+    int expectedCount = appliedValues.size();
+    for (Node node : getRunningNodes()) {
+      waitUntil(
+          node.getMember() + " is verified and has applied " + expectedCount + " values",
+          () -> node.getLog().isVerified() && node.getState().values().size() >= expectedCount);
+      checkAppliedValues(node);
+    }
+  }
+
+  int getAppliedCount() {
+    return appliedValues.size();
+  }
+
+  void assertNoLeaderIsElected() {
+    await()
+        .pollInterval(Duration.ofMillis(5))
+        .during(ELECTION_TIMEOUT.multipliedBy(4))
+        .failFast(() -> getRunningNodes().stream().anyMatch(node -> node.getLedTerm() >= 0))
+        .until(() -> cluster.getFailures().isEmpty());
+  }
+
+  @Override
+  public void close() throws IOException {
+    cluster.close();
+    for (PeerProxy proxy : proxies.values()) {
+      proxy.close();
+    }
+    for (Node node : nodes) {
+      clearMarker(node);
+    }
+    assertThat(cluster.getFailures()).isEmpty();
+  }
+}

@@ -1,0 +1,88 @@
+package dev.tidemark.replication.microraft;
+
+import static dev.tidemark.replication.microraft.peer.PeerMessage.VERIFIED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.replication.microraft.peer.PeerMessage.Admission;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class RejoinGateTest {
+  private static final Set<Integer> THREE_VOTERS = Set.of(0, 1, 2);
+  private static final Set<Integer> FIVE_VOTERS = Set.of(0, 1, 2, 3, 4);
+  private static final long NEXT_INDEX = 10;
+
+  @Test
+  void releasesVotesOnlyWithVerifiedMajority() {
+    RejoinGate gate = new RejoinGate(0, VERIFIED);
+    gate.onPreVoteGranted(1, 71, FIVE_VOTERS);
+    gate.startCandidacy();
+    assertThat(gate.onVoteGranted(1, 71, FIVE_VOTERS, NEXT_INDEX)).isEmpty();
+    assertThat(gate.onVoteGranted(2, VERIFIED, FIVE_VOTERS, NEXT_INDEX)).isEmpty();
+    assertThat(gate.onVoteGranted(9, VERIFIED, FIVE_VOTERS, NEXT_INDEX)).isEmpty();
+    assertThat(gate.onVoteGranted(3, VERIFIED, FIVE_VOTERS, NEXT_INDEX)).contains(2, 3);
+    assertThat(gate.isExempt(1)).isFalse();
+  }
+
+  @Test
+  void unverifiedCandidateNeedsEveryVoter() {
+    RejoinGate gate = new RejoinGate(0, 70);
+    gate.startCandidacy();
+    for (int id = 1; id <= 3; id++) {
+      assertThat(gate.onVoteGranted(id, VERIFIED, FIVE_VOTERS, NEXT_INDEX)).isEmpty();
+    }
+    assertThat(gate.isVerified()).isFalse();
+    assertThat(gate.onVoteGranted(4, VERIFIED, FIVE_VOTERS, NEXT_INDEX)).hasSize(4);
+    assertThat(gate.isVerified()).isTrue();
+  }
+
+  @Test
+  void ignoresVoterThatRestartedDuringCandidacy() {
+    RejoinGate gate = startCandidacyWithUnverifiedVoters();
+    assertThat(gate.onVoteGranted(1, 71, THREE_VOTERS, NEXT_INDEX)).isEmpty();
+    assertThat(gate.onVoteGranted(2, 99, THREE_VOTERS, NEXT_INDEX)).isEmpty();
+  }
+
+  @Test
+  void bindsExemptionToTheNonceThatVoted() {
+    RejoinGate gate = startCandidacyWithUnverifiedVoters();
+    gate.onVoteGranted(1, 71, THREE_VOTERS, NEXT_INDEX);
+    assertThat(gate.onVoteGranted(2, 72, THREE_VOTERS, NEXT_INDEX)).containsOnly(1, 2);
+    assertThat(gate.onFollowerReply(1, 71, 11)).isFalse();
+    assertThat(gate.getAdmission(1, 0)).isEqualTo(new Admission(71, NEXT_INDEX));
+
+    assertThat(gate.onFollowerReply(2, 99, 11)).isTrue();
+    assertThat(gate.getAdmission(2, 10)).isEqualTo(Admission.NONE);
+    assertThat(gate.getAdmission(2, 11)).isEqualTo(new Admission(99, 11));
+  }
+
+  @Test
+  void formerVoterWinsNoElection() {
+    RejoinGate gate = new RejoinGate(7, VERIFIED);
+    for (int id : THREE_VOTERS) {
+      assertThat(gate.onPreVoteGranted(id, VERIFIED, THREE_VOTERS)).isEmpty();
+    }
+  }
+
+  @Test
+  void verifiesFollowerOnlyByItsOwnDurableBarrier() {
+    RejoinGate gate = new RejoinGate(1, 71);
+    gate.onAdmission(3, new Admission(70, 5));
+    gate.onDurableMatch(3, 9);
+    gate.onAdmission(3, new Admission(71, 10));
+    gate.onDurableMatch(3, 9);
+    gate.onDurableMatch(4, 10);
+    assertThat(gate.isVerified()).isFalse();
+    gate.onAdmission(4, new Admission(71, 11));
+    gate.onDurableMatch(4, 11);
+    assertThat(gate.isVerified()).isTrue();
+  }
+
+  private static RejoinGate startCandidacyWithUnverifiedVoters() {
+    RejoinGate gate = new RejoinGate(0, VERIFIED);
+    assertThat(gate.onPreVoteGranted(1, 71, THREE_VOTERS)).isEmpty();
+    assertThat(gate.onPreVoteGranted(2, 72, THREE_VOTERS)).containsOnly(1, 2);
+    gate.startCandidacy();
+    return gate;
+  }
+}

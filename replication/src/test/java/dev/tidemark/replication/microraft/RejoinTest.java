@@ -1,0 +1,285 @@
+package dev.tidemark.replication.microraft;
+
+import static dev.tidemark.replication.LogCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.replication.LogCluster.Node;
+import dev.tidemark.replication.LogPosition;
+import dev.tidemark.replication.Member;
+import dev.tidemark.replication.microraft.FaultyCluster.Backup;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Servers that return with empty, old or damaged disks. Plain Raft stalls or loses commits. */
+class RejoinTest {
+  enum DiskFault {
+    WIPED,
+    ROLLED_BACK,
+    DAMAGED
+  }
+
+  @TempDir Path directory;
+  private FaultyCluster cluster;
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  /** Returns the servers, the leader first. */
+  private List<Node> startCluster(int voterCount) {
+    cluster = new FaultyCluster(directory, voterCount);
+    cluster.commit();
+    cluster.waitUntilCaughtUp();
+    return cluster.getNodesByRole();
+  }
+
+  private Backup takeBackupOfRunning(Node node) throws IOException {
+    cluster.stop(node);
+    Backup backup = cluster.takeBackup(node);
+    node.start(false);
+    return backup;
+  }
+
+  private void breakDisk(Node node, DiskFault fault, Backup backup, long value) throws IOException {
+    switch (fault) {
+      case WIPED -> cluster.restoreBackup(node, FaultyCluster.EMPTY_DISK);
+      case ROLLED_BACK -> cluster.restoreBackup(node, backup);
+      case DAMAGED -> cluster.damageEntry(node, value);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(DiskFault.class)
+  void followerCatchesUpAndThenCounts(DiskFault fault) throws IOException {
+    List<Node> nodes = startCluster(3);
+    Node faulty = nodes.get(1);
+    Backup backup = takeBackupOfRunning(faulty);
+    long value = cluster.commit();
+    cluster.commit();
+    cluster.waitUntilCaughtUp();
+    cluster.stop(faulty);
+    breakDisk(faulty, fault, backup, value);
+    faulty.start(false);
+    cluster.waitUntilCaughtUp();
+    cluster.stop(nodes.get(2));
+    cluster.commit();
+    cluster.waitUntilCaughtUp();
+  }
+
+  @ParameterizedTest
+  @EnumSource(DiskFault.class)
+  void laggingAndFaultyServersWaitForTheOneWithTheCommits(DiskFault fault) throws IOException {
+    List<Node> nodes = startCluster(3);
+    Node intact = nodes.get(0);
+    Node lagging = nodes.get(1);
+    Node faulty = nodes.get(2);
+    Backup backup = takeBackupOfRunning(faulty);
+    cluster.stop(lagging);
+    long value = cluster.commit();
+    cluster.stop(intact);
+    cluster.stop(faulty);
+    breakDisk(faulty, fault, backup, value);
+
+    lagging.start(false);
+    faulty.start(false);
+    cluster.assertNoLeaderIsElected();
+    assertThat(faulty.getLog().isVerified()).isFalse();
+    intact.start(false);
+    cluster.commit();
+    cluster.waitUntilCaughtUp();
+  }
+
+  @Test
+  void twoRolledBackServersOfFiveElectNobody() throws IOException {
+    List<Node> nodes = startCluster(5);
+    Backup backup = takeBackupOfRunning(nodes.get(1));
+    nodes.subList(3, 5).forEach(cluster::stop);
+    cluster.commit();
+    nodes.subList(0, 3).forEach(cluster::stop);
+    cluster.restoreBackup(nodes.get(1), backup);
+    cluster.restoreBackup(nodes.get(2), FaultyCluster.EMPTY_DISK);
+
+    nodes.subList(1, 5).forEach(node -> node.start(false));
+    cluster.assertNoLeaderIsElected();
+    nodes.get(0).start(false);
+    cluster.commit();
+    cluster.waitUntilCaughtUp();
+  }
+
+  @Test
+  void rolledBackFollowerGivesDeposedLeaderNoMajority() throws IOException {
+    List<Node> nodes = startCluster(3);
+    Node deposed = nodes.get(0);
+    Node faulty = nodes.get(1);
+    Backup backup = takeBackupOfRunning(faulty);
+    cluster.partition(List.of(deposed));
+    cluster.commit();
+    cluster.stop(faulty);
+    cluster.restoreBackup(faulty, backup);
+    cluster.partition(List.of(deposed, faulty));
+    faulty.start(false);
+    cluster.propose(16);
+    waitUntil("every leader steps down", () -> nodes.stream().allMatch(n -> n.getLedTerm() < 0));
+    cluster.assertNoLeaderIsElected();
+
+    cluster.partition(List.of());
+    cluster.commit();
+    cluster.waitUntilCaughtUp();
+  }
+
+  @Test
+  void processRestartNeedsNoVerification() {
+    List<Node> nodes = startCluster(3);
+    nodes.forEach(cluster::stop);
+    for (Node node : nodes.subList(1, 3)) {
+      node.start(false);
+      assertThat(node.getLog().isVerified()).isTrue();
+    }
+    cluster.commit();
+  }
+
+  @Test
+  void rebootOfEveryServerNeedsEveryServer() throws IOException {
+    List<Node> nodes = startCluster(3);
+    for (Node node : nodes) {
+      cluster.stop(node);
+      cluster.clearMarker(node);
+    }
+    nodes.subList(0, 2).forEach(node -> node.start(false));
+    cluster.assertNoLeaderIsElected();
+    nodes.get(2).start(false);
+    cluster.commit();
+    cluster.waitUntilCaughtUp();
+  }
+
+  @Test
+  void emptyServersCreateNoCluster() throws IOException {
+    List<Node> nodes = startCluster(3);
+    for (Node node : nodes) {
+      cluster.stop(node);
+      cluster.restoreBackup(node, FaultyCluster.EMPTY_DISK);
+    }
+    nodes.forEach(node -> node.start(false));
+    cluster.assertNoLeaderIsElected();
+  }
+
+  @Test
+  void wipedFollowerCopiesTheStoreAfterPurge() throws IOException {
+    Node faulty = startCluster(3).get(1);
+    cluster.stop(faulty);
+    commitPastRetention();
+    cluster.restoreBackup(faulty, FaultyCluster.EMPTY_DISK);
+    faulty.start(false);
+    cluster.waitUntilCaughtUp();
+    assertThat(faulty.getInstallCount()).isPositive();
+  }
+
+  @Test
+  void followerWithIntactLogReplacesItsLostStore() {
+    Node faulty = startCluster(3).get(1);
+    commitPastRetention();
+    cluster.stop(faulty);
+    faulty.setCheckpoint(FaultyCluster.EMPTY_DISK.checkpoint());
+    faulty.start(false);
+    cluster.commit();
+    cluster.waitUntilCaughtUp();
+    assertThat(faulty.getInstallCount()).isPositive();
+  }
+
+  @Test
+  void followerWithIntactStoreReplacesItsLostLogWithoutCopy() throws IOException {
+    Node faulty = startCluster(3).get(1);
+    commitPastRetention();
+    cluster.stop(faulty);
+    cluster.restoreBackup(faulty, new Backup(Map.of(), faulty.getCheckpoint()));
+    faulty.start(false);
+    cluster.commit();
+    cluster.waitUntilCaughtUp();
+    assertThat(faulty.getInstallCount()).isZero();
+  }
+
+  /** Overwrites every purged segment, so that a restart cannot find its entries again. */
+  private void commitPastRetention() {
+    for (int round = 0; round < 12; round++) {
+      cluster.commit(2, 60 << 10);
+      cluster.waitUntilCaughtUp();
+      cluster.getRunningNodes().forEach(Node::writeCheckpoint);
+    }
+  }
+
+  @Test
+  void trustedDisksFormMajorityAfterReboot() throws IOException {
+    List<Node> nodes = startCluster(3);
+    nodes.forEach(cluster::stop);
+    for (Node node : nodes.subList(0, 2)) {
+      cluster.clearMarker(node);
+      MicroRaftLog.trustDisk(cluster.getSettings(node));
+      node.start(false);
+    }
+    cluster.commit();
+    cluster.waitUntilCaughtUp();
+  }
+
+  @Test
+  void forcedSurvivorKeepsItsCommitsAndGrowsAgain() throws IOException {
+    List<Node> nodes = startCluster(3);
+    nodes.forEach(cluster::stop);
+    Node survivor = nodes.getFirst();
+    List<Member> members = new ArrayList<>(List.of(survivor.getMember()));
+    MicroRaftLog.forceMembers(cluster.getSettings(survivor), LogPosition.START, members);
+    survivor.start(false);
+    cluster.commit();
+
+    for (Node node : nodes.subList(1, 3)) {
+      cluster.restoreBackup(node, FaultyCluster.EMPTY_DISK);
+      node.start(false);
+      members.add(node.getMember());
+      cluster.waitForLeader().getLog().changeMembers(members).join();
+    }
+    cluster.waitUntilCaughtUp();
+    cluster.stop(survivor);
+    cluster.commit();
+  }
+
+  @Test
+  void soleVoterRestartsAfterRebootButRefusesDamage() throws IOException {
+    Node node = startCluster(1).getFirst();
+    cluster.stop(node);
+    cluster.clearMarker(node);
+    node.start(false);
+    long value = cluster.commit();
+    cluster.commit();
+    cluster.stop(node);
+
+    cluster.damageEntry(node, value);
+    assertThatThrownBy(() -> node.start(false)).hasMessageContaining("missing or damaged");
+    cluster.restoreBackup(node, FaultyCluster.EMPTY_DISK);
+    assertThatThrownBy(() -> node.start(false)).hasMessageContaining("missing or damaged");
+  }
+
+  @Test
+  void readReplicasKeepNoLeaderInOffice() {
+    List<Node> voters = startCluster(3);
+    List<Member> members = new ArrayList<>(voters.getFirst().getLog().getMembers());
+    for (int count = 0; count < 3; count++) {
+      members.add(cluster.addNode(false).getMember());
+      cluster.waitForLeader().getLog().changeMembers(members).join();
+    }
+    cluster.commit();
+    cluster.waitUntilCaughtUp();
+    Node leader = cluster.waitForLeader();
+    voters.stream().filter(node -> !node.equals(leader)).forEach(cluster::stop);
+    waitUntil("the leader steps down", () -> leader.getLedTerm() < 0);
+    cluster.assertNoLeaderIsElected();
+  }
+}

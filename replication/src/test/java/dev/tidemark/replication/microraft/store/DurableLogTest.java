@@ -1,0 +1,210 @@
+package dev.tidemark.replication.microraft.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.replication.LogPosition;
+import dev.tidemark.replication.LogSettings;
+import dev.tidemark.replication.Member;
+import dev.tidemark.replication.ReplicatedLog;
+import dev.tidemark.replication.microraft.MicroRaftLog;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DurableLogTest {
+  private static final int BLOCK = Blocks.BLOCK_BYTES;
+  private static final List<Member> MEMBERS =
+      Stream.of(0, 1, 2).map(id -> new Member(id, "client:1", "peer:1", true)).toList();
+
+  @TempDir Path directory;
+  private UUID databaseId = UUID.randomUUID();
+  private Path markerDirectory = MicroRaftLog.getDefaultMarkerDirectory();
+  private DurableLog log;
+
+  @BeforeEach
+  void createLog() throws IOException {
+    reopenLog();
+    log.markVerified();
+  }
+
+  @AfterEach
+  void closeLog() throws IOException {
+    log.close();
+  }
+
+  @Test
+  void recoversEntriesVoteAndCommitIndex() throws IOException {
+    log.saveVote(2, 1);
+    appendEntries(30, 2, 10_000);
+    log.appendEntry(Entry.createMembers(32, 2, MEMBERS.subList(0, 2)));
+    log.commitThrough(32);
+    appendEntries(1, 2, ReplicatedLog.MAX_ENTRY_BYTES);
+    reopenLog();
+
+    assertThat(log.isVerifiedAtStart()).isTrue();
+    assertThat(log.getStateFile().getTerm()).isEqualTo(2);
+    assertThat(log.getStateFile().getVotedFor()).isEqualTo(1);
+    assertThat(log.getTail().getCommitPoint())
+        .isEqualTo(new CommitPoint(32, 2, 32, MEMBERS.subList(0, 2)));
+    assertThat(readTerms()).hasSize(32).containsOnly(2);
+  }
+
+  @Test
+  void neverRevivesTruncatedEntries() throws IOException {
+    appendEntries(30, 1, 10_000);
+    log.truncateFrom(4);
+    appendEntries(2, 2, 100);
+    assertThat(readTerms()).containsExactly(1, 1, 2, 2);
+    reopenLog();
+    assertThat(readTerms()).containsExactly(1, 1, 2, 2);
+    assertThat(log.isVerifiedAtStart()).isTrue();
+  }
+
+  @Test
+  void reusesFilesWithoutAcceptingTheirOldRecords() throws IOException {
+    for (int round = 0; round < 20; round++) {
+      appendEntries(7, 1, 10_000);
+      log.commitThrough(log.getDurableIndex());
+      log.purgeThrough(log.getDurableIndex(), 0);
+    }
+    long lastIndex = log.getDurableIndex();
+    assertThat(listSegmentFiles()).hasSizeLessThan(6);
+    reopenLog();
+    assertThat(log.getDurableIndex()).isEqualTo(lastIndex);
+    assertThat(log.isVerifiedAtStart()).isTrue();
+  }
+
+  @Test
+  void dropsTornWriteAndStaysVerified() throws IOException {
+    appendEntries(2, 1, 100);
+    Path segment = findNewestSegment();
+    byte[] content = Files.readAllBytes(segment);
+    System.arraycopy(content, 2 * BLOCK, content, 3 * BLOCK, 40);
+    Files.write(segment, content);
+    reopenLog();
+    assertThat(readTerms()).hasSize(2);
+    assertThat(log.isVerifiedAtStart()).isTrue();
+  }
+
+  @Test
+  void isUnverifiedAfterDamageToAnyAcknowledgedBatch() throws IOException {
+    for (int block : new int[] {3, 2, 0}) {
+      long lastIndex = log.getDurableIndex();
+      appendEntries(3, 1, 100);
+      flipBit(findNewestSegment(), block * BLOCK + 20);
+      reopenLog();
+      assertThat(log.isVerifiedAtStart()).isFalse();
+      assertThat(log.getDurableIndex()).isEqualTo(lastIndex + Math.max(0, block - 1));
+      log.markVerified();
+    }
+  }
+
+  @Test
+  void isUnverifiedAfterLosingItsVote() throws IOException {
+    byte[] state = Files.readAllBytes(directory.resolve("state"));
+    log.saveVote(5, 2);
+    Files.write(directory.resolve("state"), state);
+    reopenLog();
+    assertThat(log.isVerifiedAtStart()).isFalse();
+    reopenLog();
+    assertThat(log.isVerifiedAtStart()).as("a second start proves nothing").isFalse();
+  }
+
+  @Test
+  void trustsNoMarkerOnDisk() throws IOException {
+    markerDirectory = Path.of("target", "markers");
+    reopenLog();
+    log.markVerified();
+    reopenLog();
+    assertThat(log.isVerifiedAtStart())
+        .isEqualTo(Files.getFileStore(markerDirectory).type().equals("tmpfs"));
+  }
+
+  @Test
+  void refusesDirectoryOfAnotherDatabase() {
+    databaseId = UUID.randomUUID();
+    assertThatThrownBy(this::reopenLog).hasMessageContaining("belongs to member 0 of database");
+  }
+
+  @Test
+  void boundsMemoryAndReadsEvictedEntriesFromDisk() throws IOException {
+    appendEntries(70, 1, 1 << 20);
+    log.commitThrough(log.getDurableIndex());
+    log.evictEntries(0);
+    assertThat(log.getTail().getBaseIndex()).isBetween(5L, 10L);
+    log.evictEntries(Long.MAX_VALUE);
+    assertThat(log.getTail().getBaseIndex()).isGreaterThan(65);
+    assertThat(readTerms()).hasSize(70);
+  }
+
+  private void reopenLog() throws IOException {
+    if (log != null) {
+      log.close();
+    }
+    LogSettings settings =
+        new LogSettings(
+            directory,
+            databaseId,
+            0,
+            MEMBERS,
+            InetSocketAddress.createUnresolved("unused", 1),
+            Duration.ofSeconds(1),
+            0,
+            true,
+            null);
+    log = new DurableLog(settings, markerDirectory, new DurableLog.Listener() {});
+    log.recover(LogPosition.START);
+  }
+
+  /** Writes one batch per entry. */
+  private void appendEntries(int count, int term, int payloadBytes) throws IOException {
+    for (int i = 0; i < count; i++) {
+      long index = log.getTail().getLastIndex() + 1;
+      byte[] payload = ByteBuffer.allocate(payloadBytes).putLong(index).array();
+      log.appendEntry(new Entry(index, term, Entry.Kind.COMMAND, payload));
+      log.awaitDurable();
+    }
+  }
+
+  private List<Integer> readTerms() throws IOException {
+    List<Integer> terms = new ArrayList<>();
+    try (LogReader reader = log.createReader()) {
+      for (long index = log.getBaseIndex() + 1; index <= log.getDurableIndex(); index++) {
+        Entry entry = reader.readEntries(index, index, 1, 1).entries().getFirst();
+        if (entry.kind() == Entry.Kind.COMMAND) {
+          assertThat(ByteBuffer.wrap(entry.payload()).getLong()).isEqualTo(index);
+        }
+        terms.add(entry.term());
+      }
+    }
+    return terms;
+  }
+
+  private List<Path> listSegmentFiles() throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.filter(file -> !file.endsWith("state")).toList();
+    }
+  }
+
+  private Path findNewestSegment() throws IOException {
+    return new SegmentFiles(directory, BLOCK).getList().segments().getLast().path();
+  }
+
+  private static void flipBit(Path file, int offset) throws IOException {
+    byte[] content = Files.readAllBytes(file);
+    content[offset] ^= 1;
+    Files.write(file, content);
+  }
+}
