@@ -18,5 +18,10 @@
       <groupId>dev.tidemark</groupId>
       <artifactId>tidemark-server</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,193 @@
+package dev.tidemark.server.config;
+
+import dev.tidemark.protocol.tls.CertificateRoles;
+import dev.tidemark.protocol.tls.Pem;
+import dev.tidemark.protocol.tls.TlsCredentials;
+import dev.tidemark.protocol.transport.Role;
+import dev.tidemark.server.command.CommandException;
+import dev.tidemark.server.command.ExitCode;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import java.util.List;
+import java.util.UUID;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x500.X500NameBuilder;
+import org.bouncycastle.asn1.x500.style.BCStyle;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.IPAddress;
+
+/**
+ * A cluster's own certificate authority, stored as {@code ca.crt} and {@code ca.key}. P-256 keys.
+ */
+public final class CertificateAuthority {
+  public static final Duration DEFAULT_VALIDITY = Duration.ofDays(5 * 365);
+
+  private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(20 * 365);
+  private static final Duration CLOCK_SKEW = Duration.ofDays(1);
+  private static final String KEY_FILE = "ca.key";
+
+  private final Path directory;
+
+  /** Refers to an authority that {@link #create} has made. */
+  public CertificateAuthority(Path directory) {
+    this.directory = directory;
+  }
+
+  /** Creates an authority, and never replaces one. */
+  public static CertificateAuthority create(Path directory) throws IOException {
+    if (Files.exists(directory.resolve(KEY_FILE))) {
+      throw new CommandException(
+          ExitCode.IN_USE, directory + " already holds a certificate authority");
+    }
+    try {
+      KeyPair keys = generateKeyPair();
+      X500Name name = new X500Name("CN=Tidemark authority " + UUID.randomUUID());
+      X509v3CertificateBuilder certificate =
+          startCertificate(name, name, keys.getPublic(), Instant.now().plus(AUTHORITY_VALIDITY))
+              .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+              .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+      PrivateFiles.createDirectory(directory);
+      PrivateFiles.writeText(
+          directory.resolve(TlsCredentials.AUTHORITIES_FILE),
+          signCertificate(certificate, keys.getPrivate()));
+      PrivateFiles.writeText(directory.resolve(KEY_FILE), formatKey(keys));
+      return new CertificateAuthority(directory);
+    } catch (GeneralSecurityException | OperatorCreationException failure) {
+      throw new IOException(
+          "cannot create a certificate authority: " + failure.getMessage(), failure);
+    }
+  }
+
+  /**
+   * Writes a new key and certificate into {@code outputDirectory}, and adds this authority to those
+   * that the directory already trusts.
+   *
+   * @param hosts the names and IP addresses under which a server is reached; empty for other roles
+   */
+  public void issueCertificate(
+      Path outputDirectory, Role role, String commonName, List<String> hosts, Instant expiry)
+      throws IOException {
+    String authorityText = Files.readString(directory.resolve(TlsCredentials.AUTHORITIES_FILE));
+    try {
+      X509Certificate authority = Pem.parseCertificates(authorityText)[0];
+      PrivateKey authorityKey =
+          Pem.parsePrivateKey(Files.readString(directory.resolve(KEY_FILE)), authority);
+      KeyPair keys = generateKeyPair();
+      X500Name subject =
+          new X500NameBuilder()
+              .addRDN(BCStyle.OU, CertificateRoles.formatUnit(role))
+              .addRDN(BCStyle.CN, commonName)
+              .build();
+      X509v3CertificateBuilder certificate =
+          startCertificate(
+                  X500Name.getInstance(authority.getSubjectX500Principal().getEncoded()),
+                  subject,
+                  keys.getPublic(),
+                  expiry)
+              .addExtension(
+                  Extension.authorityKeyIdentifier,
+                  false,
+                  new JcaX509ExtensionUtils()
+                      .createAuthorityKeyIdentifier(authority.getPublicKey()))
+              .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+              .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+              .addExtension(Extension.extendedKeyUsage, false, getKeyPurposes(role));
+      if (!hosts.isEmpty()) {
+        certificate.addExtension(
+            Extension.subjectAlternativeName, false, createAlternativeNames(hosts));
+      }
+      PrivateFiles.createDirectory(outputDirectory);
+      Path trustedFile = outputDirectory.resolve(TlsCredentials.AUTHORITIES_FILE);
+      String trusted =
+          Files.exists(trustedFile) ? Files.readString(trustedFile).strip() + "\n" : "";
+      PrivateFiles.writeText(
+          trustedFile, trusted.contains(authorityText) ? trusted : trusted + authorityText);
+      PrivateFiles.writeText(outputDirectory.resolve(TlsCredentials.KEY_FILE), formatKey(keys));
+      PrivateFiles.writeText(
+          outputDirectory.resolve(TlsCredentials.CERTIFICATE_FILE),
+          signCertificate(certificate, authorityKey));
+    } catch (GeneralSecurityException | OperatorCreationException failure) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "Cannot use the authority in " + directory + ": " + failure.getMessage(),
+          failure);
+    }
+  }
+
+  private static KeyPair generateKeyPair() throws GeneralSecurityException {
+    KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+    generator.initialize(new ECGenParameterSpec("secp256r1"));
+    return generator.generateKeyPair();
+  }
+
+  private static X509v3CertificateBuilder startCertificate(
+      X500Name issuer, X500Name subject, PublicKey key, Instant expiry)
+      throws IOException, GeneralSecurityException {
+    BigInteger serialNumber = new BigInteger(127, new SecureRandom());
+    return new JcaX509v3CertificateBuilder(
+            issuer,
+            serialNumber,
+            Date.from(Instant.now().minus(CLOCK_SKEW)),
+            Date.from(expiry),
+            subject,
+            key)
+        .addExtension(
+            Extension.subjectKeyIdentifier,
+            false,
+            new JcaX509ExtensionUtils().createSubjectKeyIdentifier(key));
+  }
+
+  private static ExtendedKeyUsage getKeyPurposes(Role role) {
+    return role == Role.SERVER
+        ? new ExtendedKeyUsage(
+            new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth})
+        : new ExtendedKeyUsage(KeyPurposeId.id_kp_clientAuth);
+  }
+
+  private static GeneralNames createAlternativeNames(List<String> hosts) {
+    return new GeneralNames(
+        hosts.stream()
+            .distinct()
+            .map(
+                host ->
+                    new GeneralName(
+                        IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName,
+                        host))
+            .toArray(GeneralName[]::new));
+  }
+
+  private static String signCertificate(X509v3CertificateBuilder certificate, PrivateKey key)
+      throws IOException, OperatorCreationException {
+    return Pem.format(
+        "CERTIFICATE",
+        certificate.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key)).getEncoded());
+  }
+
+  private static String formatKey(KeyPair keys) {
+    return Pem.format("PRIVATE KEY", keys.getPrivate().getEncoded());
+  }
+}

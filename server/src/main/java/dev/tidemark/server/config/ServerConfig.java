@@ -1,0 +1,187 @@
+package dev.tidemark.server.config;
+
+import dev.tidemark.protocol.tls.TlsCredentials;
+import dev.tidemark.protocol.transport.Addresses;
+import dev.tidemark.protocol.transport.Role;
+import dev.tidemark.replication.LogSettings;
+import dev.tidemark.replication.Member;
+import dev.tidemark.server.ServerSettings;
+import dev.tidemark.server.command.CommandException;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One server's validated configuration: a TOML file, with flags over it. Immutable. */
+public final class ServerConfig {
+  public static final String FILE_NAME = "tidemark.toml";
+
+  private final Path file;
+  private final SettingValues values;
+  private final List<Member> members;
+  private final Member self;
+
+  /**
+   * Reads and validates {@code file}. Relative paths start at its directory.
+   *
+   * @param overrides values by dotted key, from the command line
+   * @throws CommandException naming the key and what is allowed
+   */
+  public static ServerConfig read(Path file, Map<String, String> overrides) {
+    return new ServerConfig(file, ConfigFile.read(file), overrides);
+  }
+
+  /** Validates {@code content} as if it were stored in {@code file}. */
+  public ServerConfig(Path file, ConfigFile content, Map<String, String> overrides) {
+    this.file = file;
+    values =
+        new SettingValues(Settings.getAll(), file.toString())
+            .putAll(content.settings(), file.toString())
+            .putAll(overrides, "--set");
+    members =
+        content.members().stream()
+            .map(table -> parseMember(table, file + ": [[members]]"))
+            .toList();
+    checkUnique("id", members.stream().map(Member::id));
+    checkUnique(
+        "address",
+        members.stream()
+            .flatMap(member -> Stream.of(member.clientAddress(), member.peerAddress())));
+    int memberId = get(Settings.MEMBER_ID);
+    self =
+        members.stream()
+            .filter(member -> member.id() == memberId)
+            .findFirst()
+            .orElseThrow(
+                () -> createError("no [[members]] table has id = " + memberId + ", the member_id"));
+    if (members.stream().noneMatch(Member::voter)) {
+      throw createError("at least one [[members]] table must have voter = true");
+    }
+    get(Settings.DATABASE_ID);
+    get(Settings.DATA_DIRECTORY);
+  }
+
+  /** Returns the value or default of a key. */
+  public <T> T get(Setting<T> setting) {
+    return values.get(setting);
+  }
+
+  /** Returns the members at the cluster's creation; the replicated log holds later changes. */
+  public List<Member> getMembers() {
+    return members;
+  }
+
+  public Member getSelf() {
+    return self;
+  }
+
+  public Path getDataDirectory() {
+    return resolvePath(get(Settings.DATA_DIRECTORY));
+  }
+
+  public Optional<Path> findCertificateDirectory() {
+    return values.find(Settings.CERTIFICATES).map(this::resolvePath);
+  }
+
+  public String getListenAddress() {
+    return values.find(Settings.LISTEN).orElse(self.clientAddress());
+  }
+
+  public String getPeerListenAddress() {
+    return values.find(Settings.PEER_LISTEN).orElse(self.peerAddress());
+  }
+
+  public Optional<String> findMetricsAddress() {
+    return values.find(Settings.METRICS_LISTEN);
+  }
+
+  /** Refuses to listen beyond loopback without TLS, unless that was asked for. Looks hosts up. */
+  public void checkListenAddresses() {
+    boolean loopbackOnly = findCertificateDirectory().isEmpty() && !get(Settings.INSECURE);
+    for (String address :
+        Stream.concat(
+                Stream.of(getListenAddress(), getPeerListenAddress()),
+                findMetricsAddress().stream())
+            .toList()) {
+      InetAddress host = Addresses.resolve(address).getAddress();
+      if (host == null) {
+        throw createError("cannot listen on " + address + ": unknown host");
+      }
+      if (loopbackOnly && !host.isLoopbackAddress()) {
+        throw createError(
+            "without TLS a server listens on loopback only, not on "
+                + address
+                + "; set "
+                + Settings.CERTIFICATES.name()
+                + ", or give --insecure to let anyone on the network read and write");
+      }
+    }
+  }
+
+  public ServerSettings createServerSettings() {
+    return new ServerSettings(
+        get(Settings.HISTORY_RETENTION),
+        get(Settings.MAX_SNAPSHOT_AGE),
+        get(Settings.PIN_GRACE),
+        get(Settings.EXACT_CHANGE_RETENTION),
+        get(Settings.SUMMARY_RETENTION),
+        ServerSettings.DEFAULTS.commitIdLifetime(),
+        get(Settings.VOTE_TIMEOUT),
+        get(Settings.RESERVATION_TIMEOUT),
+        get(Settings.MAX_FAN_OUT_DELAY),
+        get(Settings.CHECKPOINT_INTERVAL),
+        get(Settings.MIN_FREE_SPACE),
+        Math.toIntExact(get(Settings.CHANGE_TAIL_SIZE)),
+        ServerSettings.DEFAULTS.maxInlineCommitBytes());
+  }
+
+  public LogSettings createLogSettings(
+      Path logDirectory, boolean bootstrap, @Nullable TlsCredentials credentials) {
+    return new LogSettings(
+        logDirectory,
+        get(Settings.DATABASE_ID),
+        self.id(),
+        members,
+        Addresses.resolve(getPeerListenAddress()),
+        get(Settings.ELECTION_TIMEOUT),
+        get(Settings.RETAINED_LOG_SIZE),
+        bootstrap,
+        credentials == null
+            ? null
+            : new LogSettings.Tls(
+                credentials.getKeyManager(), credentials.getTrustManager(Role.SERVER)));
+  }
+
+  private static Member parseMember(Map<String, String> table, String source) {
+    SettingValues member =
+        new SettingValues(Settings.MEMBER_SETTINGS, source).putAll(table, source);
+    return new Member(
+        member.get(Settings.ID),
+        member.get(Settings.CLIENT_ADDRESS),
+        member.get(Settings.PEER_ADDRESS),
+        member.get(Settings.VOTER));
+  }
+
+  private void checkUnique(String name, Stream<?> candidates) {
+    Set<Object> seen = new HashSet<>();
+    candidates.forEach(
+        value -> {
+          if (!seen.add(value)) {
+            throw createError("[[members]]: the " + name + " " + value + " appears twice");
+          }
+        });
+  }
+
+  private Path resolvePath(String path) {
+    return file.toAbsolutePath().resolveSibling(path).normalize();
+  }
+
+  private CommandException createError(String message) {
+    return SettingValues.createError(file, message);
+  }
+}

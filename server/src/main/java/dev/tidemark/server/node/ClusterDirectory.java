@@ -1,0 +1,173 @@
+package dev.tidemark.server.node;
+
+import dev.tidemark.protocol.transport.Addresses;
+import dev.tidemark.protocol.transport.Role;
+import dev.tidemark.replication.Member;
+import dev.tidemark.server.command.CommandException;
+import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.server.config.CertificateAuthority;
+import dev.tidemark.server.config.ConfigFile;
+import dev.tidemark.server.config.PrivateFiles;
+import dev.tidemark.server.config.ServerConfig;
+import dev.tidemark.server.config.Setting;
+import dev.tidemark.server.config.Settings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * The directory that {@code tidemark init} fills. Each {@code server-N} is self-contained, and runs
+ * in place or copied to its host.
+ *
+ * <pre>
+ * server-N/       tidemark.toml, data/, certificates/; in a local cluster also pid and server.log
+ * certificates/   authority/, admin/, write/, read/
+ * </pre>
+ */
+public record ClusterDirectory(Path path) {
+  private static final Pattern SERVER_NAME = Pattern.compile("server-(0|[1-9]\\d{0,3})");
+  private static final String CERTIFICATES = "certificates";
+
+  public ClusterDirectory {
+    path = path.toAbsolutePath().normalize();
+  }
+
+  public Path getServerDirectory(int memberId) {
+    return path.resolve("server-" + memberId);
+  }
+
+  public Path getConfigFile(int memberId) {
+    return getServerDirectory(memberId).resolve(ServerConfig.FILE_NAME);
+  }
+
+  public Path getAuthorityDirectory() {
+    return path.resolve(CERTIFICATES).resolve("authority");
+  }
+
+  /** Returns the certificate directory for clients with {@code role}. */
+  public Path getCertificateDirectory(Role role) {
+    return path.resolve(CERTIFICATES).resolve(Setting.formatChoice(role));
+  }
+
+  /** Returns the IDs of the servers that have a directory here, in ascending order. */
+  public List<Integer> listMemberIds() throws IOException {
+    if (!Files.exists(path)) {
+      return List.of();
+    }
+    try (Stream<Path> entries = Files.list(path)) {
+      return entries
+          .map(entry -> SERVER_NAME.matcher(entry.getFileName().toString()))
+          .filter(Matcher::matches)
+          .map(name -> Integer.valueOf(name.group(1)))
+          .sorted()
+          .toList();
+    }
+  }
+
+  /**
+   * Creates the founding members of a cluster. Nothing is written unless every configuration is
+   * valid, and nothing is ever overwritten.
+   *
+   * @param settings further values by dotted key, for each member
+   * @return the members' configurations
+   */
+  public List<ServerConfig> initialize(
+      UUID databaseId,
+      List<Member> members,
+      boolean tls,
+      Function<Member, Map<String, String>> settings)
+      throws IOException {
+    if (!listMemberIds().isEmpty()) {
+      throw new CommandException(
+          ExitCode.IN_USE, path + " already holds a cluster; nothing was changed");
+    }
+    Map<ServerConfig, ConfigFile> files = new LinkedHashMap<>();
+    for (Member member : members) {
+      ConfigFile file = createConfigFile(databaseId, member, members, tls, settings.apply(member));
+      files.put(new ServerConfig(getConfigFile(member.id()), file, Map.of()), file);
+    }
+    if (!Files.exists(path)) {
+      PrivateFiles.createDirectory(path);
+    }
+    if (tls) {
+      issueClientCertificates();
+    }
+    for (Map.Entry<ServerConfig, ConfigFile> entry : files.entrySet()) {
+      ServerConfig config = entry.getKey();
+      PrivateFiles.createDirectory(getServerDirectory(config.getSelf().id()));
+      if (tls) {
+        issueServerCertificate(config.getSelf());
+      }
+      DataDirectory.createForBootstrap(config);
+      PrivateFiles.writeText(getConfigFile(config.getSelf().id()), entry.getValue().formatToml());
+    }
+    return List.copyOf(files.keySet());
+  }
+
+  private ConfigFile createConfigFile(
+      UUID databaseId,
+      Member member,
+      List<Member> members,
+      boolean tls,
+      Map<String, String> settings) {
+    Map<String, String> values = new TreeMap<>();
+    values.put(Settings.DATABASE_ID.name(), databaseId.toString());
+    values.put(Settings.MEMBER_ID.name(), Integer.toString(member.id()));
+    values.put(Settings.DATA_DIRECTORY.name(), "data");
+    if (tls) {
+      values.put(Settings.CERTIFICATES.name(), CERTIFICATES);
+    }
+    ServerConfig validated =
+        new ServerConfig(getConfigFile(member.id()), ConfigFile.create(values, members), settings);
+    // The engines are written out, so that a later version's defaults do not affect this cluster.
+    values.put(
+        Settings.STORAGE_ENGINE.name(),
+        Setting.formatChoice(validated.get(Settings.STORAGE_ENGINE)));
+    values.put(
+        Settings.LOG_ENGINE.name(), Setting.formatChoice(validated.get(Settings.LOG_ENGINE)));
+    settings.forEach((name, value) -> values.put(name.strip(), value.strip()));
+    return ConfigFile.create(values, members);
+  }
+
+  private void issueClientCertificates() throws IOException {
+    CertificateAuthority authority = CertificateAuthority.create(getAuthorityDirectory());
+    for (Role role : List.of(Role.READ, Role.WRITE, Role.ADMIN)) {
+      authority.issueCertificate(
+          getCertificateDirectory(role),
+          role,
+          Setting.formatChoice(role),
+          List.of(),
+          getDefaultExpiry());
+    }
+  }
+
+  private void issueServerCertificate(Member member) throws IOException {
+    List<String> hosts =
+        List.of(
+            Addresses.parse(member.clientAddress()).getHostString(),
+            Addresses.parse(member.peerAddress()).getHostString(),
+            "localhost",
+            "127.0.0.1");
+    new CertificateAuthority(getAuthorityDirectory())
+        .issueCertificate(
+            getServerDirectory(member.id()).resolve(CERTIFICATES),
+            Role.SERVER,
+            "server-" + member.id(),
+            hosts,
+            getDefaultExpiry());
+  }
+
+  private static Instant getDefaultExpiry() {
+    return Instant.now().plus(CertificateAuthority.DEFAULT_VALIDITY);
+  }
+}

@@ -1,0 +1,97 @@
+package dev.tidemark.server.node;
+
+import dev.tidemark.protocol.transport.Addresses;
+import dev.tidemark.replication.Member;
+import dev.tidemark.server.command.CommandException;
+import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.server.config.ServerConfig;
+import dev.tidemark.server.config.Settings;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import picocli.CommandLine.Option;
+
+/** The mixin for commands that create a cluster directory. */
+// Picocli sets the fields.
+@SuppressWarnings("NullAway.Init")
+public final class NewClusterOptions {
+  private static final int PEER_PORT_OFFSET = 100;
+  private static final Set<Integer> VOTER_COUNTS = Set.of(1, 3, 5);
+
+  @Option(
+      names = "--servers",
+      paramLabel = "HOST:PORT,...",
+      defaultValue = "127.0.0.1:7400",
+      description =
+          "Client addresses of the 1, 3 or 5 servers. Each also uses PORT+100, for replication. Default: 127.0.0.1:7400.")
+  private String servers;
+
+  @Option(
+      names = "--tls",
+      description =
+          "Issue certificates also for a cluster on loopback. Any other gets them by default.")
+  private boolean tls;
+
+  @Option(
+      names = "--insecure",
+      description =
+          "Use no TLS even beyond loopback. Anyone who can connect can read and write everything.")
+  private boolean insecure;
+
+  @Option(
+      names = "--set",
+      paramLabel = "KEY=VALUE",
+      description = "Write this key into each configuration. Repeatable.")
+  private Map<String, String> settings = new LinkedHashMap<>();
+
+  /** Creates the founding members that the options describe. */
+  public List<ServerConfig> initialize(ClusterDirectory directory, UUID databaseId)
+      throws IOException {
+    if (tls && insecure) {
+      throw new CommandException(ExitCode.USAGE, "--tls and --insecure exclude each other");
+    }
+    if (insecure) {
+      settings.put(Settings.INSECURE.name(), "true");
+    }
+    List<Member> members = createMembers();
+    boolean loopback =
+        members.stream()
+            .allMatch(
+                member ->
+                    member.clientAddress().matches("(localhost|127(\\.\\d+){3}|\\[::1]):\\d+"));
+    return directory.initialize(databaseId, members, tls || !(loopback || insecure), _ -> settings);
+  }
+
+  /** Refuses a number of servers that a new cluster cannot have. */
+  public static void checkVoterCount(int voterCount) {
+    if (!VOTER_COUNTS.contains(voterCount)) {
+      throw new CommandException(
+          ExitCode.USAGE, "--servers: expected 1, 3 or 5 servers, not " + voterCount);
+    }
+  }
+
+  private List<Member> createMembers() {
+    List<Member> members = new ArrayList<>();
+    try {
+      for (String address : Addresses.parseList(servers)) {
+        InetSocketAddress client = Addresses.parse(address);
+        if (client.getPort() == 0) {
+          throw new IllegalArgumentException("the port of " + address + " must be above 0");
+        }
+        InetSocketAddress peer =
+            InetSocketAddress.createUnresolved(
+                client.getHostString(), client.getPort() + PEER_PORT_OFFSET);
+        members.add(new Member(members.size(), address, Addresses.format(peer), true));
+      }
+    } catch (IllegalArgumentException invalid) {
+      throw new CommandException(ExitCode.USAGE, "--servers: " + invalid.getMessage(), invalid);
+    }
+    checkVoterCount(members.size());
+    return members;
+  }
+}

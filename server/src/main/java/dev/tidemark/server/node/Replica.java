@@ -1,0 +1,91 @@
+package dev.tidemark.server.node;
+
+import dev.tidemark.protocol.io.DurableFiles;
+import dev.tidemark.server.ServerCore;
+import dev.tidemark.server.ServerEnvironment;
+import dev.tidemark.server.config.ServerConfig;
+import dev.tidemark.server.config.Settings;
+import dev.tidemark.server.state.ReplicatedState;
+import dev.tidemark.storage.ChangeLog;
+import dev.tidemark.storage.FileChangeLog;
+import dev.tidemark.storage.ObjectStore;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.InstantSource;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** The object store, the change log and the protocol core over one state directory. Thread-safe. */
+public final class Replica implements AutoCloseable {
+  private final Resources resources = new Resources();
+  private final ObjectStore store;
+  private final ChangeLog changeLog;
+  private final ServerCore core;
+
+  /** Opens the state at its checkpoint and starts the core. */
+  public Replica(NodeResources node) throws IOException {
+    ServerConfig config = node.config();
+    StateDirectory state = node.directory().getState();
+    try {
+      DurableFiles.createDirectories(state.path());
+      ReplicatedState checkpoint = state.readCheckpoint(config.get(Settings.DATABASE_ID));
+      store =
+          resources.add(config.get(Settings.STORAGE_ENGINE).openStore(state.getObjectsDirectory()));
+      // The core refuses a change log that is missing and so ends before the checkpoint.
+      changeLog = resources.add(FileChangeLog.open(state.getChangesDirectory(), 0));
+      ServerEnvironment environment =
+          new ServerEnvironment(
+              config.getSelf().id(),
+              store,
+              changeLog,
+              node.log(),
+              state::writeCheckpoint,
+              node.diskSpace(),
+              node.connector(),
+              node.commitScheduler(),
+              createPool("load", config.get(Settings.LOAD_THREADS)),
+              createPool("catch-up", config.get(Settings.CATCH_UP_THREADS)),
+              createPool("maintenance", 2),
+              InstantSource.system(),
+              new SecureRandom(),
+              node.adminCommands(),
+              node.failureHandler());
+      core = new ServerCore(config.createServerSettings(), environment, checkpoint);
+      resources.add(() -> core.close().join());
+      core.start();
+    } catch (IOException | RuntimeException failure) {
+      resources.close();
+      throw failure;
+    }
+  }
+
+  public ObjectStore getStore() {
+    return store;
+  }
+
+  public ChangeLog getChangeLog() {
+    return changeLog;
+  }
+
+  public ServerCore getCore() {
+    return core;
+  }
+
+  /**
+   * Closes the sessions, waits for running tasks and closes the files. The log must not be
+   * applying.
+   */
+  @Override
+  public void close() {
+    resources.close();
+  }
+
+  /** The queue needs no bound of its own: each session bounds the tasks that it has outstanding. */
+  private Executor createPool(String name, int threadCount) {
+    ExecutorService pool =
+        Executors.newFixedThreadPool(
+            threadCount, Thread.ofPlatform().name("tidemark-" + name + "-", 0).daemon().factory());
+    return resources.add(pool);
+  }
+}

@@ -1,0 +1,52 @@
+package dev.tidemark.server.node;
+
+import dev.tidemark.protocol.transport.ControlClient;
+import dev.tidemark.replication.Member;
+import dev.tidemark.server.command.Json;
+import dev.tidemark.server.commit.ConflictStatistics;
+import dev.tidemark.server.session.ClientStatus;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * One server's answer to the command {@value #COMMAND}, as JSON.
+ *
+ * @param serving whether it has recently confirmed that it is current, and takes clients
+ * @param verified whether it counts toward quorums
+ * @param appliedIndex the last entry of the replicated log that it has applied
+ * @param horizonTid the oldest readable snapshot
+ * @param historyBytes the part of {@code storeBytes} that superseded versions hold
+ */
+public record ServerStatus(
+    int memberId,
+    UUID databaseId,
+    String version,
+    long uptimeSeconds,
+    boolean primary,
+    boolean serving,
+    boolean verified,
+    boolean draining,
+    long term,
+    long appliedIndex,
+    long lastTid,
+    long horizonTid,
+    long nextOid,
+    int clientCount,
+    long storeBytes,
+    long historyBytes,
+    long freeDiskBytes,
+    long totalDiskBytes,
+    List<Member> members) {
+  public static final String COMMAND = "status";
+
+  /** Answered with an array of {@link ClientStatus}. */
+  public static final String CLIENTS_COMMAND = "clients";
+
+  /** Answered with an array of {@link ConflictStatistics.ContendedObject}. */
+  public static final String CONFLICTS_COMMAND = "conflicts";
+
+  /** Asks the server at the other end of {@code client}. */
+  public static ServerStatus fetch(ControlClient client) {
+    return Json.decode(client.runCommand(COMMAND, new byte[0]), ServerStatus.class);
+  }
+}

@@ -1,0 +1,65 @@
+package dev.tidemark.server.node;
+
+import dev.tidemark.protocol.transport.Role;
+import dev.tidemark.server.DiskSpace;
+import dev.tidemark.server.ServerCore;
+import dev.tidemark.server.command.Json;
+import dev.tidemark.server.state.ReplicatedState;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** Answers the commands behind {@code tidemark status}. Thread-safe. */
+final class StatusCommands {
+  private static final int MAX_CONTENDED_OBJECTS = 20;
+
+  private final NodeResources node;
+  private final Supplier<Replica> replica;
+  private final long startNanos = System.nanoTime();
+
+  StatusCommands(NodeResources node, Supplier<Replica> replica) {
+    this.node = node;
+    this.replica = replica;
+  }
+
+  void register() {
+    AdminCommands commands = node.adminCommands();
+    commands.register(ServerStatus.COMMAND, Role.READ, _ -> Json.encode(getStatus()));
+    commands.register(
+        ServerStatus.CLIENTS_COMMAND,
+        Role.ADMIN,
+        _ -> Json.encode(replica.get().getCore().getClients().get(10, TimeUnit.SECONDS)));
+    commands.register(
+        ServerStatus.CONFLICTS_COMMAND,
+        Role.ADMIN,
+        _ ->
+            Json.encode(
+                replica.get().getCore().getConflicts().getMostContended(MAX_CONTENDED_OBJECTS)));
+  }
+
+  ServerStatus getStatus() {
+    Replica current = replica.get();
+    ServerCore core = current.getCore();
+    ReplicatedState state = core.getState();
+    DiskSpace disk = node.diskSpace().get();
+    return new ServerStatus(
+        node.config().getSelf().id(),
+        state.getDatabaseId(),
+        ProductVersion.read(),
+        TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos),
+        core.isPrimary(),
+        core.isServing(),
+        node.log().isVerified(),
+        core.isDraining(),
+        state.getPosition().term(),
+        state.getPosition().index(),
+        state.getLastTid(),
+        state.getHorizonTid(),
+        state.getNextOid(),
+        core.getClientCount(),
+        current.getStore().getSizeBytes(),
+        current.getStore().getHistoryBytes(),
+        disk.freeBytes(),
+        disk.totalBytes(),
+        node.log().getMembers());
+  }
+}

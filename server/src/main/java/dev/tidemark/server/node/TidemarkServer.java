@@ -1,0 +1,216 @@
+package dev.tidemark.server.node;
+
+import dev.tidemark.protocol.tls.TlsCredentials;
+import dev.tidemark.protocol.transport.Addresses;
+import dev.tidemark.protocol.transport.Connection;
+import dev.tidemark.protocol.transport.ConnectionHandler;
+import dev.tidemark.protocol.transport.NettyTransport;
+import dev.tidemark.protocol.transport.Role;
+import dev.tidemark.replication.LogListener;
+import dev.tidemark.replication.LogPosition;
+import dev.tidemark.replication.Member;
+import dev.tidemark.replication.ReplicatedLog;
+import dev.tidemark.server.DiskSpace;
+import dev.tidemark.server.ServerCore;
+import dev.tidemark.server.command.CommandException;
+import dev.tidemark.server.command.ConnectionOptions;
+import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.server.config.ServerConfig;
+import dev.tidemark.server.config.Settings;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running server: the protocol core with real files, sockets and threads. Thread-safe. */
+public final class TidemarkServer implements AutoCloseable {
+  /** Stands between an accepted connection and the core; tests inject faults with it. */
+  public interface Interceptor {
+    ConnectionHandler accept(Connection connection, Function<Connection, ConnectionHandler> core);
+  }
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(TidemarkServer.class);
+  private static final Duration DISK_SPACE_INTERVAL = Duration.ofMillis(200);
+
+  private final Resources resources = new Resources();
+  private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+  private final AtomicBoolean closed = new AtomicBoolean();
+  private final NodeResources node;
+  private volatile Replica replica;
+
+  /**
+   * Opens the data directory and the ports. The server {@link #isServing serves} somewhat later.
+   */
+  public static TidemarkServer start(ServerConfig config) throws IOException {
+    return start(config, (connection, core) -> core.apply(connection));
+  }
+
+  public static TidemarkServer start(ServerConfig config, Interceptor interceptor)
+      throws IOException {
+    return new TidemarkServer(config, interceptor);
+  }
+
+  private TidemarkServer(ServerConfig config, Interceptor interceptor) throws IOException {
+    config.checkListenAddresses();
+    TlsCredentials credentials = loadCredentials(config);
+    try {
+      DataDirectory directory = resources.add(DataDirectory.open(config));
+      checkPortIsFree(config.getListenAddress());
+      checkPortIsFree(config.getPeerListenAddress());
+      NettyTransport clientTransport =
+          resources.add(
+              new NettyTransport(
+                  "tidemark-io", config.get(Settings.EVENT_LOOPS), failure::complete));
+      NettyTransport commitTransport =
+          resources.add(new NettyTransport("tidemark-commit", 1, failure::complete));
+      Resources replicaSlot = resources.add(new Resources());
+      ReplicatedLog log =
+          resources.add(
+              config
+                  .get(Settings.LOG_ENGINE)
+                  .openLog(
+                      config.createLogSettings(
+                          directory.getLogDirectory(),
+                          directory.isBootstrapPending(),
+                          credentials)));
+      node =
+          new NodeResources(
+              config,
+              directory,
+              log,
+              commitTransport.createConnector(credentials),
+              commitTransport.getNextScheduler(),
+              sampleDiskSpace(directory),
+              new AdminCommands(),
+              failure::complete);
+      replica = new Replica(node);
+      replicaSlot.add(() -> replica.close());
+      new StatusCommands(node, this::getReplica).register();
+      log.start(new CoreListener(), getCore().getState().getPosition());
+      directory.completeBootstrap();
+      resources.add(
+          clientTransport.listen(
+              config.getListenAddress(),
+              credentials,
+              connection -> interceptor.accept(connection, getCore()::accept)));
+    } catch (IOException | RuntimeException startFailure) {
+      resources.close();
+      throw startFailure;
+    }
+  }
+
+  public Replica getReplica() {
+    return replica;
+  }
+
+  public ServerCore getCore() {
+    return replica.getCore();
+  }
+
+  public boolean isServing() {
+    return getCore().isServing();
+  }
+
+  /** Completes with the first error, such as a failed fsync, after which the server must stop. */
+  public CompletableFuture<Throwable> getFailure() {
+    return failure;
+  }
+
+  /** Takes a last checkpoint, so that the next start replays little, and releases everything. */
+  @Override
+  public void close() {
+    if (closed.compareAndSet(false, true) && !failure.isDone()) {
+      resources.add(() -> getCore().takeCheckpoint());
+    }
+    resources.close();
+  }
+
+  private static @Nullable TlsCredentials loadCredentials(ServerConfig config) {
+    Path directory = config.findCertificateDirectory().orElse(null);
+    TlsCredentials credentials = ConnectionOptions.loadCredentials(directory);
+    if (credentials != null && credentials.getRole() != Role.SERVER) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "The certificate in "
+              + directory
+              + " has the role "
+              + credentials.getRole()
+              + "; expected SERVER");
+    }
+    if (credentials != null && credentials.getExpiry().isBefore(Instant.now())) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "The certificate in " + directory + " expired at " + credentials.getExpiry());
+    }
+    return credentials;
+  }
+
+  /** Fails before the replicated log starts, so that a wrong port never disturbs the cluster. */
+  private static void checkPortIsFree(String address) throws IOException {
+    try (ServerSocket socket = new ServerSocket()) {
+      socket.bind(Addresses.resolve(address));
+    } catch (BindException refused) {
+      throw new CommandException(
+          ExitCode.IN_USE, "Cannot listen on " + address + ": " + refused.getMessage(), refused);
+    }
+  }
+
+  /** Keeps the system calls off the commit path. */
+  private Supplier<DiskSpace> sampleDiskSpace(DataDirectory directory) {
+    AtomicReference<DiskSpace> latest = new AtomicReference<>(directory.getDiskSpace());
+    ScheduledExecutorService sampler =
+        resources.add(
+            Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().name("tidemark-disk-space").daemon().factory()));
+    long intervalMillis = DISK_SPACE_INTERVAL.toMillis();
+    var _ =
+        sampler.scheduleWithFixedDelay(
+            () -> latest.set(directory.getDiskSpace()),
+            intervalMillis,
+            intervalMillis,
+            TimeUnit.MILLISECONDS);
+    return () -> Objects.requireNonNull(latest.get());
+  }
+
+  private final class CoreListener implements LogListener {
+    @Override
+    public void apply(LogPosition position, byte[] entry) {
+      getCore().apply(position, entry);
+    }
+
+    @Override
+    public void onLeaderChanged(long term, @Nullable Member leader) {
+      LOGGER.info(
+          "Term {}: the leader is {}", term, leader == null ? "unknown" : "server " + leader.id());
+      getCore().onLeaderChanged(term, leader);
+    }
+
+    @Override
+    public CompletableFuture<LogPosition> installSnapshot(Member source, long minimumIndex) {
+      IllegalStateException cause =
+          new IllegalStateException(
+              "The log entries that this server needs are purged on server " + source.id());
+      onFailure(cause);
+      return CompletableFuture.failedFuture(cause);
+    }
+
+    @Override
+    public void onFailure(Throwable cause) {
+      failure.complete(cause);
+    }
+  }
+}

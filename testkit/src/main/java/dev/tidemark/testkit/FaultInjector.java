@@ -1,0 +1,183 @@
+package dev.tidemark.testkit;
+
+import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.Message.Conflict;
+import dev.tidemark.protocol.Message.Finish;
+import dev.tidemark.protocol.Message.OutcomeUnknown;
+import dev.tidemark.protocol.Message.QueryOutcome;
+import dev.tidemark.protocol.Message.Vote;
+import dev.tidemark.protocol.transport.Connection;
+import dev.tidemark.protocol.transport.ConnectionHandler;
+import dev.tidemark.protocol.transport.Role;
+import dev.tidemark.protocol.transport.Scheduler;
+import dev.tidemark.server.node.TidemarkServer;
+import java.util.HashSet;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Rewrites messages between clients and a server to produce faults on request. Thread-safe. */
+final class FaultInjector implements TidemarkServer.Interceptor {
+  /** What happens to one commit. */
+  enum Fault {
+    CONFLICT,
+    UNKNOWN_AND_SAVED,
+    UNKNOWN_AND_NOT_SAVED
+  }
+
+  private final Queue<Fault> faults = new ConcurrentLinkedQueue<>();
+  private final Set<Connection> clientConnections = ConcurrentHashMap.newKeySet();
+
+  /** The commits whose next outcome query, which the client makes by itself, gets no verdict. */
+  private final Set<CommitId> hiddenOutcomes = ConcurrentHashMap.newKeySet();
+
+  private volatile boolean refusingConnections;
+
+  void addFault(Fault fault) {
+    faults.add(fault);
+  }
+
+  void setRefusingConnections(boolean refusing) {
+    refusingConnections = refusing;
+  }
+
+  void disconnectClients() {
+    clientConnections.stream()
+        .map(connection -> CompletableFuture.runAsync(connection::close, connection.getScheduler()))
+        .toList()
+        .forEach(CompletableFuture::join);
+  }
+
+  @Override
+  public ConnectionHandler accept(
+      Connection connection, Function<Connection, ConnectionHandler> core) {
+    InterceptedConnection intercepted = new InterceptedConnection(connection);
+    return new InterceptedHandler(intercepted, core.apply(intercepted));
+  }
+
+  private final class InterceptedHandler implements ConnectionHandler {
+    private final InterceptedConnection connection;
+    private final ConnectionHandler core;
+
+    InterceptedHandler(InterceptedConnection connection, ConnectionHandler core) {
+      this.connection = connection;
+      this.core = core;
+      clientConnections.add(connection);
+    }
+
+    @Override
+    public void onMessage(long requestId, Message message) {
+      if (refusingConnections) {
+        connection.close();
+        return;
+      }
+      Message reply =
+          switch (message) {
+            case Vote vote when !vote.writes().isEmpty() && pollConflict() ->
+                new Conflict(
+                    new long[] {vote.writes().getFirst().oid()},
+                    new long[] {vote.snapshotTid() + 1},
+                    false,
+                    0);
+            case Vote vote when vote.finish() -> interceptFinish(requestId, vote.commitId());
+            case Finish finish -> interceptFinish(requestId, finish.commitId());
+            case QueryOutcome query when hiddenOutcomes.remove(query.commitId()) ->
+                new OutcomeUnknown();
+            default -> null;
+          };
+      if (reply == null) {
+        core.onMessage(requestId, message);
+      } else {
+        connection.send(requestId, reply);
+        connection.flush();
+      }
+    }
+
+    @Override
+    public void onReadComplete() {
+      core.onReadComplete();
+    }
+
+    @Override
+    public void onWritable() {
+      core.onWritable();
+    }
+
+    @Override
+    public void onClosed(String reason) {
+      clientConnections.remove(connection);
+      core.onClosed(reason);
+    }
+
+    private boolean pollConflict() {
+      return faults.peek() == Fault.CONFLICT && faults.remove(Fault.CONFLICT);
+    }
+
+    private @Nullable Message interceptFinish(long requestId, CommitId commitId) {
+      Fault fault = faults.peek();
+      if (fault == null || fault == Fault.CONFLICT || !faults.remove(fault)) {
+        return null;
+      }
+      hiddenOutcomes.add(commitId);
+      if (fault == Fault.UNKNOWN_AND_NOT_SAVED) {
+        return new OutcomeUnknown();
+      }
+      connection.hiddenReplyIds.add(requestId);
+      return null;
+    }
+  }
+
+  private static final class InterceptedConnection implements Connection {
+    private final Connection delegate;
+    private final Set<Long> hiddenReplyIds = new HashSet<>();
+
+    InterceptedConnection(Connection delegate) {
+      this.delegate = delegate;
+    }
+
+    @Override
+    public void send(long requestId, Message message) {
+      delegate.send(requestId, hiddenReplyIds.remove(requestId) ? new OutcomeUnknown() : message);
+    }
+
+    @Override
+    public Scheduler getScheduler() {
+      return delegate.getScheduler();
+    }
+
+    @Override
+    public String getRemoteAddress() {
+      return delegate.getRemoteAddress();
+    }
+
+    @Override
+    public Role getRemoteRole() {
+      return delegate.getRemoteRole();
+    }
+
+    @Override
+    public void flush() {
+      delegate.flush();
+    }
+
+    @Override
+    public boolean isWritable() {
+      return delegate.isWritable();
+    }
+
+    @Override
+    public void setReading(boolean reading) {
+      delegate.setReading(reading);
+    }
+
+    @Override
+    public void close() {
+      delegate.close();
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package dev.tidemark.testkit;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Finds loopback ports for servers that must get the same port again after a restart. */
+public final class FreePorts {
+  // Below the kernel's ephemeral range, where an outgoing connection could take a port meanwhile.
+  private static final int FIRST_PORT = 10_000;
+  private static final int END_PORT = 32_000;
+
+  private static int nextPort = ThreadLocalRandom.current().nextInt(FIRST_PORT, END_PORT);
+
+  private FreePorts() {}
+
+  /** Returns a port that is free now, and that this JVM has not been given recently. */
+  public static synchronized int findPort() {
+    for (int attempt = FIRST_PORT; attempt < END_PORT; attempt++) {
+      nextPort = nextPort + 1 == END_PORT ? FIRST_PORT : nextPort + 1;
+      try (ServerSocket socket = new ServerSocket(nextPort, 1, InetAddress.getLoopbackAddress())) {
+        return socket.getLocalPort();
+      } catch (IOException _) {
+        // In use; try the next.
+      }
+    }
+    throw new IllegalStateException("No free port from " + FIRST_PORT + " to " + END_PORT);
+  }
+
+  public static String findAddress() {
+    return formatAddress(findPort());
+  }
+
+  static String formatAddress(int port) {
+    return "127.0.0.1:" + port;
+  }
+}
