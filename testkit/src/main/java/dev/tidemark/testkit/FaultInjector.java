@@ -171,6 +171,11 @@ final class FaultInjector implements TidemarkServer.Interceptor {
     }
 
     @Override
+    public boolean isOrderedWritable() {
+      return delegate.isOrderedWritable();
+    }
+
+    @Override
     public void setReading(boolean reading) {
       delegate.setReading(reading);
     }

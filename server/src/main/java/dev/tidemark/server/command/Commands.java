@@ -24,11 +24,18 @@ public final class Commands {
 
   private static final Map<String, String> LOGGING_DEFAULTS =
       Map.of(
-          "showDateTime", "true",
-          "dateTimeFormat", "yyyy-MM-dd'T'HH:mm:ss.SSSXXX",
-          "showThreadName", "false",
-          "showShortLogName", "true",
-          "log.org.apache.ratis", "warn");
+          "showDateTime",
+          "true",
+          "dateTimeFormat",
+          "yyyy-MM-dd'T'HH:mm:ss.SSSXXX",
+          "showThreadName",
+          "false",
+          "showShortLogName",
+          "true",
+          "log.org.apache.ratis",
+          "warn",
+          "log.io.microraft",
+          "error");
 
   private Commands() {}
 

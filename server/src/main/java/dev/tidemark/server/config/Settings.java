@@ -32,7 +32,7 @@ public final class Settings {
       register(
           Setting.createInteger(
               "network.event_loops",
-              Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8),
+              Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 16),
               1,
               256));
   public static final Setting<Duration> MAX_FAN_OUT_DELAY =
