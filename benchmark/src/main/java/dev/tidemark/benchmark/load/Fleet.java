@@ -113,7 +113,7 @@ public final class Fleet implements AutoCloseable {
           }
         }
       }
-      getClient(slot).read(batch.toLongArray(), WARMING_BATCH_SIZE, Freshness.DEFAULT);
+      getClient(slot).readBatch(batch.toLongArray(), Freshness.DEFAULT);
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.tidemark.benchmark.load;
 
 import dev.tidemark.benchmark.driver.Driver;
+import dev.tidemark.benchmark.driver.DriverClient;
 import dev.tidemark.benchmark.workload.TransactionPlan;
 import dev.tidemark.benchmark.workload.TransactionType;
 import dev.tidemark.benchmark.workload.Workload;
@@ -157,8 +158,10 @@ public final class LoadGenerator {
         if (completion.tid() != 0) {
           probe.noteCommit(slot, completion.tid(), endNanos);
         }
+      } catch (DriverClient.NotSavedException | DriverClient.OutcomeUnknownException e) {
+        meter.recordFailure(String.valueOf(e.getMessage()));
       } catch (RuntimeException | Error e) {
-        meter.recordFailure((e.getCause() == null ? e : e.getCause()).toString());
+        meter.recordFailure(Measurement.UNEXPECTED_FAILURE + e);
       } finally {
         permits.release();
       }

@@ -27,6 +27,9 @@ public record Measurement(
     double clientCores,
     List<Double> serverCores) {
 
+  /** Starts the cause of a failure that neither load nor a fault explains. */
+  public static final String UNEXPECTED_FAILURE = "unexpected ";
+
   /** The latencies in microseconds, and the number of attempts of each re-index. */
   public enum Series {
     RENDER,

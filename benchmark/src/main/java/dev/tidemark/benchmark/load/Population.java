@@ -3,6 +3,8 @@ package dev.tidemark.benchmark.load;
 import dev.tidemark.benchmark.driver.Driver;
 import dev.tidemark.benchmark.driver.DriverClient;
 import dev.tidemark.benchmark.workload.Dataset;
+import dev.tidemark.server.command.CommandException;
+import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.testkit.checker.HistoryRecorder;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
@@ -33,12 +35,20 @@ public final class Population {
   private Population() {}
 
   /** Returns the database's dataset, or empty if it has none. */
-  public static Optional<Dataset> findDataset(Driver driver, String clientName) {
+  public static Optional<Dataset> findDataset(Driver driver) {
     AtomicReference<byte @Nullable []> root = new AtomicReference<>();
-    try (DriverClient client = driver.connect(clientName, Fleet.MIN_CACHE_BYTES)) {
+    try (DriverClient client = driver.connect("descriptor", Fleet.MIN_CACHE_BYTES)) {
       client.readLatest(snapshot -> root.set(snapshot.loadAll(new long[] {ROOT_OID}).getFirst()));
     }
     return Optional.ofNullable(root.get()).map(Population::decodeDescriptor);
+  }
+
+  public static Dataset requireDataset(Driver driver) {
+    return findDataset(driver)
+        .orElseThrow(
+            () ->
+                new CommandException(
+                    ExitCode.USAGE, "The database is empty; run bench --populate-only first"));
   }
 
   /** Creates and records every object, then the descriptor. */
@@ -72,8 +82,8 @@ public final class Population {
       client.write(
           transaction -> {
             if (transaction.loadAll(new long[] {ROOT_OID}).getFirst() != null) {
-              throw new IllegalArgumentException(
-                  "Another process populated the database at the same time");
+              throw new CommandException(
+                  ExitCode.USAGE, "Another process populated the database at the same time");
             }
             transaction.update(ROOT_OID, encodeDescriptor(dataset));
           });
@@ -113,7 +123,8 @@ public final class Population {
     if (root.length != DESCRIPTOR_BYTES
         || buffer.getLong() != MAGIC
         || buffer.getInt() != FORMAT_VERSION) {
-      throw new IllegalArgumentException(
+      throw new CommandException(
+          ExitCode.USAGE,
           "The database's root object belongs to an application; use an empty database");
     }
     return new Dataset(buffer.getLong(), buffer.getInt(), buffer.getDouble());

@@ -8,10 +8,12 @@ import dev.tidemark.testkit.checker.HistoryEvent.Freshness;
 import dev.tidemark.testkit.checker.Violation;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,14 +42,21 @@ final class RecordedAttempt {
     this.receivedTid = receivedTid;
   }
 
-  void readAll(Snapshot snapshot, long[] oids, int batchSize) {
-    if (batchSize > 1) {
-      loadAll(snapshot, oids, batchSize);
-      return;
-    }
-    for (long oid : oids) {
-      long startNanos = System.nanoTime();
-      noteRead(oid, snapshot.read(oid, payload -> Payloads.verify(payload, oid)), startNanos);
+  void readAll(Snapshot snapshot, long[] oids, int batchSize, Duration pause) {
+    for (int start = 0; start < oids.length; start += batchSize) {
+      if (batchSize == 1) {
+        long oid = oids[start];
+        long startNanos = System.nanoTime();
+        noteRead(oid, snapshot.read(oid, payload -> Payloads.verify(payload, oid)), startNanos);
+      } else {
+        loadAll(
+            snapshot,
+            Arrays.copyOfRange(oids, start, Math.min(oids.length, start + batchSize)),
+            batchSize);
+      }
+      if (pause.isPositive()) {
+        LockSupport.parkNanos(pause.toNanos());
+      }
     }
   }
 

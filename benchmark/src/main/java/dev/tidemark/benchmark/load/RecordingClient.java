@@ -8,9 +8,11 @@ import dev.tidemark.benchmark.workload.Workload;
 import dev.tidemark.testkit.checker.HistoryEvent;
 import dev.tidemark.testkit.checker.HistoryEvent.Freshness;
 import dev.tidemark.testkit.checker.Violation;
+import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -20,6 +22,9 @@ public final class RecordingClient implements AutoCloseable {
   public record Completion(long tid, int attemptCount) {}
 
   private record UnknownOutcome(long writeId, DriverClient.OutcomeUnknownException exception) {}
+
+  private static final Duration RESOLUTION_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration RESOLUTION_RETRY_DELAY = Duration.ofMillis(100);
 
   private final String name;
   private final DriverClient client;
@@ -38,12 +43,11 @@ public final class RecordingClient implements AutoCloseable {
   /** Runs {@code plan}, retries included, and throws if it fails. */
   public Completion execute(TransactionPlan plan, Workload workload) {
     if (plan.isReadOnly()) {
-      return read(
-          plan.readOids(), plan.batchSize(), plan.latest() ? Freshness.LATEST : Freshness.DEFAULT);
+      return read(plan, plan.latest() ? Freshness.LATEST : Freshness.DEFAULT);
     }
     return write(
         (attempt, transaction) -> {
-          attempt.readAll(transaction, plan.readOids(), plan.batchSize());
+          attempt.readAll(transaction, plan.readOids(), plan.batchSize(), Duration.ZERO);
           attempt.updateAll(transaction, plan.updatedOids(), plan.batchSize());
           attempt.deleteAll(transaction, plan.deletedOids(), plan.batchSize());
           int createdCount = plan.createdSizes().length;
@@ -55,11 +59,18 @@ public final class RecordingClient implements AutoCloseable {
         });
   }
 
-  Completion read(long[] oids, int batchSize, Freshness freshness) {
+  void readBatch(long[] oids, Freshness freshness) {
+    read(TransactionPlan.createRead(oids, oids.length, false, Duration.ZERO), freshness);
+  }
+
+  private Completion read(TransactionPlan plan, Freshness freshness) {
     Execution execution = new Execution(freshness);
     Consumer<Snapshot> body =
         snapshot ->
-            execution.runAttempt(snapshot, attempt -> attempt.readAll(snapshot, oids, batchSize));
+            execution.runAttempt(
+                snapshot,
+                attempt ->
+                    attempt.readAll(snapshot, plan.readOids(), plan.batchSize(), plan.pause()));
     try {
       if (freshness == Freshness.DEFAULT) {
         client.read(body);
@@ -96,8 +107,9 @@ public final class RecordingClient implements AutoCloseable {
     return new Completion(tid, execution.attemptCount);
   }
 
-  /** Asks for every unknown outcome. The cluster must be reachable, so a failure violates P7. */
-  public void resolveOutcomes() {
+  /** Asks for every unknown outcome. One that stays unknown for a minute violates P7. */
+  void resolveOutcomes() {
+    long deadlineNanos = System.nanoTime() + RESOLUTION_TIMEOUT.toNanos();
     for (UnknownOutcome unknown = unknownOutcomes.poll();
         unknown != null;
         unknown = unknownOutcomes.poll()) {
@@ -108,7 +120,12 @@ public final class RecordingClient implements AutoCloseable {
                 ? new HistoryEvent.Saved(unknown.writeId, tid.getAsLong(), System.nanoTime())
                 : new HistoryEvent.NotSaved(unknown.writeId));
       } catch (RuntimeException e) {
-        recordAnomaly(Violation.Kind.UNRESOLVED_OUTCOME, e.toString());
+        if (System.nanoTime() - deadlineNanos > 0) {
+          recordAnomaly(Violation.Kind.UNRESOLVED_OUTCOME, e.toString());
+          return;
+        }
+        unknownOutcomes.add(unknown);
+        LockSupport.parkNanos(RESOLUTION_RETRY_DELAY.toNanos());
       }
     }
   }

@@ -3,6 +3,7 @@ package dev.tidemark.benchmark.workload;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -53,13 +54,12 @@ public final class VandelWorkload implements Workload {
         yield planWrite(writeCount + REINDEX_EXTRA_LOADS, writeCount, REINDEX_BATCH_SIZE, random);
       }
       case HOT_UPDATE ->
-          new TransactionPlan(
+          TransactionPlan.createWrite(
               TransactionPlan.NO_OIDS,
               new long[] {dataset.getHotNodeOid()},
               TransactionPlan.NO_SIZES,
               TransactionPlan.NO_OIDS,
-              1,
-              false);
+              1);
     };
   }
 
@@ -70,7 +70,7 @@ public final class VandelWorkload implements Workload {
       oids.add(dataset.getHotNodeOid());
     }
     long[] readOids = fillWithWalks(oids, Math.max(1, (int) Math.round(loadCount)), random);
-    return TransactionPlan.createRead(readOids, 1, false);
+    return TransactionPlan.createRead(readOids, 1, false, Duration.ZERO);
   }
 
   private TransactionPlan planWrite(
@@ -95,13 +95,12 @@ public final class VandelWorkload implements Workload {
         } while (!updatedOids.add(oid));
       }
     }
-    return new TransactionPlan(
+    return TransactionPlan.createWrite(
         fillWithWalks(new LongArrayList(), loadCount - updatedOids.size(), random),
         updatedOids.toLongArray(),
         createdSizes.toIntArray(),
         TransactionPlan.NO_OIDS,
-        batchSize,
-        false);
+        batchSize);
   }
 
   private long[] fillWithWalks(LongArrayList oids, int loadCount, RandomGenerator random) {

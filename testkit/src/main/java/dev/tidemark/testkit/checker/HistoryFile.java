@@ -50,7 +50,11 @@ public final class HistoryFile implements History {
     }
     List<HistoryFile> histories = new ArrayList<>();
     for (Path path : paths) {
-      histories.add(new HistoryFile(path));
+      try {
+        histories.add(new HistoryFile(path));
+      } catch (EOFException _) {
+        // Its process was killed while it wrote the header, before any event.
+      }
     }
     return histories;
   }

@@ -1,0 +1,109 @@
+package dev.tidemark.benchmark.command;
+
+import dev.tidemark.benchmark.driver.Driver;
+import dev.tidemark.benchmark.load.Fleet;
+import dev.tidemark.benchmark.load.LoadGenerator;
+import dev.tidemark.benchmark.load.Measurement;
+import dev.tidemark.benchmark.load.Population;
+import dev.tidemark.benchmark.load.Verification;
+import dev.tidemark.benchmark.report.StepReport;
+import dev.tidemark.benchmark.workload.Dataset;
+import dev.tidemark.benchmark.workload.VandelWorkload;
+import dev.tidemark.benchmark.workload.Workload;
+import dev.tidemark.server.command.OutputOptions;
+import dev.tidemark.testkit.LocalCluster;
+import dev.tidemark.testkit.checker.CheckResult;
+import dev.tidemark.testkit.checker.HistoryRecorder;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code tidemark demo}. */
+@Command(
+    name = "demo",
+    description = "Start three servers, run checked clients, kill the primary, and clean up.")
+// Picocli sets the fields.
+@SuppressWarnings("NullAway.Init")
+public final class DemoCommand implements Callable<Integer> {
+  /** The figures before and during the failover, and the verdict on both. */
+  public record DemoReport(StepReport steady, StepReport failover, CheckResult check) {
+    String formatText() {
+      return "With three servers:\n%s\nWith the primary killed:\n%s\nChecker: %s"
+          .formatted(steady.formatFigures(), failover.formatFigures(), check.formatVerdict());
+    }
+  }
+
+  private static final int SERVER_COUNT = 3;
+  private static final int OBJECT_COUNT = 20_000;
+  private static final int CLIENT_COUNT = 20;
+  private static final int MAX_IN_FLIGHT = 5000;
+  private static final double SCALE_PER_CORE = 0.02;
+  private static final long SEED = 1;
+
+  @Spec private CommandSpec spec;
+  @Mixin private OutputOptions output;
+
+  @Option(
+      names = "--duration",
+      defaultValue = "10s",
+      converter = Options.SecondsConverter.class,
+      description = "Length of each of the three periods of load. Default: 10s.")
+  private Duration duration;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Options.require(duration.isPositive(), "--duration must be above 0");
+    Consumer<String> log = Options.createLog(spec);
+    double scale = SCALE_PER_CORE * Math.min(Runtime.getRuntime().availableProcessors(), 10);
+    try (WorkDirectory work = new WorkDirectory(null)) {
+      log.accept("starting " + SERVER_COUNT + " servers");
+      LocalCluster cluster = work.startCluster(builder -> builder.serverCount(SERVER_COUNT));
+      Driver driver = Drivers.createForCluster(cluster, work.resolve("caches"));
+      Dataset dataset;
+      Measurement steady;
+      Measurement failover;
+      try (HistoryRecorder recorder = new HistoryRecorder(work.resolve("record"), false)) {
+        dataset = Population.populate(driver, recorder, OBJECT_COUNT, 1, log);
+        Workload workload =
+            new VandelWorkload(dataset, SEED, VandelWorkload.READ_SKEW, VandelWorkload.WRITE_SKEW);
+        try (Fleet fleet =
+            new Fleet(
+                driver, recorder, dataset, "client", 0, CLIENT_COUNT, Fleet.MIN_CACHE_BYTES)) {
+          fleet.warmCaches(workload, SEED, log);
+          LoadGenerator generator =
+              new LoadGenerator(driver, fleet, workload, CLIENT_COUNT, MAX_IN_FLIGHT, SEED);
+          generator.run(scale, duration, line -> log.accept("warm-up " + line));
+          steady = generator.run(scale, duration, log);
+          CompletableFuture<Void> kill =
+              CompletableFuture.runAsync(
+                  () -> killPrimary(cluster, log),
+                  CompletableFuture.delayedExecutor(
+                      duration.toMillis() / 4, TimeUnit.MILLISECONDS));
+          failover = generator.run(scale, duration, log);
+          kill.join();
+        }
+      }
+      CheckResult check = Verification.verify(driver, dataset, work.resolve("record"), log);
+      DemoReport report = new DemoReport(StepReport.of(steady), StepReport.of(failover), check);
+      output.printResult(report, report::formatText);
+      if (!check.isClean()) {
+        work.preserve(log);
+      }
+      return Options.getExitCode(!check.isClean());
+    }
+  }
+
+  private static void killPrimary(LocalCluster cluster, Consumer<String> log) {
+    int primary = cluster.findPrimary().orElseThrow();
+    log.accept("killing the primary, server-" + primary + ", with SIGKILL");
+    cluster.killServer(primary);
+  }
+}

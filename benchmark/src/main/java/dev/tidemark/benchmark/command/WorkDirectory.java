@@ -1,0 +1,67 @@
+package dev.tidemark.benchmark.command;
+
+import dev.tidemark.testkit.LocalCluster;
+import dev.tidemark.testkit.LocalClusterBuilder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds a run's cluster, caches and record. Closing it, or ending the JVM, stops the cluster and
+ * deletes the directory if it is temporary. Thread-safe.
+ */
+public final class WorkDirectory implements AutoCloseable {
+  private final Path path;
+  private final Thread shutdownHook = new Thread(this::release);
+  private boolean temporary;
+  private @Nullable LocalCluster cluster;
+
+  /** Uses {@code directory}, or a new temporary directory if it is null. */
+  public WorkDirectory(@Nullable Path directory) throws IOException {
+    temporary = directory == null;
+    path =
+        directory == null
+            ? Files.createTempDirectory("tidemark-")
+            : Files.createDirectories(directory).toAbsolutePath();
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
+  }
+
+  public Path resolve(String name) {
+    return path.resolve(name);
+  }
+
+  /** Creates or reopens the cluster, and returns once it serves. */
+  public LocalCluster startCluster(Consumer<LocalClusterBuilder> configuration) throws IOException {
+    LocalClusterBuilder builder = LocalCluster.builder(resolve("cluster"));
+    configuration.accept(builder);
+    LocalCluster created = builder.create();
+    synchronized (this) {
+      cluster = created;
+    }
+    created.start();
+    return created;
+  }
+
+  /** Keeps the histories and server logs of a failed run, and says where they are. */
+  public synchronized void preserve(Consumer<String> log) {
+    temporary = false;
+    log.accept("The histories and server logs are in " + path);
+  }
+
+  @Override
+  public void close() {
+    Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    release();
+  }
+
+  private synchronized void release() {
+    if (cluster != null) {
+      cluster.close();
+    }
+    if (temporary) {
+      FileTrees.delete(path);
+    }
+  }
+}
