@@ -55,8 +55,8 @@ final class FollowerStream {
   private long followerStateIndex;
   private boolean followerVerified;
 
-  /** The entries through this index cannot be sent, because the disk has damaged one. */
-  private long unreadableIndex;
+  /** The entries through this point cannot be sent, because the disk has damaged one. */
+  private CommitPoint pointAfterDamage = CommitPoint.EMPTY;
 
   FollowerStream(RaftContext context, Member follower, int term) {
     this.context = context;
@@ -147,8 +147,7 @@ final class FollowerStream {
     long commitIndex = tail.getCommitPoint().index();
     if (purged) {
       if (heartbeatDue) {
-        CommitPoint point = log.findCommitPoint(followerStateIndex, getOldestIndex());
-        sendMessage(new Manifest(term, generation, point));
+        sendMessage(new Manifest(term, generation, findResumePoint()));
       }
     } else if (sentTerm == UNKNOWN_TERM) {
       if (heartbeatDue) {
@@ -161,8 +160,13 @@ final class FollowerStream {
     }
   }
 
+  private CommitPoint findResumePoint() {
+    CommitPoint point = log.findCommitPoint(followerStateIndex);
+    return point.index() >= pointAfterDamage.index() ? point : pointAfterDamage;
+  }
+
   private long getOldestIndex() {
-    return Math.max(log.getBaseIndex(), unreadableIndex);
+    return Math.max(log.getBaseIndex(), pointAfterDamage.index());
   }
 
   private Admission getAdmission() {
@@ -209,7 +213,7 @@ final class FollowerStream {
       reader.close();
     } else if (batch == null && firstIndex > log.getBaseIndex()) {
       LOG.warn("Log entry {} is damaged; member {} needs a store copy", firstIndex, follower.id());
-      unreadableIndex = Math.max(unreadableIndex, firstIndex);
+      pointAfterDamage = log.getTail().getCommitPoint();
     } else if (batch != null && firstIndex == sentIndex + 1 && connected) {
       sendEntries(batch);
     }

@@ -101,7 +101,10 @@ final class Leadership {
   void onReply(Endpoint sender, AppendReply reply) {
     int id = sender.member().id();
     FollowerStream stream = streams.get(id);
-    if (stream == null || !state.isKnownMember(sender)) {
+    // Only a server with another history reports more entries; it stops itself when it notices.
+    if (stream == null
+        || !state.isKnownMember(sender)
+        || reply.index() > state.log().lastLogOrSnapshotIndex()) {
       return;
     }
     stream.onReply(reply);

@@ -7,6 +7,8 @@ import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.peer.PeerMessage;
 import dev.tidemark.replication.microraft.peer.PeerMessage.*;
 import dev.tidemark.replication.microraft.peer.PeerNetwork;
+import dev.tidemark.replication.microraft.store.Batch;
+import dev.tidemark.replication.microraft.store.CommitPoint;
 import dev.tidemark.replication.microraft.store.DurableLog;
 import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
@@ -162,6 +164,7 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
       case VoteReply reply -> elections.onReply(sender, reply);
       case TimeoutNow request -> node.handle(LibraryModels.convertMessage(sender, request));
       case Append append -> {
+        checkHistory(sender, append);
         node.handle(LibraryModels.convertMessage(sender, append));
         gate.onAdmission(append.term(), append.admission());
       }
@@ -175,6 +178,25 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
       }
     }
     log.commitThrough(state.commitIndex());
+  }
+
+  /**
+   * Stops a server whose committed entries contradict the leader's, which only a forced recovery or
+   * the loss of a majority's disks can cause. The library would acknowledge them unchecked.
+   */
+  private void checkHistory(Endpoint sender, Append append) throws IOException {
+    CommitPoint point = log.getTail().getCommitPoint();
+    Batch batch = append.batch();
+    boolean contradicts =
+        batch.previousIndex() == point.index()
+            ? batch.previousTerm() != point.term()
+            : batch.previousIndex() < point.index() && batch.previousTerm() > point.term();
+    if (contradicts && append.term() >= state.term()) {
+      throw new IOException(
+          ("The entries committed through index %d contradict the log of the primary, %s. Move"
+                  + " this server's data aside and start it empty")
+              .formatted(point.index(), sender));
+    }
   }
 
   /** The library sees a manifest only when the state that it stands for is durable. */

@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -154,7 +155,7 @@ final class FaultyCluster implements AutoCloseable {
       int offset = new String(content, StandardCharsets.ISO_8859_1).indexOf(pattern);
       if (offset >= 0) {
         content[offset] ^= 1;
-        Files.write(file, content);
+        Files.write(file, content, StandardOpenOption.WRITE);
         count++;
       }
     }
@@ -223,6 +224,10 @@ final class FaultyCluster implements AutoCloseable {
           () -> node.getLog().isVerified() && node.getState().values().size() >= expectedCount);
       checkAppliedValues(node);
     }
+  }
+
+  List<Throwable> getFailures() {
+    return cluster.getFailures();
   }
 
   int getAppliedCount() {

@@ -252,6 +252,36 @@ class RejoinTest {
   }
 
   @Test
+  void serverWithCommitsThatForcedRecoveryDroppedStops() throws IOException {
+    List<Node> nodes = startCluster(3);
+    Node survivor = nodes.get(1);
+    cluster.stop(survivor);
+    cluster.commit(10, 16);
+    nodes.forEach(cluster::stop);
+    Member former = nodes.getFirst().getMember();
+    Member replica = new Member(former.id(), former.clientAddress(), former.peerAddress(), false);
+    MicroRaftLog.forceMembers(
+        cluster.getSettings(survivor), LogPosition.START, List.of(survivor.getMember(), replica));
+    survivor.start(false);
+    nodes.getFirst().start(false);
+    waitUntil("the former leader stops", () -> !cluster.getFailures().isEmpty());
+    assertThat(cluster.getFailures().removeFirst()).hasMessageContaining("contradict");
+  }
+
+  @Test
+  void leaderWithDamagedOldEntryOrdersStoreCopy() throws IOException {
+    List<Node> nodes = startCluster(3);
+    cluster.stop(nodes.get(1));
+    long value = cluster.commit();
+    cluster.commit(4, 1 << 20);
+    cluster.waitUntilCaughtUp();
+    cluster.damageEntry(cluster.waitForLeader(), value);
+    nodes.get(1).start(false);
+    cluster.waitUntilCaughtUp();
+    assertThat(nodes.get(1).getInstallCount()).isPositive();
+  }
+
+  @Test
   void soleVoterRestartsAfterRebootButRefusesDamage() throws IOException {
     Node node = startCluster(1).getFirst();
     cluster.stop(node);
@@ -268,7 +298,7 @@ class RejoinTest {
   }
 
   @Test
-  void readReplicasKeepNoLeaderInOffice() {
+  void readReplicasDoNotCountTowardLeadersQuorum() {
     List<Node> voters = startCluster(3);
     List<Member> members = new ArrayList<>(voters.getFirst().getLog().getMembers());
     for (int count = 0; count < 3; count++) {

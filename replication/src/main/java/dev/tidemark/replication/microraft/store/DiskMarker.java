@@ -110,10 +110,9 @@ final class DiskMarker implements AutoCloseable {
         && content.getLong(24) <= logWriteCounter;
   }
 
-  void deleteMarker() throws IOException {
-    if (path != null) {
-      Files.deleteIfExists(path);
-    }
+  /** Returns whether there was a marker. */
+  boolean deleteMarker() throws IOException {
+    return path != null && Files.deleteIfExists(path);
   }
 
   /** Publishes the counters from now on. */

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -98,7 +99,11 @@ public final class DurableLog implements AutoCloseable {
     verifiedAtStart =
         proven || standing == Standing.TRUSTED || (isSoleVoter && standing == Standing.MEMBER);
     if (!proven) {
-      marker.deleteMarker();
+      if (marker.deleteMarker() && !isEmpty) {
+        LOG.warn(
+            "The log in {} lacks writes that this machine made: it was rolled back or damaged",
+            settings.directory());
+      }
       stateFile.saveStanding(
           standing == Standing.JOINING ? standing : Standing.MEMBER, new SecureRandom().nextLong());
     }
@@ -228,10 +233,9 @@ public final class DurableLog implements AutoCloseable {
   }
 
   /** Returns the commit point from which a member with state through {@code stateIndex} resumes. */
-  public CommitPoint findCommitPoint(long stateIndex, long minIndex) {
-    SegmentList list = files.getList();
-    CommitPoint point = list.findCommitPoint(stateIndex);
-    return point != null && point.index() >= minIndex ? point : tail.getCommitPoint();
+  public CommitPoint findCommitPoint(long stateIndex) {
+    return Objects.requireNonNullElse(
+        files.getList().findCommitPoint(stateIndex), tail.getCommitPoint());
   }
 
   public long getDurableIndex() {

@@ -1,0 +1,136 @@
+package dev.tidemark.replication.microraft.peer;
+
+import static dev.tidemark.replication.LogCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.replication.LogSettings;
+import dev.tidemark.replication.Member;
+import dev.tidemark.replication.microraft.peer.PeerMessage.VoteRequest;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A listening server, and a socket that plays the peer. */
+class PeerNetworkTest implements PeerNetwork.Handler {
+  private static final ByteBufAllocator ALLOCATOR = UnpooledByteBufAllocator.DEFAULT;
+  private static final Member SELF = new Member(0, "client:1", "peer:1", true);
+  private static final Member PEER = new Member(1, "client:2", "peer:2", true);
+  private static final PeerMessage REQUEST = new VoteRequest(3, false, true, 2, 17);
+
+  private final UUID databaseId = UUID.randomUUID();
+  private final EventLoopGroup group = PeerNetwork.createEventLoopGroup("peer-network-test");
+  private final List<PeerMessage> received = new CopyOnWriteArrayList<>();
+  private Socket socket;
+
+  @BeforeEach
+  void connect() throws IOException {
+    LogSettings settings =
+        new LogSettings(
+            Path.of("unused"),
+            databaseId,
+            0,
+            List.of(SELF),
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            Duration.ofMinutes(1),
+            0,
+            false,
+            null);
+    PeerNetwork network = new PeerNetwork(settings, group.next(), this);
+    InetSocketAddress address =
+        (InetSocketAddress) network.listen().syncUninterruptibly().channel().localAddress();
+    socket = new Socket(address.getAddress(), address.getPort());
+    socket.setSoTimeout(30_000);
+  }
+
+  @AfterEach
+  void disconnect() throws IOException {
+    socket.close();
+    group.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+
+  @Test
+  void deliversMessagesAfterHello() throws IOException {
+    sendFrames(encodeHello(databaseId, PEER), encodeRequest());
+    waitUntil("the request arrives", () -> received.equals(List.of(REQUEST)));
+  }
+
+  @Test
+  void refusesServerOfAnotherDatabase() throws IOException {
+    assertRefused(encodeHello(UUID.randomUUID(), PEER), encodeRequest());
+  }
+
+  @Test
+  void refusesServerWithItsOwnId() throws IOException {
+    assertRefused(encodeHello(databaseId, SELF), encodeRequest());
+  }
+
+  @Test
+  void refusesMessageWithoutHello() throws IOException {
+    assertRefused(encodeRequest(), encodeRequest());
+  }
+
+  @Test
+  void refusesDamagedFrameAndAllThatFollow() throws IOException {
+    assertRefused(encodeHello(databaseId, PEER), encodeRequest().setByte(12, 99), encodeRequest());
+  }
+
+  @Test
+  void refusesOversizedFrame() throws IOException {
+    assertRefused(Unpooled.buffer().writeInt(1 << 30).writeInt(0));
+  }
+
+  private void assertRefused(ByteBuf... frames) throws IOException {
+    sendFrames(frames);
+    assertThat(socket.getInputStream().readAllBytes())
+        .isEqualTo(copyAndRelease(encodeHello(databaseId, SELF)));
+    assertThat(received).isEmpty();
+  }
+
+  private void sendFrames(ByteBuf... frames) throws IOException {
+    socket.getOutputStream().write(copyAndRelease(Unpooled.wrappedBuffer(frames)));
+  }
+
+  private static byte[] copyAndRelease(ByteBuf buffer) {
+    byte[] bytes = ByteBufUtil.getBytes(buffer);
+    buffer.release();
+    return bytes;
+  }
+
+  private static ByteBuf encodeHello(UUID id, Member sender) {
+    return PeerCodec.encodeHello(ALLOCATOR, id, sender);
+  }
+
+  private static ByteBuf encodeRequest() {
+    return PeerCodec.encodeMessage(ALLOCATOR, REQUEST);
+  }
+
+  @Override
+  public void onMessage(Member sender, PeerMessage message) {
+    received.add(message);
+  }
+
+  @Override
+  public void onReadComplete() {}
+
+  @Override
+  public void onConnected(int memberId) {}
+
+  @Override
+  public void onRequesterLost(int memberId) {}
+}
