@@ -14,5 +14,10 @@
       <groupId>dev.tidemark</groupId>
       <artifactId>tidemark-objects</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.tidemark</groupId>
+      <artifactId>tidemark-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -24,6 +24,12 @@ public final class PersistentSortedSet<K> {
         PersistentSortedMap.create(transaction, keyType, EntryValueCodec.NONE, maxNodeBytes));
   }
 
+  /** Creates an empty set of references, in OID order. */
+  @SuppressWarnings("unchecked")
+  public static <T> PersistentSortedSet<Ref<T>> createOfReferences(ObjectTransaction transaction) {
+    return create(transaction, (Class<Ref<T>>) (Class<?>) Ref.class);
+  }
+
   public boolean contains(ObjectSnapshot snapshot, K key) {
     return map.containsKey(snapshot, key);
   }

@@ -1,0 +1,119 @@
+package dev.tidemark.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class BatchWorkTest {
+  @RegisterExtension static final TestDatabase SERVER = new TestDatabase();
+
+  record Page(int number) {}
+
+  record Note(int number) {}
+
+  record Other(int number) {}
+
+  private final ObjectDatabase database = SERVER.openDatabase(Page.class, Note.class, Other.class);
+
+  @Test
+  void resumedWorkersScanOneSnapshotWithoutCaching() {
+    List<Ref<Page>> pages =
+        database.run(
+            tx -> {
+              tx.create(new Other(0));
+              tx.unwrap().create(new byte[] {1, 2, 3});
+              return IntStream.range(0, 3000)
+                  .mapToObj(number -> tx.create(new Page(number)))
+                  .toList();
+            });
+    ScanPosition plan = database.planScan();
+    database.run(
+        tx -> {
+          tx.set(pages.get(1), new Page(-1));
+          tx.delete(pages.get(2));
+          tx.create(new Page(-2));
+        });
+    ObjectDatabase worker = SERVER.openDatabase(Page.class);
+    List<Integer> numbers = new ArrayList<>();
+    for (ScanPosition part : plan.split(3)) {
+      for (ScanPosition position = part; !position.isFinished(); ) {
+        try (ObjectScan<Page> scan = worker.openScan(position, Page.class)) {
+          for (int batch = 0; batch < 6; batch++) {
+            scan.readBatch().forEach(item -> numbers.add(item.value().number()));
+          }
+          position = scan.getPosition();
+        }
+      }
+    }
+    assertThat(numbers.stream().sorted().toList())
+        .isEqualTo(IntStream.range(0, 3000).boxed().toList());
+    worker.read(
+        tx -> {
+          assertThat(pages).allMatch(page -> tx.unwrap().findCachedStartTid(page.oid()) == 0);
+        });
+  }
+
+  @Test
+  void splitCoversEveryOidOnce() {
+    for (int partCount = 1; partCount < 12; partCount++) {
+      assertThat(
+              new ScanPosition(1, 3, 10)
+                  .split(partCount).stream()
+                      .flatMapToLong(
+                          part -> LongStream.range(part.nextOid(), part.endOidExclusive())))
+          .containsExactly(3L, 4L, 5L, 6L, 7L, 8L, 9L);
+    }
+  }
+
+  @Test
+  void changeFeedKeepsACopyCurrent() {
+    Random random = new Random(1);
+    Map<Ref<Note>, Note> expected = new HashMap<>();
+    Map<Ref<Note>, Note> copy = new HashMap<>();
+    long resumeTid = database.getClient().getLastTid();
+    for (int round = 0; round < 5; round++) {
+      for (int commit = 0; commit < 10; commit++) {
+        changeNotes(expected, random);
+      }
+      // The first feed is abandoned after one batch.
+      for (int maxBatchCount : new int[] {1, Integer.MAX_VALUE}) {
+        try (ChangeFeed<Note> feed = database.changesSince(resumeTid, Note.class)) {
+          Stream.generate(feed::readBatch)
+              .limit(maxBatchCount)
+              .takeWhile(items -> !items.isEmpty())
+              .flatMap(List::stream)
+              .forEach(item -> copy.compute(item.reference(), (_, _) -> item.value().orElse(null)));
+          resumeTid = feed.getResumeTid();
+        }
+      }
+      assertThat(copy).isEqualTo(expected);
+      assertThat(resumeTid).isEqualTo(database.getClient().getLastTid());
+    }
+  }
+
+  private void changeNotes(Map<Ref<Note>, Note> notes, Random random) {
+    try (ObjectTransaction tx = database.begin()) {
+      for (Ref<Note> reference : List.copyOf(notes.keySet())) {
+        int choice = random.nextInt(20);
+        if (choice == 0) {
+          tx.delete(reference);
+          notes.remove(reference);
+        } else if (choice == 1) {
+          notes.put(reference, tx.update(reference, note -> new Note(note.number() + 1)));
+        }
+      }
+      IntStream.range(0, 10).mapToObj(Note::new).forEach(note -> notes.put(tx.create(note), note));
+      tx.create(new Other(0));
+      tx.commit();
+    }
+  }
+}

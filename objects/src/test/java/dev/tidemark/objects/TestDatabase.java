@@ -1,0 +1,49 @@
+package dev.tidemark.objects;
+
+import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.testkit.EmbeddedServer;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.extension.AfterAllCallback;
+import org.junit.jupiter.api.extension.AfterEachCallback;
+import org.junit.jupiter.api.extension.BeforeAllCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+
+/** One embedded server per test class, and clients that are closed after each test. */
+final class TestDatabase implements BeforeAllCallback, AfterEachCallback, AfterAllCallback {
+  private final List<TidemarkClient> clients = new ArrayList<>();
+  private EmbeddedServer server;
+
+  @Override
+  public void beforeAll(ExtensionContext context) {
+    server = EmbeddedServer.start();
+  }
+
+  @Override
+  public void afterEach(ExtensionContext context) {
+    clients.forEach(TidemarkClient::close);
+    clients.clear();
+  }
+
+  @Override
+  public void afterAll(ExtensionContext context) {
+    server.close();
+  }
+
+  TidemarkClient connectClient() {
+    TidemarkClient client = server.createClientBuilder().connect();
+    clients.add(client);
+    return client;
+  }
+
+  /** Opens a database on a new client, which sees every commit saved so far. */
+  ObjectDatabase openDatabase(Class<?>... types) {
+    ObjectDatabase database = ObjectDatabase.open(connectClient(), types);
+    catchUp(database);
+    return database;
+  }
+
+  static void catchUp(ObjectDatabase database) {
+    database.getClient().beginLatest().close();
+  }
+}
