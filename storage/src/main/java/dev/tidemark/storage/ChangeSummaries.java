@@ -13,15 +13,16 @@ import org.jspecify.annotations.Nullable;
  * Builds and serves the summaries of a change log. One thread at a time calls {@link #compact}; any
  * thread reads.
  *
- * <p>A client gets two unions. The short head starts exactly at its watermark, so that the summary
- * names no unchanged object while exact records exist. The long body starts at a bucket boundary,
- * so that clients which left at about the same time share one cached copy.
+ * <p>A client gets three unions. The head runs from exactly its watermark to the end of that
+ * bucket, so that the summary names no unchanged object while exact records exist. The middle runs
+ * to a coarse boundary, and the body from there to the end; clients that left at about the same
+ * time share one cached copy of each.
  */
 final class ChangeSummaries {
   private static final int READ_BYTES = 256 << 10;
   private static final long CACHE_BYTES = 128 << 20;
 
-  /** The head covers at most about this fraction of the record bytes. */
+  /** Head and middle cover at most about this fraction of the record bytes. */
   private static final int HEAD_FRACTION = 32;
 
   /** The union of {@code ranges}; the first counts only above {@code afterTid}, if possible. */
@@ -78,11 +79,12 @@ final class ChangeSummaries {
           && sumRecordBytes(cover.subList(0, headCount + 1)) <= recordBytes / HEAD_FRACTION) {
         headCount++;
       }
-      List<byte[]> head = getUnion(afterTid, cover.subList(0, headCount));
+      List<byte[]> head = getUnion(afterTid, cover.subList(0, 1));
+      List<byte[]> middle = getUnion(cover.getFirst().lastTid(), cover.subList(1, headCount));
       List<byte[]> body =
           getUnion(cover.get(headCount - 1).lastTid(), cover.subList(headCount, cover.size()));
-      if (head != null && body != null) {
-        List<byte[]> parts = Stream.concat(head.stream(), body.stream()).toList();
+      if (head != null && middle != null && body != null) {
+        List<byte[]> parts = Stream.of(head, middle, body).flatMap(List::stream).toList();
         return new Summary(
             cover.getLast().lastTid(), parts.isEmpty() ? List.of(new byte[Long.BYTES]) : parts);
       }

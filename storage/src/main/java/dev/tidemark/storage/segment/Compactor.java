@@ -1,8 +1,10 @@
 package dev.tidemark.storage.segment;
 
 import dev.tidemark.storage.DamagedRecordException;
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -22,8 +24,11 @@ final class Compactor {
   /** Bounds the time for which a batch keeps {@code apply} from the write lock. */
   private static final int MAX_BATCH_RECORDS = 128;
 
-  /** Copying cannot free history, so a long retention makes it worth waiting for more garbage. */
-  private static final double HISTORY_GARBAGE_RATIO = 0.25;
+  /**
+   * A compacted segment stays for one more retention period, which takes about {@code history *
+   * live / garbage} bytes. So total space is lowest with garbage near {@code sqrt(history * live)}.
+   */
+  private static final double HISTORY_GARBAGE_RATIO = 0.5;
 
   private record LiveRecord(RecordHeader header, long address, MemorySegment bytes) {}
 
@@ -36,9 +41,12 @@ final class Compactor {
   }
 
   /** Compacts one segment if there is too much garbage, and returns whether there was. */
-  boolean compactSegment() {
+  boolean compactSegment() throws IOException {
     Segment segment = selectSegment();
-    if (segment == null) {
+    // On a nearly full disk, wait for earlier segments to be deleted instead of failing a write.
+    if (segment == null
+        || Files.getFileStore(store.directory).getUsableSpace()
+            < 2 * (segment.liveBytes + store.settings.minSegmentBytes())) {
       return false;
     }
     try {
@@ -65,7 +73,7 @@ final class Compactor {
       if (segment.sealed && !segment.damaged && segmentLiveBytes > 0 && segmentGarbageBytes > 0) {
         garbageBytes += segmentGarbageBytes;
         // Garbage in an old segment grows slowly, so waiting for more gains less.
-        double ageWeight = Math.pow(1.0 + store.lastTid - segment.createdTid, AGE);
+        double ageWeight = Math.sqrt(1.0 + store.lastTid - segment.createdTid);
         double score = ageWeight * segmentGarbageBytes / segmentLiveBytes;
         if (score > bestScore) {
           best = segment;
@@ -75,12 +83,10 @@ final class Compactor {
     }
     double allowedBytes =
         store.settings.garbageRatio() * liveBytes
-            + HISTORY_GARBAGE_RATIO * store.getHistoryBytes()
+            + HISTORY_GARBAGE_RATIO * Math.sqrt((double) store.getHistoryBytes() * liveBytes)
             + 2 * store.settings.minSegmentBytes();
     return garbageBytes > allowedBytes ? best : null;
   }
-
-  private static final double AGE = Double.parseDouble(System.getProperty("age", "0.5"));
 
   private void relocateRecords(Segment segment) {
     try (Arena arena = Arena.ofConfined()) {

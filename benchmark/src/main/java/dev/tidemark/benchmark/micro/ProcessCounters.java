@@ -1,0 +1,28 @@
+package dev.tidemark.benchmark.micro;
+
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** What Linux and the JVM count for this process. */
+final class ProcessCounters {
+  private ProcessCounters() {}
+
+  /** Returns the number after {@code key} in {@code /proc/self/fileName}. */
+  static long readCounter(String fileName, String key) throws IOException {
+    return Files.readAllLines(Path.of("/proc/self", fileName)).stream()
+        .filter(line -> line.startsWith(key + ":"))
+        .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  static double getCpuSeconds() {
+    return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos() / 1e9;
+  }
+
+  static long getUptimeMillis() {
+    return ManagementFactory.getRuntimeMXBean().getUptime();
+  }
+}
