@@ -162,9 +162,17 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
     close();
   }
 
-  /** Returns whether the commit is saved, or may be, so that the body must not run again. */
-  boolean mayBeSaved() {
-    return saved || commitFailure instanceof CommitOutcomeUnknownException;
+  /**
+   * Throws if the body that ended with {@code failure} must not run again, because it has committed
+   * by itself. The type of {@code failure} would wrongly claim that nothing was saved.
+   */
+  void checkRepeatable(TidemarkException failure) {
+    if (saved) {
+      throw new TidemarkException("The body failed after its commit was saved", failure);
+    }
+    if (commitFailure instanceof CommitOutcomeUnknownException unknown) {
+      throw unknown;
+    }
   }
 
   /** Commits for {@code run}, unless the body has committed or aborted by itself. */

@@ -32,6 +32,7 @@ public final class TidemarkClientBuilder {
   private Duration commitTimeout = Duration.ofSeconds(30);
   private Duration retryTimeout = Duration.ofSeconds(30);
   private boolean reservations = true;
+  private boolean dedicatedThread;
   private @Nullable Boolean discoverServers;
   private @Nullable Integer cacheMaxEntryCount;
   private @Nullable Path certificateDirectory;
@@ -94,6 +95,15 @@ public final class TidemarkClientBuilder {
   /** Sets how often a server checks a small sample of the cache. Default: 30 s. */
   public TidemarkClientBuilder cacheAuditInterval(Duration interval) {
     auditInterval = checkRange("cacheAuditInterval", interval, Duration.ofMillis(10));
+    return this;
+  }
+
+  /**
+   * Gives the client a network thread of its own, so that it and the JVM's other clients cannot
+   * delay each other. Default: false.
+   */
+  public TidemarkClientBuilder dedicatedThread(boolean enabled) {
+    dedicatedThread = enabled;
     return this;
   }
 
@@ -176,7 +186,9 @@ public final class TidemarkClientBuilder {
     TlsCredentials credentials =
         certificateDirectory == null ? null : TlsCredentials.load(certificateDirectory);
     ObjectCache cache = openCache();
-    NettyTransport transport = SharedTransport.acquire();
+    NettyTransport transport =
+        dedicatedThread ? new NettyTransport("tidemark-dedicated", 1) : SharedTransport.acquire();
+    Runnable releaseTransport = dedicatedThread ? transport::close : SharedTransport::release;
     Listeners listeners = new Listeners(watermarkObserver);
     ClientCore core =
         new ClientCore(
@@ -193,7 +205,7 @@ public final class TidemarkClientBuilder {
             listeners,
             () -> {
               try (cache) {
-                SharedTransport.release();
+                releaseTransport.run();
               }
             });
     try {

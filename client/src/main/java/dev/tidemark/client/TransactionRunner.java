@@ -71,8 +71,8 @@ final class TransactionRunner {
         transaction.commitIfUndecided();
         return result;
       } catch (ConflictException | UnavailableException | SnapshotTooOldException e) {
-        if (transaction != null && transaction.mayBeSaved()) {
-          throw e;
+        if (transaction != null) {
+          transaction.checkRepeatable(e);
         }
         countRetryOrThrow(e);
         reserve =

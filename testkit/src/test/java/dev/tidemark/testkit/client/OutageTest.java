@@ -1,0 +1,149 @@
+package dev.tidemark.testkit.client;
+
+import static dev.tidemark.testkit.client.Texts.createText;
+import static dev.tidemark.testkit.client.Texts.encode;
+import static dev.tidemark.testkit.client.Texts.loadText;
+import static dev.tidemark.testkit.client.Texts.readLatestText;
+import static dev.tidemark.testkit.client.Texts.readText;
+import static dev.tidemark.testkit.client.Texts.storeText;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.tidemark.client.ReadTransaction;
+import dev.tidemark.client.SnapshotTooOldException;
+import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.client.Transaction;
+import dev.tidemark.client.UnavailableException;
+import dev.tidemark.protocol.transport.ControlClient;
+import dev.tidemark.server.node.ServerStatus;
+import dev.tidemark.testkit.EmbeddedServer;
+import dev.tidemark.testkit.FreePorts;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Clients and servers that stop, restart and return. */
+class OutageTest {
+  @TempDir Path directory;
+
+  @Test
+  void unreachableServerMakesCacheHitsFailAndReturnsToTheSameCache() {
+    try (EmbeddedServer server = EmbeddedServer.start();
+        TidemarkClient client =
+            server.createClientBuilder().unavailableTimeout(Duration.ofSeconds(3)).connect()) {
+      long oid = createText(client, "cached");
+      try (ReadTransaction open = client.beginRead()) {
+        server.setReachable(false);
+        await().until(() -> !client.getStatistics().serving());
+        assertThatThrownBy(() -> open.load(oid))
+            .isInstanceOf(UnavailableException.class)
+            .hasMessageContaining(server.getAddress());
+
+        server.setReachable(true);
+        await().until(() -> client.getStatistics().serving());
+        assertThat(loadText(open, oid)).isEqualTo("cached");
+      }
+      assertThat(client.getStatistics().missCount()).isZero();
+    }
+  }
+
+  @Test
+  void diskCacheSurvivesRestartsOfBothSidesAndLosesOnlyWhatChanged() {
+    try (EmbeddedServer server = EmbeddedServer.start();
+        TidemarkClient writer = server.createClientBuilder().connect()) {
+      long changed = createText(writer, "old");
+      long unchanged = createText(writer, "same");
+      try (TidemarkClient reader =
+          server.createClientBuilder().cacheDirectory(directory).connect()) {
+        reader.read(transaction -> transaction.loadAll(changed, unchanged));
+      }
+      storeText(writer, changed, "new");
+      server.restart();
+
+      for (int restart = 0; restart < 2; restart++) {
+        try (TidemarkClient reader =
+            server.createClientBuilder().cacheDirectory(directory).connect()) {
+          assertThat(readText(reader, unchanged)).isEqualTo("same");
+          try (ReadTransaction transaction = reader.beginRead()) {
+            transaction.setCacheAdmission(false);
+            assertThat(loadText(transaction, changed)).isEqualTo("new");
+          }
+          assertThat(reader.getStatistics().hitCount()).isEqualTo(1);
+          assertThat(reader.getStatistics().missCount()).isEqualTo(1);
+        }
+      }
+    }
+  }
+
+  @Test
+  void unusedOidsAreNotIssuedAgainAfterARestart() {
+    try (EmbeddedServer server = EmbeddedServer.start();
+        TidemarkClient holder = server.createClientBuilder().connect()) {
+      long firstOid = holder.allocateOids(1000);
+      server.restart();
+
+      try (TidemarkClient other = server.createClientBuilder().connect()) {
+        assertThat(other.allocateOids(1)).isGreaterThanOrEqualTo(firstOid + 1000);
+      }
+    }
+  }
+
+  @Test
+  void clientStoppedBetweenVoteAndFinishDelaysWritersOnlyUntilItsVoteExpires() {
+    try (EmbeddedServer server = EmbeddedServer.start(Map.of("commit.vote_timeout", "300ms"));
+        TidemarkClient stopped = server.createClientBuilder().connect();
+        TidemarkClient other = server.createClientBuilder().connect()) {
+      long oid = createText(stopped, "old");
+      try (Transaction voted = stopped.begin()) {
+        voted.store(oid, encode("too late")).vote();
+        storeText(other, oid, "after the expiry");
+
+        assertThatThrownBy(voted::finish)
+            .isInstanceOf(UnavailableException.class)
+            .hasMessageContaining("VOTE_EXPIRED");
+      }
+      assertThat(readLatestText(stopped, oid)).isEqualTo("after the expiry");
+    }
+  }
+
+  @Test
+  void openSnapshotPinsItsVersionsAndAReclaimedOneIsRefused() {
+    try (EmbeddedServer server =
+            EmbeddedServer.start(Map.of("history.retention", "1s", "history.pin_grace", "2s"));
+        TidemarkClient client = server.createClientBuilder().connect()) {
+      long oid = createText(client, "first");
+      long reclaimedTid = client.getLastTid();
+      long pinnedTid = storeText(client, oid, "second");
+      try (TidemarkClient reader = server.createClientBuilder().connect();
+          ReadTransaction pinned = reader.beginAt(pinnedTid)) {
+        storeText(client, oid, "third");
+        await().atMost(Duration.ofSeconds(60)).until(() -> getHorizonTid(server) > reclaimedTid);
+
+        try (ReadTransaction reclaimed = reader.beginAt(reclaimedTid)) {
+          assertThatThrownBy(() -> reclaimed.load(oid)).isInstanceOf(SnapshotTooOldException.class);
+        }
+        assertThat(loadText(pinned, oid)).isEqualTo("second");
+      }
+    }
+  }
+
+  private static long getHorizonTid(EmbeddedServer server) {
+    try (ControlClient control =
+        ControlClient.connect(server.getAddress(), Duration.ofSeconds(30))) {
+      return ServerStatus.fetch(control).horizonTid();
+    }
+  }
+
+  @Test
+  void builderNamesTheMissingOrWrongSetting() {
+    assertThatThrownBy(() -> TidemarkClient.builder().inMemoryCache().connect())
+        .hasMessageContaining("servers(");
+    assertThatThrownBy(() -> TidemarkClient.builder().servers(FreePorts.findAddress()).connect())
+        .hasMessageContaining("cacheDirectory(");
+    assertThatThrownBy(() -> TidemarkClient.builder().lease(Duration.ZERO))
+        .hasMessageContaining("lease is");
+  }
+}
