@@ -7,13 +7,15 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs one cache's disk work in submission order on an executor that many caches share. Each
  * submitter bounds the number of its own queued tasks.
  */
 final class BackgroundQueue {
-  private static final System.Logger LOGGER = System.getLogger(BackgroundQueue.class.getName());
+  private static final Logger LOG = LoggerFactory.getLogger(BackgroundQueue.class);
 
   /** A file operation whose failure costs cache hits, but no correctness. */
   interface DiskOperation {
@@ -61,10 +63,11 @@ final class BackgroundQueue {
   void reportDiskError(String description, IOException e) {
     long errorCount = diskErrorCount.incrementAndGet();
     if (Long.bitCount(errorCount) == 1) {
-      LOGGER.log(
-          System.Logger.Level.WARNING,
-          "The object cache cannot %s (disk error %d); affected objects are loaded again: %s"
-              .formatted(description, errorCount, e));
+      LOG.warn(
+          "The object cache cannot {} (disk error {}); affected objects are loaded again: {}",
+          description,
+          errorCount,
+          e.toString());
     }
   }
 

@@ -1,0 +1,318 @@
+package dev.tidemark.testkit.simulation;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tidemark.client.CommitOutcomeUnknownException;
+import dev.tidemark.client.ConflictException;
+import dev.tidemark.client.HistoryDivergedException;
+import dev.tidemark.client.SnapshotTooOldException;
+import dev.tidemark.client.TidemarkException;
+import dev.tidemark.client.UnavailableException;
+import dev.tidemark.client.core.ClientCore;
+import dev.tidemark.client.core.Snapshot;
+import dev.tidemark.client.core.WritableSnapshot;
+import dev.tidemark.protocol.Write;
+import dev.tidemark.testkit.simulation.CheckedClient.CheckedPoint;
+import java.util.Arrays;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One application thread, which runs random transactions one after another. After healing it must
+ * resolve its unknown outcomes, save one more commit and read every object.
+ */
+final class Application {
+  private final World world;
+  private final Dice dice;
+  private final SimulatedCluster cluster;
+  private final SimulatedClient host;
+  private final ClientCore core;
+  private final ClientMonitor monitor;
+  private final CheckedClient client;
+  private final SimulatedThread thread;
+  private boolean stopped;
+  private boolean savedSinceHealing;
+  private boolean finished;
+
+  Application(
+      World world,
+      SimulatedCluster cluster,
+      SimulatedClient host,
+      SimulatedClient.Incarnation incarnation) {
+    this.world = world;
+    this.dice = world.dice;
+    this.cluster = cluster;
+    this.host = host;
+    core = incarnation.core();
+    monitor = incarnation.monitor();
+    client = new CheckedClient(world, incarnation);
+    thread = incarnation.process().createThread();
+  }
+
+  void start() {
+    if (stopped || finished) {
+      return;
+    }
+    long thinkNanos = dice.nextLong(3 * world.scenario.meanThinkNanos());
+    if (world.isHealed()) {
+      thinkNanos = dice.nextDurationNanos(10, 400);
+    } else if (dice.isHit(0.3)) {
+      thinkNanos = 0;
+    }
+    var _ =
+        sleep(thinkNanos)
+            .thenCompose(_ -> runNextAction())
+            .whenCompleteAsync(
+                (_, failure) -> {
+                  if (failure != null && !stopped) {
+                    checkFailure(CheckedClient.unwrapFailure(failure));
+                  }
+                  start();
+                },
+                thread);
+  }
+
+  void stop() {
+    stopped = true;
+    finished = false;
+  }
+
+  boolean isFinished() {
+    return finished;
+  }
+
+  /** Reads the cache at the instant of an invalidation, as a listener or another thread could. */
+  void probeCache() {
+    if (stopped || !monitor.mayServe() || !dice.isHit(0.3)) {
+      return;
+    }
+    CheckedPoint begun = client.chooseSnapshot(false).getNow(null);
+    if (begun != null) {
+      Snapshot snapshot = core.openSnapshot(begun.point());
+      client.readCached(snapshot, begun.history(), chooseOid());
+      snapshot.close();
+    }
+  }
+
+  private CompletableFuture<?> runNextAction() {
+    if (!host.unknownOutcomes.isEmpty() && (world.isHealed() || dice.isHit(0.3))) {
+      return resolveOutcome(host.unknownOutcomes.remove());
+    }
+    if (savedSinceHealing) {
+      return client.chooseSnapshot(true).thenComposeAsync(this::readEverything, thread);
+    }
+    if (!world.isHealed() && dice.isHit(0.5)) {
+      return client.chooseSnapshot(dice.isHit(0.15)).thenComposeAsync(this::readObjects, thread);
+    }
+    long[] oids = chooseOids();
+    if (!dice.isHit(0.15)) {
+      return runWriteTransaction(oids, 0);
+    }
+    world.count(Coverage.RESERVATION);
+    long reservationId = dice.nextLong(1, Long.MAX_VALUE);
+    return core.reserve(reservationId, oids)
+        .thenComposeAsync(_ -> runWriteTransaction(oids, reservationId), thread);
+  }
+
+  private CompletableFuture<?> readObjects(CheckedPoint begun) {
+    Snapshot snapshot = core.openSnapshot(begun.point());
+    snapshot.setCacheAdmission(dice.isHit(0.95));
+    CompletableFuture<?> reads = completedFuture(null);
+    for (int count = dice.nextInt(1, 5); count > 0; count--) {
+      reads =
+          reads
+              .thenCompose(_ -> hesitate())
+              .thenCompose(
+                  _ -> {
+                    if (dice.isHit(0.2)) {
+                      snapshot.prefetch(chooseOids());
+                    }
+                    if (dice.isHit(0.3)) {
+                      client.readCached(snapshot, begun.history(), chooseOid());
+                    }
+                    return client.load(snapshot, begun.history(), chooseOids());
+                  });
+    }
+    return reads.whenCompleteAsync((_, _) -> snapshot.close(), thread);
+  }
+
+  private CompletableFuture<?> readEverything(CheckedPoint begun) {
+    Snapshot snapshot = core.openSnapshot(begun.point());
+    long[] oids = cluster.knownOids.stream().mapToLong(Long::longValue).toArray();
+    return client
+        .load(snapshot, begun.history(), oids)
+        .thenRun(() -> finished = !stopped && host.unknownOutcomes.isEmpty())
+        .whenCompleteAsync((_, _) -> snapshot.close(), thread);
+  }
+
+  private CompletableFuture<?> runWriteTransaction(long[] oids, long reservationId) {
+    boolean healed = world.isHealed();
+    return client
+        .chooseSnapshot(dice.isHit(0.1))
+        .thenComposeAsync(
+            begun -> {
+              WritableSnapshot transaction = core.openTransaction(begun.point());
+              transaction.setReservationId(reservationId);
+              Attempt attempt = begun.history().createAttempt(begun.point().tid());
+              long[] readOids = Arrays.stream(oids).filter(_ -> dice.isHit(0.9)).toArray();
+              return client
+                  .load(transaction, begun.history(), readOids)
+                  .thenCompose(_ -> hesitate())
+                  .thenCompose(_ -> writeObjects(transaction, attempt, oids))
+                  .thenCompose(_ -> hesitate())
+                  .thenCompose(_ -> commit(transaction, attempt))
+                  .thenRun(() -> savedSinceHealing = healed)
+                  .whenCompleteAsync((_, _) -> transaction.close(), thread);
+            },
+            thread);
+  }
+
+  /** At least one write has an envelope, by which the oracle recognizes the attempt. */
+  private CompletableFuture<?> writeObjects(
+      WritableSnapshot transaction, Attempt attempt, long[] oids) {
+    boolean hasEnvelope = false;
+    for (long oid : oids) {
+      if (attempt.history.isDeleted(oid, attempt.snapshotTid) || dice.isHit(0.15)) {
+        attempt.checkedOids.add(oid);
+        transaction.checkCurrent(oid, WritableSnapshot.AS_READ);
+      } else if (oid != 0
+          && attempt.history.findStartTid(oid, attempt.snapshotTid) != 0
+          && dice.isHit(0.05)) {
+        attempt.writes.put(oid, null);
+        transaction.write(oid, WritableSnapshot.AS_READ, null);
+      } else {
+        writeObject(transaction, attempt, oid, WritableSnapshot.AS_READ);
+        hasEnvelope = true;
+      }
+    }
+    if (hasEnvelope
+        && !dice.isHit(cluster.knownOids.size() < world.scenario.objectCount() ? 0.7 : 0.05)) {
+      return completedFuture(null);
+    }
+    return core.allocateOids(1)
+        .thenAcceptAsync(
+            oid -> {
+              if (cluster.hasHistoryChanged()
+                  && attempt.streamContendedOids().anyMatch(oid::equals)) {
+                throw new CancellationException(
+                    "the rolled-back server issued OID " + oid + " again");
+              }
+              if (attempt.history.equals(cluster.getHistory())) {
+                addKnownOid(oid);
+              }
+              writeObject(transaction, attempt, oid, Write.CREATE);
+            },
+            thread);
+  }
+
+  private void writeObject(WritableSnapshot transaction, Attempt attempt, long oid, long readTid) {
+    byte[] envelope = attempt.createEnvelope(oid, dice.nextInt(dice.isHit(0.1) ? 600 : 40));
+    attempt.writes.put(oid, envelope);
+    transaction.write(oid, readTid, envelope);
+  }
+
+  private CompletableFuture<?> commit(WritableSnapshot transaction, Attempt attempt) {
+    if (dice.isHit(0.7)) {
+      attempt.finishRequested = true;
+      return checkOutcome(transaction.commit(), attempt);
+    }
+    world.count(Coverage.TWO_PHASE_COMMIT);
+    return checkOutcome(
+        transaction
+            .vote()
+            .thenCompose(_ -> hesitate())
+            .thenCompose(
+                _ -> {
+                  if (dice.isHit(0.15)) {
+                    return CompletableFuture.failedFuture(new CancellationException("aborted"));
+                  }
+                  attempt.finishRequested = true;
+                  return transaction.finish();
+                }),
+        attempt);
+  }
+
+  private CompletableFuture<?> checkOutcome(CompletableFuture<Long> outcome, Attempt attempt) {
+    return outcome.whenComplete(
+        (tid, failure) -> {
+          client.checkOutcome(attempt, tid, failure);
+          if (failure != null
+              && CheckedClient.unwrapFailure(failure)
+                  instanceof CommitOutcomeUnknownException unknown) {
+            host.unknownOutcomes.add(
+                new SimulatedClient.UnknownOutcome(unknown.getCommitId(), attempt));
+          }
+        });
+  }
+
+  /** Asks again later unless the outcome may have expired, so an outcome that never comes hangs. */
+  private CompletableFuture<?> resolveOutcome(SimulatedClient.UnknownOutcome unknown) {
+    return client
+        .resolveCommit(unknown)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null
+                  && !world.scenario.retentionShort()
+                  && !cluster.hasHistoryChanged()) {
+                host.unknownOutcomes.add(unknown);
+              }
+            });
+  }
+
+  /** Accepts only the failures that this run's faults and settings can explain. */
+  private void checkFailure(Throwable failure) {
+    switch (failure) {
+      case CancellationException _ -> {}
+      case ConflictException _ -> world.count(Coverage.CONFLICT);
+      case UnavailableException _ -> world.count(Coverage.UNAVAILABLE);
+      case CommitOutcomeUnknownException _ -> world.count(Coverage.OUTCOME_UNKNOWN);
+      case SnapshotTooOldException _ when world.scenario.retentionShort() ->
+          world.count(Coverage.SNAPSHOT_TOO_OLD);
+      case HistoryDivergedException _ when cluster.hasHistoryChanged() -> {
+        world.count(Coverage.HISTORY_DIVERGED);
+        if (!String.valueOf(failure.getMessage()).contains("restored")) {
+          host.restart(dice.nextDurationNanos(1, 500));
+        }
+      }
+      case TidemarkException _ when isExplainedRefusal(String.valueOf(failure.getMessage())) -> {}
+      default -> world.reportViolation(host.name + " failed with " + failure, failure);
+    }
+  }
+
+  private boolean isExplainedRefusal(String message) {
+    return (message.contains("DISK_FULL")
+            && world.scenario.faults().contains(Fault.FILL_SERVER_DISK))
+        || ((message.contains("never allocated") || message.contains("OBJECT_DELETED"))
+            && cluster.hasHistoryChanged());
+  }
+
+  private void addKnownOid(long oid) {
+    if (cluster.knownOids.size() < world.scenario.objectCount()) {
+      cluster.knownOids.add(oid);
+    } else {
+      cluster.knownOids.set(dice.nextInt(1, cluster.knownOids.size()), oid);
+    }
+  }
+
+  /** Prefers the objects at the start of the list. */
+  private long chooseOid() {
+    return cluster.knownOids.get(dice.nextInt(dice.nextInt(cluster.knownOids.size()) + 1));
+  }
+
+  private long[] chooseOids() {
+    long[] oids = new long[dice.nextInt(1, 5)];
+    Arrays.setAll(oids, _ -> chooseOid());
+    return Arrays.stream(oids).distinct().sorted().toArray();
+  }
+
+  /** Continues on this application's thread, usually at once but sometimes after seconds. */
+  private CompletableFuture<?> hesitate() {
+    return sleep(!world.isHealed() && dice.isHit(0.05) ? dice.nextDurationNanos(5, 4000) : 0);
+  }
+
+  private CompletableFuture<?> sleep(long nanos) {
+    CompletableFuture<Boolean> elapsed = new CompletableFuture<>();
+    thread.schedule(nanos, () -> elapsed.complete(true));
+    return elapsed;
+  }
+}

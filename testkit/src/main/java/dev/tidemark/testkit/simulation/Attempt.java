@@ -1,0 +1,54 @@
+package dev.tidemark.testkit.simulation;
+
+import dev.tidemark.protocol.Envelope;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One transaction's attempt to commit, as the application sees it. */
+final class Attempt {
+  /** Every envelope of the attempt starts with this number. */
+  final int id;
+
+  final TrueHistory history;
+  final long snapshotTid;
+
+  /** Envelopes, or null for deletes. */
+  final Map<Long, byte @Nullable []> writes = new TreeMap<>();
+
+  final Set<Long> checkedOids = new TreeSet<>();
+
+  /** Whether the application has called {@code commit} or {@code finish}. */
+  boolean finishRequested;
+
+  boolean reportedNotSaved;
+
+  Attempt(int id, TrueHistory history, long snapshotTid) {
+    this.id = id;
+    this.history = history;
+    this.snapshotTid = snapshotTid;
+  }
+
+  static int getAttemptId(byte[] envelope) {
+    return ByteBuffer.wrap(Envelope.getData(envelope)).getInt();
+  }
+
+  byte[] createEnvelope(long oid, int paddingBytes) {
+    ByteBuffer data = ByteBuffer.allocate(Integer.BYTES + Long.BYTES + paddingBytes);
+    return Envelope.encode(data.putInt(id).putLong(oid).array(), new long[0]);
+  }
+
+  Stream<Long> streamContendedOids() {
+    return Stream.concat(writes.keySet().stream(), checkedOids.stream());
+  }
+
+  @Override
+  public String toString() {
+    return "attempt %d (snapshot %d, writes %s, checks %s)"
+        .formatted(id, snapshotTid, writes.keySet(), checkedOids);
+  }
+}

@@ -1,0 +1,176 @@
+package dev.tidemark.testkit.simulation;
+
+import dev.tidemark.client.CommitOutcomeUnknownException;
+import dev.tidemark.client.ConflictException;
+import dev.tidemark.client.ObjectVersion;
+import dev.tidemark.client.cache.PinnedVersion;
+import dev.tidemark.client.core.ClientCore;
+import dev.tidemark.client.core.Snapshot;
+import dev.tidemark.client.core.SnapshotPoint;
+import dev.tidemark.protocol.Version;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/** Makes calls on a client, and checks each result against the promises the moment it exists. */
+final class CheckedClient {
+  /** A snapshot and the history that it belongs to. */
+  record CheckedPoint(SnapshotPoint point, TrueHistory history) {}
+
+  private final World world;
+  private final ClientCore core;
+  private final ClientMonitor monitor;
+  private final SimulatedProcess process;
+
+  CheckedClient(World world, SimulatedClient.Incarnation incarnation) {
+    this.world = world;
+    core = incarnation.core();
+    monitor = incarnation.monitor();
+    process = incarnation.process();
+  }
+
+  static Throwable unwrapFailure(Throwable failure) {
+    return failure instanceof CompletionException && failure.getCause() != null
+        ? failure.getCause()
+        : failure;
+  }
+
+  CompletableFuture<CheckedPoint> chooseSnapshot(boolean latest) {
+    TrueHistory earlierHistory = monitor.getHistory();
+    long observedTid = monitor.getObservedTid();
+    long savedBeforeNanos = world.getNanos() - (latest ? 0 : world.scenario.lease().toNanos());
+    CompletableFuture<SnapshotPoint> chosen =
+        latest ? core.chooseLatestSnapshot() : core.chooseSnapshot();
+    return chosen.thenApply(
+        point -> {
+          TrueHistory history = monitor.getHistory();
+          world.trace(() -> process.name + " begins at " + point.tid());
+          checkServing(monitor.mayServe(), "began a transaction");
+          history.recordSnapshot(point.tid());
+          checkIncluded("P3", point, history.equals(earlierHistory) ? observedTid : 0);
+          checkIncluded("P6", point, history.findLastTidBefore(savedBeforeNanos));
+          return new CheckedPoint(point, history);
+        });
+  }
+
+  CompletableFuture<Version[]> load(Snapshot snapshot, TrueHistory history, long... oids) {
+    boolean mayServe = monitor.mayServe();
+    CompletableFuture<Version[]> loaded = snapshot.load(oids);
+    checkServing(mayServe || !loaded.isDone(), "served a load");
+    return loaded.thenApply(
+        versions -> {
+          for (int index = 0; index < oids.length; index++) {
+            history.checkRead(process.name, oids[index], snapshot.getTid(), versions[index]);
+          }
+          return versions;
+        });
+  }
+
+  /** Uses the two lookups that never ask a server. {@code snapshot} has written nothing. */
+  void readCached(Snapshot snapshot, TrueHistory history, long oid) {
+    boolean mayServe = monitor.mayServe();
+    long startTid = snapshot.findCachedStartTid(oid);
+    if (startTid != Snapshot.MISS && startTid != ObjectVersion.UNCOMMITTED) {
+      checkServing(mayServe, "served an index lookup");
+      world.check(
+          startTid == history.findStartTid(oid, snapshot.getTid()),
+          () ->
+              "P2: %s found TID %d for object %d at snapshot %d"
+                  .formatted(process.name, startTid, oid, snapshot.getTid()));
+    }
+    mayServe = monitor.mayServe();
+    try (PinnedVersion pinned = snapshot.pinCached(oid)) {
+      if (pinned != null) {
+        checkServing(mayServe, "served a zero-copy read");
+        history.checkRead(process.name, oid, snapshot.getTid(), copyVersion(oid, pinned));
+      }
+    }
+  }
+
+  /** Checks the result of a commit, or of any earlier step of {@code attempt} that failed. */
+  void checkOutcome(Attempt attempt, @Nullable Long tid, @Nullable Throwable failure) {
+    Throwable cause = failure == null ? null : unwrapFailure(failure);
+    world.trace(
+        () -> "%s: %s ends with %s".formatted(process.name, attempt, cause == null ? tid : cause));
+    if (tid != null) {
+      checkSaved(attempt, tid);
+    } else if (!(cause instanceof CommitOutcomeUnknownException)) {
+      checkNotSaved(attempt);
+    }
+    if (cause instanceof ConflictException conflict) {
+      long winnerTid = Arrays.stream(conflict.getCurrentTids()).max().orElseThrow();
+      checkWatermark(winnerTid);
+      world.check(
+          monitor.getHistory().hasChangeAfterSnapshot(attempt)
+              || !monitor.getHistory().equals(attempt.history),
+          () -> "P4: %s had no concurrent writer, but got %s".formatted(attempt, conflict));
+    }
+  }
+
+  CompletableFuture<?> resolveCommit(SimulatedClient.UnknownOutcome unknown) {
+    return core.resolveCommit(unknown.commitId())
+        .thenAccept(
+            (OptionalLong tid) -> {
+              world.count(Coverage.OUTCOME_RESOLVED_LATER);
+              tid.ifPresentOrElse(
+                  savedTid -> checkSaved(unknown.attempt(), savedTid),
+                  () -> checkNotSaved(unknown.attempt()));
+            });
+  }
+
+  private void checkSaved(Attempt attempt, long tid) {
+    world.count(Coverage.SAVED_COMMIT);
+    long savedTid = monitor.getHistory().findSavedTid(attempt);
+    world.check(
+        savedTid == tid,
+        () -> "P1: %s was acknowledged at TID %d, but is at %d".formatted(attempt, tid, savedTid));
+    checkWatermark(tid);
+    monitor.observeTid(tid);
+  }
+
+  private void checkNotSaved(Attempt attempt) {
+    // A dead process tells nobody.
+    if (process.isAlive()) {
+      attempt.reportedNotSaved = true;
+      long savedTid = monitor.getHistory().findSavedTid(attempt);
+      world.check(
+          savedTid == 0,
+          () -> "P7: %s was reported as not saved, but is at TID %d".formatted(attempt, savedTid));
+    }
+  }
+
+  private void checkWatermark(long tid) {
+    world.check(
+        core.getWatermark() >= tid,
+        () ->
+            "I6: %s learned of TID %d at watermark %d"
+                .formatted(process.name, tid, core.getWatermark()));
+  }
+
+  private void checkIncluded(String promise, SnapshotPoint point, long tid) {
+    world.check(
+        point.tid() >= tid,
+        () ->
+            "%s: snapshot %d of %s lacks TID %d"
+                .formatted(promise, point.tid(), process.name, tid));
+  }
+
+  private void checkServing(boolean permitted, String action) {
+    world.check(
+        permitted,
+        () -> "P5: %s %s without a verified connection and lease".formatted(process.name, action));
+  }
+
+  private static Version copyVersion(long oid, PinnedVersion pinned) {
+    ByteBuffer buffer = pinned.getEnvelope();
+    byte[] envelope = null;
+    if (buffer != null) {
+      envelope = new byte[buffer.remaining()];
+      buffer.get(0, envelope);
+    }
+    return new Version(oid, pinned.getStartTid(), Version.OPEN, envelope);
+  }
+}

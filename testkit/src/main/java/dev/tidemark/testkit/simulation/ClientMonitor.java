@@ -1,0 +1,218 @@
+package dev.tidemark.testkit.simulation;
+
+import dev.tidemark.client.core.SessionObserver;
+import dev.tidemark.protocol.HistoryPosition;
+import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.Message.AuditResult;
+import dev.tidemark.protocol.Message.ChangeSummary;
+import dev.tidemark.protocol.Message.Conflict;
+import dev.tidemark.protocol.Message.Hello;
+import dev.tidemark.protocol.Message.Invalidations;
+import dev.tidemark.protocol.Message.Pong;
+import dev.tidemark.protocol.Message.QueryOutcome;
+import dev.tidemark.protocol.Message.Verdict;
+import dev.tidemark.protocol.Message.Welcome;
+import dev.tidemark.protocol.transport.Connection;
+import dev.tidemark.protocol.transport.ConnectionHandler;
+import dev.tidemark.protocol.transport.Connector;
+import dev.tidemark.protocol.transport.Role;
+import dev.tidemark.protocol.transport.Scheduler;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Watches one client process's connections from outside, and so knows when it may serve (P5), what
+ * its snapshots must include (P3, P6) and which history it is attached to.
+ */
+final class ClientMonitor implements Connector, SessionObserver {
+  private final World world;
+  private final SimulatedCluster cluster;
+  private final SimulatedProcess process;
+  private TrueHistory history;
+
+  /** The connection that delivered the last pong, and that pong's time on the client's clock. */
+  private @Nullable Tap verifiedTap;
+
+  private long pongNanos;
+
+  /** The highest TID that the application has seen in an invalidation or an acknowledgment. */
+  private long observedTid;
+
+  private Runnable invalidationListener = () -> {};
+
+  ClientMonitor(World world, SimulatedCluster cluster, SimulatedProcess process) {
+    this.world = world;
+    this.cluster = cluster;
+    this.process = process;
+    history = cluster.getHistory();
+  }
+
+  /** Returns the history of the server that last verified this client. */
+  TrueHistory getHistory() {
+    return history;
+  }
+
+  void setInvalidationListener(Runnable listener) {
+    invalidationListener = listener;
+  }
+
+  /** Returns whether the client is verified on an open connection, and its lease is running. */
+  boolean mayServe() {
+    return verifiedTap != null
+        && !verifiedTap.closed
+        && process.getNanos() - pongNanos < world.scenario.lease().toNanos();
+  }
+
+  long getObservedTid() {
+    return observedTid;
+  }
+
+  void observeTid(long tid) {
+    observedTid = Math.max(observedTid, tid);
+  }
+
+  @Override
+  public void onInvalidations(Invalidations batch) {
+    observeTid(batch.lastTid());
+    invalidationListener.run();
+  }
+
+  @Override
+  public void onReset(long cacheGeneration, long lastTid) {
+    observedTid = 0;
+  }
+
+  @Override
+  public Connection connect(String address, Scheduler scheduler, ConnectionHandler handler) {
+    if (verifiedTap != null) {
+      verifiedTap.closed = true;
+    }
+    Tap tap = new Tap(handler, cluster.getHistory());
+    return new TappedConnection(cluster.network.connect(address, scheduler, tap), tap);
+  }
+
+  private final class Tap implements ConnectionHandler {
+    private final ConnectionHandler handler;
+    private final TrueHistory serverHistory;
+    private @Nullable HistoryPosition presentedPosition;
+    private boolean closed;
+
+    Tap(ConnectionHandler handler, TrueHistory serverHistory) {
+      this.handler = handler;
+      this.serverHistory = serverHistory;
+    }
+
+    void onSend(Message message) {
+      switch (message) {
+        case Hello hello -> presentedPosition = hello.position();
+        case QueryOutcome _ -> world.count(Coverage.OUTCOME_QUERY);
+        default -> {}
+      }
+    }
+
+    @Override
+    public void onMessage(long requestId, Message message) {
+      switch (message) {
+        case Welcome welcome when presentedPosition != null ->
+            checkVerdict(welcome.verdict(), presentedPosition);
+        case Pong pong -> {
+          verifiedTap = this;
+          pongNanos = pong.sendNanos();
+          history = serverHistory;
+        }
+        case ChangeSummary _ -> world.count(Coverage.CHANGE_SUMMARY);
+        case AuditResult result -> {
+          world.count(Coverage.AUDIT);
+          world.check(
+              result.mismatchedOids().length == 0,
+              () ->
+                  "I1: the audit of %s found %s"
+                      .formatted(process.name, Traces.describeValue(result)));
+        }
+        case Conflict conflict ->
+            world.check(!conflict.cacheFault(), () -> "I1: a cache fault in " + process.name);
+        default -> {}
+      }
+      handler.onMessage(requestId, message);
+    }
+
+    private void checkVerdict(Verdict verdict, HistoryPosition position) {
+      world.count(
+          switch (verdict) {
+            case RESUME -> Coverage.RESUMED_CACHE;
+            case RESET -> Coverage.EXPIRED_CACHE;
+            case RESTORED -> Coverage.RESTORED_CACHE;
+            case DIVERGED -> Coverage.FOREIGN_CACHE;
+          });
+      boolean justified =
+          switch (verdict) {
+            case RESUME ->
+                verifiedTap == null || serverHistory.containsSnapshot(history, observedTid);
+            case RESET -> world.scenario.retentionShort();
+            case RESTORED, DIVERGED -> cluster.hasHistoryChanged();
+          };
+      world.check(
+          justified,
+          () -> "The verdict %s is wrong for %s of %s".formatted(verdict, position, process.name));
+    }
+
+    @Override
+    public void onReadComplete() {
+      handler.onReadComplete();
+    }
+
+    @Override
+    public void onWritable() {
+      handler.onWritable();
+    }
+
+    @Override
+    public void onClosed(String reason) {
+      closed = true;
+      handler.onClosed(reason);
+    }
+  }
+
+  private record TappedConnection(Connection connection, Tap tap) implements Connection {
+    @Override
+    public void send(long requestId, Message message) {
+      tap.onSend(message);
+      connection.send(requestId, message);
+    }
+
+    @Override
+    public void close() {
+      tap.closed = true;
+      connection.close();
+    }
+
+    @Override
+    public Scheduler getScheduler() {
+      return connection.getScheduler();
+    }
+
+    @Override
+    public String getRemoteAddress() {
+      return connection.getRemoteAddress();
+    }
+
+    @Override
+    public Role getRemoteRole() {
+      return connection.getRemoteRole();
+    }
+
+    @Override
+    public void flush() {
+      connection.flush();
+    }
+
+    @Override
+    public boolean isWritable() {
+      return connection.isWritable();
+    }
+
+    @Override
+    public void setReading(boolean reading) {
+      connection.setReading(reading);
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package dev.tidemark.testkit.simulation;
+
+import dev.tidemark.client.ClientStatistics;
+import dev.tidemark.client.cache.CacheLimits;
+import dev.tidemark.client.cache.MemoryCacheFiles;
+import dev.tidemark.client.cache.ObjectCache;
+import dev.tidemark.client.cache.ObjectCaches;
+import dev.tidemark.client.core.ClientCore;
+import dev.tidemark.protocol.CommitId;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** A host with cache files, on which a real {@link ClientCore} and its applications run. */
+final class SimulatedClient {
+  /** A commit whose outcome an application still has to ask for. It survives restarts. */
+  record UnknownOutcome(CommitId commitId, Attempt attempt) {}
+
+  /** One process on this host. */
+  record Incarnation(
+      SimulatedProcess process, ClientCore core, ClientMonitor monitor, ObjectCache cache) {}
+
+  final String name;
+  final Queue<UnknownOutcome> unknownOutcomes = new ArrayDeque<>();
+
+  private final World world;
+  private final SimulatedCluster cluster;
+  private final CacheLimits limits;
+  private final List<Application> applications = new ArrayList<>();
+  private MemoryCacheFiles files = new MemoryCacheFiles();
+  private @Nullable Incarnation incarnation;
+
+  SimulatedClient(World world, SimulatedCluster cluster, String name) {
+    this.world = world;
+    this.cluster = cluster;
+    this.name = name;
+    limits =
+        new CacheLimits(
+            world.dice.choose(4096, 16_384),
+            world.dice.choose(4, 100),
+            world.dice.choose(2048, 16_384));
+  }
+
+  /** Does nothing if the client is up. */
+  void start() {
+    if (incarnation != null) {
+      return;
+    }
+    SimulatedProcess process = new SimulatedProcess(world, name);
+    ObjectCache cache = ObjectCaches.open(files, limits, process.createThread(), world.dice);
+    world.trace(() -> name + " starts at " + Traces.describeValue(cache.getRecoveredPosition()));
+    if (cache.getUsage().entryCount() > 0) {
+      world.count(Coverage.RECOVERED_CACHE);
+    }
+    ClientMonitor monitor = new ClientMonitor(world, cluster, process);
+    ClientCore core =
+        new ClientCore(
+            world.scenario.createSessionOptions(name, cluster.getAddresses(), world.dice),
+            process.createThread(),
+            monitor,
+            world.dice,
+            world.addPreemption(ObjectCache.class, cache),
+            monitor);
+    Incarnation started = new Incarnation(process, core, monitor, cache);
+    incarnation = started;
+    applications.clear();
+    while (applications.size() < world.scenario.workersPerClient()) {
+      applications.add(new Application(world, cluster, this, started));
+    }
+    applications.forEach(Application::start);
+    monitor.setInvalidationListener(applications.getFirst()::probeCache);
+  }
+
+  /** Kills the process, if there is one. */
+  void crash(boolean powerLoss) {
+    if (incarnation == null) {
+      return;
+    }
+    world.trace(() -> name + (powerLoss ? " loses power" : " is killed"));
+    Incarnation killed = incarnation;
+    incarnation = null;
+    killed.process().kill();
+    cluster.network.disconnectProcess(killed.process(), powerLoss);
+    files = powerLoss ? files.copyAfterPowerLoss(world.dice) : files.copy();
+    countStatistics(killed);
+  }
+
+  /** Closes the client, which stores a last checkpoint, and starts it after {@code delayNanos}. */
+  void restart(long delayNanos) {
+    Incarnation closing = incarnation;
+    if (closing == null) {
+      return;
+    }
+    applications.forEach(Application::stop);
+    Runnable exit =
+        () -> {
+          if (closing.process().isAlive()) {
+            closing.cache().close();
+            crash(false);
+            world.schedule(delayNanos, this::start);
+          }
+        };
+    var _ = closing.core().close().thenRunAsync(exit, closing.process().createThread());
+  }
+
+  Optional<SimulatedProcess> findProcess() {
+    return Optional.ofNullable(incarnation).map(Incarnation::process);
+  }
+
+  MemoryCacheFiles getFiles() {
+    return files;
+  }
+
+  /** Returns whether every application has saved a commit and read everything since healing. */
+  boolean isFinished() {
+    return incarnation != null && applications.stream().allMatch(Application::isFinished);
+  }
+
+  private void countStatistics(Incarnation ended) {
+    ClientStatistics statistics = ended.core().getStatistics(Instant.EPOCH);
+    world.count(Coverage.CACHE_HIT, statistics.hitCount());
+    world.count(Coverage.CROSSED_REPLY, statistics.crossedReplyCount());
+  }
+}

@@ -1,0 +1,144 @@
+package dev.tidemark.testkit.simulation;
+
+import dev.tidemark.replication.LogPosition;
+import dev.tidemark.replication.Member;
+import dev.tidemark.server.ServerSettings;
+import dev.tidemark.server.state.CheckpointCodec;
+import dev.tidemark.server.state.ReplicatedState;
+import dev.tidemark.storage.MemoryChangeLog;
+import dev.tidemark.storage.MemoryObjectStore;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.IntStream;
+
+/** The servers of a run, their network and log, and the history that they should hold. */
+final class SimulatedCluster {
+  /** Exceeds every TID of a run, as the current time does at a real restore. */
+  private static final long RESTORE_TID = 2_000_000_000;
+
+  final SimulatedNetwork network;
+  final SimulatedConsensus consensus;
+  final List<SimulatedServer> servers;
+
+  /** The OIDs that applications use: existing, deleted, or allocated but not yet created. */
+  final List<Long> knownOids = new ArrayList<>(List.of(0L));
+
+  private final World world;
+  private final UUID databaseId;
+  private final Map<Integer, SimulatedServer.Backup> backups = new HashMap<>();
+  private TrueHistory history;
+  private boolean historyChanged;
+
+  SimulatedCluster(World world) {
+    this.world = world;
+    history = new TrueHistory(world);
+    databaseId = createId();
+    List<Member> members =
+        IntStream.range(0, world.scenario.serverCount())
+            .mapToObj(id -> new Member(id, "server" + id, "peer" + id, true))
+            .toList();
+    network = new SimulatedNetwork(world);
+    consensus = new SimulatedConsensus(world, network, members);
+    ServerSettings settings = world.scenario.createServerSettings(world.dice);
+    world.trace(settings::toString);
+    servers =
+        members.stream()
+            .map(
+                member ->
+                    new SimulatedServer(
+                        world,
+                        this,
+                        member,
+                        settings,
+                        SimulatedServer.Disk.createEmpty(databaseId)))
+            .toList();
+  }
+
+  TrueHistory getHistory() {
+    return history;
+  }
+
+  boolean hasHistoryChanged() {
+    return historyChanged;
+  }
+
+  List<String> getAddresses() {
+    return servers.stream().map(server -> server.member.clientAddress()).toList();
+  }
+
+  void takeBackup(SimulatedServer server) {
+    SimulatedServer.Backup backup = server.takeBackup();
+    if (backup != null && backup.state().getLastTid() > 0) {
+      backups.put(server.member.id(), backup);
+    }
+  }
+
+  /**
+   * Gives a stopped server an old or empty disk. In a cluster the log repairs it. A single server
+   * instead continues an old history, a restored one or another database, at most once in a run.
+   */
+  void replaceDisk(SimulatedServer server) {
+    SimulatedServer.Backup backup = world.dice.isHit(0.9) ? backups.get(server.member.id()) : null;
+    if (servers.size() > 1) {
+      server.replaceDisk(
+          backup == null
+              ? SimulatedServer.Disk.createEmpty(databaseId)
+              : backup.disk().createCopy());
+      return;
+    }
+    if (historyChanged) {
+      return;
+    }
+    historyChanged = true;
+    knownOids.retainAll(List.of(0L));
+    if (backup == null) {
+      world.trace(() -> "another database replaces this one");
+      history = history.fork(TrueHistory.UNRELATED);
+      consensus.truncateAfter(LogPosition.START);
+      server.replaceDisk(SimulatedServer.Disk.createEmpty(createId()));
+      return;
+    }
+    ReplicatedState state = backup.state();
+    boolean restored = world.dice.isHit(0.25);
+    world.trace(() -> (restored ? "restored to TID " : "rolled back to TID ") + state.getLastTid());
+    history = history.fork(state.getLastTid());
+    history.getOids().stream().filter(oid -> oid != 0).forEach(knownOids::add);
+    consensus.truncateAfter(restored ? LogPosition.START : state.getPosition());
+    server.replaceDisk(restored ? createRestoredDisk(backup) : backup.disk());
+  }
+
+  /** Returns whether every server has applied every commit. */
+  boolean isReplicated() {
+    return servers.stream()
+        .allMatch(server -> server.getStore().getLastTid() == history.getLastTid());
+  }
+
+  void checkStores() {
+    long tid = history.getLastTid();
+    for (SimulatedServer server : servers) {
+      for (long oid : history.getOids()) {
+        history.checkRead(
+            "the store of " + server.member.clientAddress(),
+            oid,
+            tid,
+            server.getStore().load(oid, tid));
+      }
+    }
+  }
+
+  private SimulatedServer.Disk createRestoredDisk(SimulatedServer.Backup backup) {
+    MemoryObjectStore store = backup.disk().store();
+    ReplicatedState state =
+        ReplicatedState.createRestored(
+            databaseId, createId(), store.getLastTid(), RESTORE_TID, backup.state().getNextOid());
+    return new SimulatedServer.Disk(
+        store, new MemoryChangeLog(RESTORE_TID), CheckpointCodec.encode(state));
+  }
+
+  private UUID createId() {
+    return new UUID(world.dice.nextLong(), world.dice.nextLong());
+  }
+}

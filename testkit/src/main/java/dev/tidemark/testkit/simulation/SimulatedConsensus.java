@@ -1,0 +1,239 @@
+package dev.tidemark.testkit.simulation;
+
+import dev.tidemark.replication.LogListener;
+import dev.tidemark.replication.LogPosition;
+import dev.tidemark.replication.Member;
+import dev.tidemark.replication.ReplicatedLog;
+import dev.tidemark.server.ServerCore;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A model of the replicated log that takes every liberty its contract allows. A leader commits its
+ * entries while it reaches a quorum. An election keeps a random prefix of the uncommitted ones. A
+ * deposed leader may go on believing that it leads, and an entry proposed for an old term may be
+ * logged in a new one. Committed entries are never lost, except by {@link #truncateAfter}.
+ */
+final class SimulatedConsensus {
+  private static final long TICK_NANOS = Dice.toNanos(100);
+
+  private record LoggedEntry(LogPosition position, byte[] bytes) {}
+
+  private final World world;
+  private final SimulatedNetwork network;
+  private final List<Member> members;
+  private final List<Replica> replicas = new ArrayList<>();
+  private final List<LoggedEntry> committed = new ArrayList<>();
+  private final Queue<byte[]> uncommitted = new ArrayDeque<>();
+  private @Nullable Replica leader;
+  private long term;
+  private boolean commitScheduled;
+
+  SimulatedConsensus(World world, SimulatedNetwork network, List<Member> members) {
+    this.world = world;
+    this.network = network;
+    this.members = members;
+    world.schedule(0, this::tick);
+  }
+
+  Replica createReplica(Member member, SimulatedProcess process) {
+    return new Replica(member, process);
+  }
+
+  /** Loses the entries after {@code position}, as the rollback of a single server does. */
+  void truncateAfter(LogPosition position) {
+    committed.removeIf(entry -> entry.position().index() > position.index());
+    uncommitted.clear();
+    leader = null;
+  }
+
+  void holdElection() {
+    List<Replica> candidates = replicas.stream().filter(this::hasQuorum).toList();
+    if (candidates.isEmpty()) {
+      return;
+    }
+    for (int count = world.dice.nextInt(uncommitted.size() + 1); count > 0; count--) {
+      commitNextEntry();
+    }
+    world.count(Coverage.ELECTION);
+    world.count(Coverage.DROPPED_ENTRY, uncommitted.size());
+    uncommitted.clear();
+    term++;
+    Replica elected = world.dice.choose(candidates);
+    leader = elected;
+    world.trace(() -> elected.process.name + " leads term " + term);
+    replicas.forEach(Replica::scheduleCatchUp);
+  }
+
+  private void tick() {
+    replicas.removeIf(replica -> !replica.process.isAlive());
+    if ((leader == null || !hasQuorum(leader)) && world.dice.isHit(term == 0 ? 1 : 0.3)) {
+      holdElection();
+    }
+    scheduleCommit();
+    for (Replica replica : replicas) {
+      if (replica.hearsLeader()) {
+        replica.scheduleCatchUp();
+      } else if (world.dice.isHit(0.05)) {
+        replica.reportLeader(replica.knownTerm, null);
+      }
+    }
+    world.schedule(TICK_NANOS, this::tick);
+  }
+
+  private boolean hasQuorum(Replica candidate) {
+    int voteCount = 0;
+    for (Replica replica : replicas) {
+      voteCount += replica.canReach(candidate) ? 1 : 0;
+    }
+    return voteCount > members.size() / 2;
+  }
+
+  private void scheduleCommit() {
+    if (commitScheduled || uncommitted.isEmpty()) {
+      return;
+    }
+    commitScheduled = true;
+    world.schedule(
+        world.nextDelayNanos(world.scenario.latencyNanos()),
+        () -> {
+          commitScheduled = false;
+          if (leader != null && hasQuorum(leader) && !uncommitted.isEmpty()) {
+            commitNextEntry();
+            replicas.forEach(Replica::scheduleCatchUp);
+            scheduleCommit();
+          }
+        });
+  }
+
+  private void commitNextEntry() {
+    committed.add(new LoggedEntry(new LogPosition(term, committed.size()), uncommitted.remove()));
+  }
+
+  /** One process's view of the log. */
+  final class Replica implements ReplicatedLog {
+    private final Member member;
+    private final SimulatedProcess process;
+    private final SimulatedThread applyThread;
+    private final long verifiedNanos;
+    private @Nullable ServerCore core;
+    private int nextIndex;
+    private long knownTerm;
+    private @Nullable Member knownLeader;
+    private boolean catchUpScheduled;
+
+    private Replica(Member member, SimulatedProcess process) {
+      this.member = member;
+      this.process = process;
+      applyThread = process.createThread();
+      verifiedNanos = world.getNanos() + (term == 0 ? 0 : world.dice.nextDurationNanos(1, 500));
+    }
+
+    void attach(ServerCore server, LogPosition checkpoint) {
+      core = server;
+      nextIndex = Math.toIntExact(checkpoint.index() + 1);
+      replicas.add(this);
+    }
+
+    @Override
+    public void append(long proposedTerm, byte[] entry) {
+      if (!equals(leader) || !process.isAlive()) {
+        world.count(Coverage.DROPPED_ENTRY);
+        return;
+      }
+      if (proposedTerm != term) {
+        world.count(Coverage.ENTRY_IN_LATER_TERM);
+      }
+      uncommitted.add(entry);
+      scheduleCommit();
+    }
+
+    @Override
+    public boolean isVerified() {
+      return world.getNanos() >= verifiedNanos;
+    }
+
+    @Override
+    public List<Member> getMembers() {
+      return members;
+    }
+
+    @Override
+    public void onCheckpoint(LogPosition checkpoint) {}
+
+    @Override
+    public Runnable retainFrom(long index) {
+      return () -> {};
+    }
+
+    @Override
+    public void start(LogListener listener, LogPosition checkpoint) {
+      throw new UnsupportedOperationException("The simulation attaches a ServerCore instead");
+    }
+
+    @Override
+    public CompletableFuture<Void> changeMembers(List<Member> newMembers) {
+      throw new UnsupportedOperationException("The simulated membership is fixed");
+    }
+
+    @Override
+    public CompletableFuture<Void> transferLeadership(int memberId) {
+      throw new UnsupportedOperationException("Only the simulation chooses leaders");
+    }
+
+    @Override
+    public void close() {}
+
+    private boolean canReach(Replica other) {
+      return process.isRunning()
+          && other.process.isRunning()
+          && network.isReachable(process.name, other.process.name);
+    }
+
+    private boolean hearsLeader() {
+      return leader != null && canReach(leader);
+    }
+
+    private void scheduleCatchUp() {
+      if (catchUpScheduled || (nextIndex == committed.size() && knowsLeader())) {
+        return;
+      }
+      catchUpScheduled = true;
+      world.schedule(world.nextDelayNanos(world.scenario.latencyNanos()), this::catchUp);
+    }
+
+    private boolean knowsLeader() {
+      return knownTerm == term && knownLeader != null;
+    }
+
+    private void catchUp() {
+      catchUpScheduled = false;
+      if (leader == null || !hearsLeader()) {
+        return;
+      }
+      reportLeader(term, leader.member);
+      ServerCore server = Objects.requireNonNull(core);
+      for (; nextIndex < committed.size(); nextIndex++) {
+        LoggedEntry entry = committed.get(nextIndex);
+        applyThread.execute(() -> server.apply(entry.position(), entry.bytes()));
+      }
+    }
+
+    private void reportLeader(long newTerm, @Nullable Member newLeader) {
+      // A leader that steps down ends its term, so it learns of no leader until the next election.
+      if (newLeader == null && equals(leader)) {
+        leader = null;
+      }
+      if (newTerm != knownTerm || !Objects.equals(newLeader, knownLeader)) {
+        knownTerm = newTerm;
+        knownLeader = newLeader;
+        Objects.requireNonNull(core).onLeaderChanged(newTerm, newLeader);
+      }
+    }
+  }
+}

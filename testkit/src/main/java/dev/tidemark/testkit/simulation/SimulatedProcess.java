@@ -1,0 +1,75 @@
+package dev.tidemark.testkit.simulation;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+
+/** One incarnation of a server or client, with its own monotonic clock. */
+final class SimulatedProcess {
+  /** The name of the host, which later incarnations share. */
+  final String name;
+
+  private final World world;
+  private final long clockOrigin;
+  private final double clockRate;
+  private final List<SimulatedThread> threads = new ArrayList<>();
+  private long pauseEndNanos;
+  private boolean alive = true;
+
+  SimulatedProcess(World world, String name) {
+    this.world = world;
+    this.name = name;
+    // Monotonic clocks have an arbitrary origin, and may overflow.
+    clockOrigin =
+        world.dice.isHit(0.2)
+            ? Long.MAX_VALUE - world.dice.nextDurationNanos(1, 10_000)
+            : world.dice.nextLong();
+    clockRate = world.dice.nextDouble(0.995, 1.005);
+  }
+
+  SimulatedThread createThread() {
+    threads.add(new SimulatedThread(world, this));
+    return threads.getLast();
+  }
+
+  /** Returns an executor that does not keep the order of its tasks. */
+  Executor createThreadPool(int threadCount) {
+    List<SimulatedThread> pool = Stream.generate(this::createThread).limit(threadCount).toList();
+    return task -> world.dice.choose(pool).execute(task);
+  }
+
+  SimulatedThread chooseThread() {
+    return world.dice.choose(threads);
+  }
+
+  long getNanos() {
+    return clockOrigin + (long) (world.getNanos() * clockRate);
+  }
+
+  /** Returns the world's duration in which this clock advances by at least {@code nanos}. */
+  long toWorldNanos(long nanos) {
+    return (long) (nanos / clockRate) + 2;
+  }
+
+  void pause(long durationNanos) {
+    pauseEndNanos = Math.max(pauseEndNanos, world.getNanos() + durationNanos);
+  }
+
+  long getPauseEndNanos() {
+    return pauseEndNanos;
+  }
+
+  boolean isAlive() {
+    return alive;
+  }
+
+  boolean isRunning() {
+    return alive && world.getNanos() >= pauseEndNanos;
+  }
+
+  /** No further task starts. One that is preempted now ends, but its effects go nowhere. */
+  void kill() {
+    alive = false;
+  }
+}

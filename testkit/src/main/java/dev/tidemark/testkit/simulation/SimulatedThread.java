@@ -1,0 +1,74 @@
+package dev.tidemark.testkit.simulation;
+
+import dev.tidemark.protocol.transport.Scheduler;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/** Runs tasks in submission order, each after a random delay, while its process is running. */
+final class SimulatedThread implements Scheduler {
+  private static final long TYPICAL_WAKEUP_NANOS = 20_000;
+
+  final SimulatedProcess process;
+
+  private final World world;
+  private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final Runnable wakeup = this::runNextTask;
+
+  /** Whether a task is running or a wakeup is scheduled. */
+  private boolean active;
+
+  private long stallEndNanos;
+
+  SimulatedThread(World world, SimulatedProcess process) {
+    this.world = world;
+    this.process = process;
+  }
+
+  @Override
+  public long getNanos() {
+    return process.getNanos();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    tasks.add(task);
+    if (!active) {
+      active = true;
+      world.schedule(world.nextDelayNanos(TYPICAL_WAKEUP_NANOS), wakeup);
+    }
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    world.schedule(process.toWorldNanos(delayNanos), () -> executePromptly(task));
+  }
+
+  /** Like {@link #execute}, for an event that has already waited. */
+  void executePromptly(Runnable task) {
+    tasks.add(task);
+    if (!active) {
+      active = true;
+      runNextTask();
+    }
+  }
+
+  void stall(long durationNanos) {
+    stallEndNanos = Math.max(stallEndNanos, world.getNanos() + durationNanos);
+  }
+
+  private void runNextTask() {
+    if (!process.isAlive()) {
+      return;
+    }
+    long waitNanos = Math.max(stallEndNanos, process.getPauseEndNanos()) - world.getNanos();
+    if (waitNanos > 0) {
+      world.schedule(waitNanos + world.dice.nextLong(TYPICAL_WAKEUP_NANOS), wakeup);
+      return;
+    }
+    world.runTask(tasks.remove());
+    active = !tasks.isEmpty();
+    if (active) {
+      world.schedule(world.dice.nextLong(TYPICAL_WAKEUP_NANOS), wakeup);
+    }
+  }
+}

@@ -1,0 +1,172 @@
+package dev.tidemark.testkit.simulation;
+
+import dev.tidemark.protocol.Version;
+import dev.tidemark.protocol.Write;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The oracle: every version of every object in one history. It learns the order of commits from the
+ * first store that applies each, and their contents from the applications. It shares no logic with
+ * the product. The rollback of a single server forks it.
+ */
+final class TrueHistory {
+  /** The {@code forkTid} of a history that continues none. */
+  static final long UNRELATED = -1;
+
+  private record Commit(Attempt attempt, long savedNanos) {}
+
+  private final World world;
+  private final List<Attempt> attempts;
+  private final NavigableMap<Long, Commit> commits = new TreeMap<>();
+  private final Map<Long, NavigableMap<Long, Attempt>> writersByOid = new TreeMap<>();
+  private final Map<Integer, Long> tidsByAttemptId = new HashMap<>();
+
+  /** Snapshots of the previous history up to this TID are also snapshots of this one. */
+  private final long forkTid;
+
+  private long highestSnapshotTid;
+
+  TrueHistory(World world) {
+    this(world, new ArrayList<>(), UNRELATED);
+  }
+
+  private TrueHistory(World world, List<Attempt> attempts, long forkTid) {
+    this.world = world;
+    this.attempts = attempts;
+    this.forkTid = forkTid;
+  }
+
+  /** Returns a history with the commits up to {@code lastKeptTid}. */
+  TrueHistory fork(long lastKeptTid) {
+    TrueHistory fork = new TrueHistory(world, attempts, lastKeptTid);
+    commits.headMap(lastKeptTid, true).forEach(fork::addCommit);
+    return fork;
+  }
+
+  /** Returns whether snapshot {@code tid} of {@code origin} is also a snapshot of this history. */
+  boolean containsSnapshot(TrueHistory origin, long tid) {
+    return equals(origin) || tid <= forkTid;
+  }
+
+  Attempt createAttempt(long snapshotTid) {
+    attempts.add(new Attempt(attempts.size(), this, snapshotTid));
+    return attempts.getLast();
+  }
+
+  /** Returns the TID with which {@code attempt} was saved, or 0. */
+  long findSavedTid(Attempt attempt) {
+    return tidsByAttemptId.getOrDefault(attempt.id, 0L);
+  }
+
+  /** Returns the last commit that was saved before the world's time {@code nanos}, or 0. */
+  long findLastTidBefore(long nanos) {
+    for (Map.Entry<Long, Commit> commit : commits.reversed().entrySet()) {
+      if (commit.getValue().savedNanos() < nanos) {
+        return commit.getKey();
+      }
+    }
+    return 0;
+  }
+
+  long getLastTid() {
+    return commits.isEmpty() ? 0 : commits.lastKey();
+  }
+
+  Set<Long> getOids() {
+    return writersByOid.keySet();
+  }
+
+  void recordSnapshot(long tid) {
+    highestSnapshotTid = Math.max(highestSnapshotTid, tid);
+  }
+
+  /** Returns the TID of the last change of {@code oid} up to {@code snapshotTid}, or 0. */
+  long findStartTid(long oid, long snapshotTid) {
+    NavigableMap<Long, Attempt> writers = writersByOid.get(oid);
+    Long startTid = writers == null ? null : writers.floorKey(snapshotTid);
+    return startTid == null ? 0 : startTid;
+  }
+
+  boolean isDeleted(long oid, long snapshotTid) {
+    Commit commit = commits.get(findStartTid(oid, snapshotTid));
+    return commit != null && commit.attempt().writes.get(oid) == null;
+  }
+
+  boolean hasChangeAfterSnapshot(Attempt attempt) {
+    return attempt
+        .streamContendedOids()
+        .anyMatch(oid -> findStartTid(oid, Long.MAX_VALUE) > attempt.snapshotTid);
+  }
+
+  void checkRead(String reader, long oid, long snapshotTid, Version version) {
+    world.count(Coverage.CHECKED_READ);
+    long expectedTid = findStartTid(oid, snapshotTid);
+    Commit commit = commits.get(expectedTid);
+    byte[] expectedEnvelope = commit == null ? null : commit.attempt().writes.get(oid);
+    world.check(
+        version.oid() == oid
+            && version.startTid() == expectedTid
+            && Arrays.equals(version.envelope(), expectedEnvelope),
+        () ->
+            "P2: %s read %s for object %d at snapshot %d; expected the version of TID %d"
+                .formatted(reader, Traces.describeValue(version), oid, snapshotTid, expectedTid));
+  }
+
+  /** Checks a commit that some server applies, for the first time or again. */
+  void recordCommit(long tid, List<Write> writes) {
+    byte[] envelope =
+        writes.stream().map(Write::envelope).filter(Objects::nonNull).findFirst().orElseThrow();
+    Attempt attempt = attempts.get(Attempt.getAttemptId(envelope));
+    world.check(
+        writes.size() == attempt.writes.size()
+            && writes.stream()
+                .allMatch(
+                    write ->
+                        attempt.writes.containsKey(write.oid())
+                            && Arrays.equals(write.envelope(), attempt.writes.get(write.oid()))),
+        () -> "P1: TID %d does not hold exactly the writes of %s".formatted(tid, attempt));
+    if (findSavedTid(attempt) == tid) {
+      return;
+    }
+    world.trace(() -> attempt + " is saved at " + tid);
+    String violation = findViolation(tid, attempt);
+    if (violation != null) {
+      world.reportViolation(violation + ": " + attempt + " at TID " + tid);
+    }
+    addCommit(tid, new Commit(attempt, world.getNanos()));
+  }
+
+  private @Nullable String findViolation(long tid, Attempt attempt) {
+    if (findSavedTid(attempt) != 0) {
+      return "P7: a commit is applied twice";
+    } else if (attempt.reportedNotSaved || !attempt.finishRequested) {
+      return "P7: a commit is applied although its application knows it as not saved";
+    } else if (tid <= getLastTid()) {
+      return "P1: servers disagree on the order of commits";
+    } else if (tid <= highestSnapshotTid) {
+      return "P2: a commit is applied below the existing snapshot " + highestSnapshotTid;
+    } else if (!containsSnapshot(attempt.history, attempt.snapshotTid)) {
+      return "P2: a commit's snapshot belongs to a lost history";
+    } else if (hasChangeAfterSnapshot(attempt)) {
+      return "P4: a commit is saved although one of its objects changed after its snapshot";
+    }
+    return null;
+  }
+
+  private void addCommit(long tid, Commit commit) {
+    commits.put(tid, commit);
+    tidsByAttemptId.put(commit.attempt().id, tid);
+    for (long oid : commit.attempt().writes.keySet()) {
+      writersByOid.computeIfAbsent(oid, _ -> new TreeMap<>()).put(tid, commit.attempt());
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package dev.tidemark.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.server.command.Commands;
+import dev.tidemark.server.command.ExitCode;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+
+class SimulationTest {
+  private static final int SEED_COUNT = 1000;
+
+  @Test
+  void fixedSeedsKeepEveryPromiseAndMeetEverySituation() {
+    List<Simulation.Result> results =
+        LongStream.range(0, SEED_COUNT)
+            .parallel()
+            .mapToObj(seed -> Simulation.run(seed, null))
+            .toList();
+
+    Set<Coverage> missing = EnumSet.allOf(Coverage.class);
+    for (Simulation.Result result : results) {
+      if (result.violation() != null) {
+        throw new AssertionError(result.describeViolation(), result.violation());
+      }
+      missing.removeIf(situation -> result.coverage().get(situation) > 0);
+    }
+    assertThat(missing).isEmpty();
+  }
+
+  @Test
+  void sameSeedRepeatsItsTrace() {
+    for (long seed = 0; seed < 10; seed++) {
+      List<String> firstTrace = new ArrayList<>();
+      List<String> secondTrace = new ArrayList<>();
+      Simulation.Result traced = Simulation.run(seed, firstTrace::add);
+      Simulation.run(seed, secondTrace::add);
+
+      assertThat(secondTrace).isNotEmpty().isEqualTo(firstTrace);
+      assertThat(Simulation.run(seed, null)).isEqualTo(traced);
+    }
+  }
+
+  @Test
+  void commandReportsItsRuns() {
+    StringWriter output = new StringWriter();
+
+    assertThat(executeCommand("--seed 5 --runs 3", output)).isZero();
+    assertThat(output.toString()).contains("3 runs from seed 5", "0 violations");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--runs 0", "--threads 0", "--trace", "--duration soon"})
+  void commandRefusesInvalidOptions(String arguments) {
+    assertThat(executeCommand(arguments, new StringWriter())).isEqualTo(ExitCode.USAGE.getCode());
+  }
+
+  private static int executeCommand(String arguments, StringWriter output) {
+    CommandLine command = Commands.createCommandLine(new SimulateCommand());
+    return command
+        .setOut(new PrintWriter(output))
+        .setErr(new PrintWriter(output))
+        .execute(arguments.split(" ", -1));
+  }
+}
