@@ -29,6 +29,7 @@ public sealed class ObjectSnapshot implements AutoCloseable permits ObjectTransa
   final ObjectDatabase database;
   private final ReadTransaction transaction;
   private final long generation;
+  private int readCount;
 
   ObjectSnapshot(ObjectDatabase database, ReadTransaction transaction) {
     this.database = database;
@@ -38,6 +39,11 @@ public sealed class ObjectSnapshot implements AutoCloseable permits ObjectTransa
 
   public long getSnapshotTid() {
     return transaction.getSnapshotTid();
+  }
+
+  /** Returns the number of object reads so far, tree nodes and repetitions included. */
+  public int getReadCount() {
+    return readCount;
   }
 
   /** Returns the byte-level transaction. */
@@ -150,11 +156,12 @@ public sealed class ObjectSnapshot implements AutoCloseable permits ObjectTransa
 
   /** Returns the object if that needs neither a load nor decoding. */
   @Nullable Decoded findCached(long oid) {
+    readCount++;
     long startTid = transaction.findCachedStartTid(oid);
     return startTid > 0 ? database.decodedCache.find(generation, oid, startTid) : null;
   }
 
-  private @Nullable Decoded findDecoded(long oid) {
+  @Nullable Decoded findDecoded(long oid) {
     Decoded decoded = findCached(oid);
     return decoded != null ? decoded : decodeVersion(transaction.loadVersion(oid));
   }

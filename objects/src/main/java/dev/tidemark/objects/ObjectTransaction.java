@@ -32,6 +32,7 @@ public final class ObjectTransaction extends ObjectSnapshot {
       new Long2ObjectOpenHashMap<>(0);
 
   private boolean flushScheduled;
+  private int writeCount;
 
   ObjectTransaction(ObjectDatabase database, Transaction transaction) {
     super(database, transaction);
@@ -43,10 +44,16 @@ public final class ObjectTransaction extends ObjectSnapshot {
     return transaction;
   }
 
+  /** Returns the number of object writes so far. A changed tree node counts once. */
+  public int getWriteCount() {
+    return writeCount + dirtyNodes.size();
+  }
+
   /** Stores a new object. */
   public <T> Ref<T> create(T value) {
-    Encoded encoded = database.codec.encodeObject(value, null);
-    return new Ref<>(transaction.create(encoded.data(), encoded.referencedOids()));
+    long oid = transaction.allocateOids(1);
+    createAt(oid, value);
+    return new Ref<>(oid);
   }
 
   /**
@@ -72,8 +79,7 @@ public final class ObjectTransaction extends ObjectSnapshot {
       createAt(oid, value);
       allocatedOids.remove(oid);
     } else {
-      Encoded encoded = database.codec.encodeObject(value, getDecoded(oid));
-      transaction.store(oid, encoded.data(), encoded.referencedOids());
+      storeAt(oid, value, getDecoded(oid));
     }
   }
 
@@ -87,6 +93,7 @@ public final class ObjectTransaction extends ObjectSnapshot {
   /** Deletes an object, but neither the objects that it refers to nor the references to it. */
   public void delete(Ref<?> reference) {
     transaction.delete(reference.oid());
+    writeCount++;
   }
 
   /** Makes the commit conflict if the object changed after the snapshot. */
@@ -153,6 +160,13 @@ public final class ObjectTransaction extends ObjectSnapshot {
   void createAt(long oid, Object value) {
     Encoded encoded = database.codec.encodeObject(value, null);
     transaction.create(oid, encoded.data(), encoded.referencedOids());
+    writeCount++;
+  }
+
+  private void storeAt(long oid, Object value, @Nullable Decoded previous) {
+    Encoded encoded = database.codec.encodeObject(value, previous);
+    transaction.store(oid, encoded.data(), encoded.referencedOids());
+    writeCount++;
   }
 
   long createNode(TreeNode node) {
@@ -169,7 +183,7 @@ public final class ObjectTransaction extends ObjectSnapshot {
   void deleteNode(long oid) {
     DirtyNode previous = dirtyNodes.remove(oid);
     if (previous == null || !previous.created()) {
-      transaction.delete(oid);
+      delete(new Ref<>(oid));
     }
   }
 
@@ -204,12 +218,7 @@ public final class ObjectTransaction extends ObjectSnapshot {
   }
 
   private void storeRoots(Map<String, Ref<?>> roots) {
-    if (find(ROOTS).isPresent()) {
-      set(ROOTS, new Roots(roots));
-    } else {
-      Encoded encoded = database.codec.encodeObject(new Roots(roots), null);
-      transaction.store(ROOTS.oid(), encoded.data(), encoded.referencedOids());
-    }
+    storeAt(ROOTS.oid(), new Roots(roots), findDecoded(ROOTS.oid()));
   }
 
   private void putDirtyNode(long oid, TreeNode node, boolean created) {
@@ -231,11 +240,11 @@ public final class ObjectTransaction extends ObjectSnapshot {
           "Allocated references " + allocatedOids + " have no value; call set before the commit");
     }
     for (Long2ObjectMap.Entry<DirtyNode> entry : Long2ObjectMaps.fastIterable(dirtyNodes)) {
-      Encoded encoded = database.codec.encodeObject(entry.getValue().decoded().value(), null);
+      Object node = entry.getValue().decoded().value();
       if (entry.getValue().created()) {
-        transaction.create(entry.getLongKey(), encoded.data(), encoded.referencedOids());
+        createAt(entry.getLongKey(), node);
       } else {
-        transaction.store(entry.getLongKey(), encoded.data(), encoded.referencedOids());
+        storeAt(entry.getLongKey(), node, null);
       }
     }
     dirtyNodes.clear();

@@ -1,5 +1,6 @@
 package dev.tidemark.benchmark.command;
 
+import dev.tidemark.benchmark.catalog.CatalogCommand;
 import dev.tidemark.benchmark.driver.Driver;
 import dev.tidemark.benchmark.report.BenchmarkReport;
 import dev.tidemark.server.command.OutputOptions;
@@ -20,7 +21,7 @@ import picocli.CommandLine.Spec;
     name = "bench",
     description = "Run the publisher's workload, check every answer, and print the figures.",
     sortOptions = false,
-    subcommands = {ReadBackCommand.class, CheckCommand.class})
+    subcommands = {CatalogCommand.class, ReadBackCommand.class, CheckCommand.class})
 // Picocli sets the fields.
 @SuppressWarnings("NullAway.Init")
 public final class BenchCommand implements Callable<Integer> {

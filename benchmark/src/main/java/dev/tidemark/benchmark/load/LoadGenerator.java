@@ -2,7 +2,6 @@ package dev.tidemark.benchmark.load;
 
 import dev.tidemark.benchmark.driver.Driver;
 import dev.tidemark.benchmark.driver.DriverClient;
-import dev.tidemark.benchmark.workload.TransactionPlan;
 import dev.tidemark.benchmark.workload.TransactionType;
 import dev.tidemark.benchmark.workload.Workload;
 import java.time.Duration;
@@ -14,6 +13,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.apache.commons.rng.sampling.distribution.AliasMethodDiscreteSampler;
@@ -29,8 +29,7 @@ public final class LoadGenerator {
   private static final List<TransactionType> TYPES = List.of(TransactionType.values());
 
   private final Driver driver;
-  private final Fleet fleet;
-  private final Workload workload;
+  private final LoadTarget target;
   private final double[] clientWeights;
   private final double fleetShare;
   private final int maxInFlight;
@@ -50,32 +49,40 @@ public final class LoadGenerator {
       int totalClientCount,
       int maxInFlight,
       long seed) {
+    this(driver, new PlannedLoad(fleet, workload), totalClientCount, maxInFlight, seed);
+  }
+
+  /**
+   * Creates a generator for any transactions; {@code driver} supplies only the servers' CPU times.
+   */
+  public LoadGenerator(
+      Driver driver, LoadTarget target, int totalClientCount, int maxInFlight, long seed) {
     this.driver = driver;
-    this.fleet = fleet;
-    this.workload = workload;
+    this.target = target;
     this.maxInFlight = maxInFlight;
     clientWeights =
-        IntStream.range(0, fleet.getSize())
-            .map(fleet::getClientIndex)
+        IntStream.range(0, target.getSize())
+            .map(target::getClientIndex)
             .mapToDouble(Workload::getClientWeight)
             .toArray();
     fleetShare =
         Arrays.stream(clientWeights).sum()
             / IntStream.range(0, totalClientCount).mapToDouble(Workload::getClientWeight).sum();
-    seeds = new SplittableRandom(31 * seed + fleet.getClientIndex(0));
+    seeds = new SplittableRandom(31 * seed + target.getClientIndex(0));
   }
 
   /** Offers load for {@code duration}, and returns once every transaction has ended. */
   public Measurement run(double scale, Duration duration, Consumer<String> log)
       throws InterruptedException {
-    double[] rates = TYPES.stream().mapToDouble(type -> type.getRate(scale) * fleetShare).toArray();
+    double[] rates =
+        TYPES.stream().mapToDouble(type -> target.getRate(type, scale) * fleetShare).toArray();
     double totalRate = Arrays.stream(rates).sum();
     int dispatcherCount = (int) Math.ceil(totalRate / MAX_RATE_PER_DISPATCHER);
-    LoadMeter meter = new LoadMeter(driver, fleet);
+    LoadMeter meter = new LoadMeter(driver, target);
     long endNanos;
     try (VisibilityProbe probe =
         new VisibilityProbe(
-            fleet, nanos -> meter.recordLatency(Measurement.Series.VISIBILITY, nanos))) {
+            target, nanos -> meter.recordLatency(Measurement.Series.VISIBILITY, nanos))) {
       Period period = new Period(meter, probe, rates, totalRate / dispatcherCount, duration);
       List<Thread> dispatchers = new ArrayList<>();
       for (int index = 0; index < dispatcherCount; index++) {
@@ -135,13 +142,13 @@ public final class LoadGenerator {
       while (offsetNanos < durationNanos && !stopped) {
         TransactionType type = TYPES.get(types.sample());
         int slot = slots.sample();
-        TransactionPlan plan = workload.createPlan(type, fleet.getClientIndex(slot), random);
+        Supplier<LoadTarget.Result> task = target.prepareTransaction(type, slot, random);
         long intendedNanos = startNanos + (long) offsetNanos;
         for (long now = System.nanoTime(); now < intendedNanos; now = System.nanoTime()) {
           LockSupport.parkNanos(intendedNanos - now);
         }
         if (permits.tryAcquire()) {
-          Thread.startVirtualThread(() -> runTransaction(type, slot, plan, intendedNanos));
+          Thread.startVirtualThread(() -> runTransaction(type, slot, task, intendedNanos));
         } else {
           meter.recordFailure("not started, because too many transactions were running");
         }
@@ -150,13 +157,13 @@ public final class LoadGenerator {
     }
 
     private void runTransaction(
-        TransactionType type, int slot, TransactionPlan plan, long intendedNanos) {
+        TransactionType type, int slot, Supplier<LoadTarget.Result> task, long intendedNanos) {
       try {
-        RecordingClient.Completion completion = fleet.getClient(slot).execute(plan, workload);
+        LoadTarget.Result result = task.get();
         long endNanos = System.nanoTime();
-        meter.recordSuccess(type, plan, completion.attemptCount(), intendedNanos, endNanos);
-        if (completion.tid() != 0) {
-          probe.noteCommit(slot, completion.tid(), endNanos);
+        meter.recordSuccess(type, result, intendedNanos, endNanos);
+        if (result.tid() != 0) {
+          probe.noteCommit(slot, result.tid(), endNanos);
         }
       } catch (DriverClient.NotSavedException | DriverClient.OutcomeUnknownException e) {
         meter.recordFailure(String.valueOf(e.getMessage()));

@@ -4,7 +4,6 @@ import dev.tidemark.benchmark.driver.Driver;
 import dev.tidemark.benchmark.driver.DriverClient;
 import dev.tidemark.benchmark.load.Measurement.Counter;
 import dev.tidemark.benchmark.load.Measurement.Series;
-import dev.tidemark.benchmark.workload.TransactionPlan;
 import dev.tidemark.benchmark.workload.TransactionType;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,7 +30,7 @@ final class LoadMeter {
   private static final int MAX_CAUSES = 50;
 
   private final Driver driver;
-  private final Fleet fleet;
+  private final LoadTarget target;
   private final Map<Series, Recorder> recorders = new EnumMap<>(Series.class);
   private final Map<Series, Histogram> totals = new EnumMap<>(Series.class);
   private final Map<Counter, LongAdder> counters = new EnumMap<>(Counter.class);
@@ -46,9 +45,9 @@ final class LoadMeter {
   private long intervalStartLoads;
   private long intervalStartCommits;
 
-  LoadMeter(Driver driver, Fleet fleet) {
+  LoadMeter(Driver driver, LoadTarget target) {
     this.driver = driver;
-    this.fleet = fleet;
+    this.target = target;
     for (Series series : Series.values()) {
       recorders.put(series, new Recorder(SIGNIFICANT_DIGITS));
       totals.put(series, new Histogram(SIGNIFICANT_DIGITS));
@@ -56,7 +55,7 @@ final class LoadMeter {
     for (Counter counter : Counter.values()) {
       counters.put(counter, new LongAdder());
     }
-    startCacheCounts = fleet.sumCacheCounts();
+    startCacheCounts = target.sumCacheCounts();
     startServerCpuTimes = driver.getServerCpuTimes();
     startNanos = System.nanoTime();
     intervalStartNanos = startNanos;
@@ -68,22 +67,18 @@ final class LoadMeter {
   }
 
   void recordSuccess(
-      TransactionType type,
-      TransactionPlan plan,
-      int attemptCount,
-      long intendedNanos,
-      long endNanos) {
+      TransactionType type, LoadTarget.Result result, long intendedNanos, long endNanos) {
     recordLatency(Series.valueOf(type.name()), endNanos - intendedNanos);
     getCounter(Counter.TRANSACTIONS).increment();
-    getCounter(Counter.LOADS).add(plan.getLoadCount());
-    if (!plan.isReadOnly()) {
+    getCounter(Counter.LOADS).add(result.loadCount());
+    if (result.writeCount() > 0) {
       getCounter(Counter.COMMITS).increment();
-      getCounter(Counter.WRITTEN_OBJECTS).add(plan.getWriteCount());
-      getCounter(Counter.RETRIED_COMMITS).add(attemptCount - 1);
+      getCounter(Counter.WRITTEN_OBJECTS).add(result.writeCount());
+      getCounter(Counter.RETRIED_COMMITS).add(result.attemptCount() - 1);
       noteCommitTime(endNanos);
     }
     if (type == TransactionType.REINDEX) {
-      recordValue(Series.REINDEX_ATTEMPTS, attemptCount);
+      recordValue(Series.REINDEX_ATTEMPTS, result.attemptCount());
     }
   }
 
@@ -130,7 +125,7 @@ final class LoadMeter {
       serverCores.add(Math.max(0, used.toNanos() / cpuPeriodNanos));
     }
     double clientCores = getOwnCpuTime().minus(startCpuTime).toNanos() / cpuPeriodNanos;
-    DriverClient.CacheCounts cacheCounts = fleet.sumCacheCounts();
+    DriverClient.CacheCounts cacheCounts = target.sumCacheCounts();
     getCounter(Counter.CACHE_HITS).add(cacheCounts.hitCount() - startCacheCounts.hitCount());
     getCounter(Counter.CACHE_MISSES).add(cacheCounts.missCount() - startCacheCounts.missCount());
     Map<Series, byte[]> histograms = new EnumMap<>(Series.class);

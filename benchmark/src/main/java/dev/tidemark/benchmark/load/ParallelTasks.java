@@ -7,15 +7,16 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Runs numbered blocking tasks on a fixed number of virtual threads. */
-final class ParallelTasks {
-  interface Task {
+public final class ParallelTasks {
+  /** One task. */
+  public interface Task {
     void run(int workerIndex, int taskIndex);
   }
 
   private ParallelTasks() {}
 
   /** Returns when all tasks are done. After a failure it starts no more, and rethrows it. */
-  static void runAll(int workerCount, int taskCount, Task task) {
+  public static void runAll(int workerCount, int taskCount, Task task) {
     AtomicInteger nextIndex = new AtomicInteger();
     AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {

@@ -21,20 +21,20 @@ final class VisibilityProbe implements AutoCloseable {
 
   private record Sample(int observerSlot, long tid, long acknowledgedNanos) {}
 
-  private final Fleet fleet;
+  private final LoadTarget target;
   private final LongConsumer lagNanos;
   private final Queue<Sample> arrivals = new ConcurrentLinkedQueue<>();
   private final Thread thread;
   private volatile boolean closed;
 
-  VisibilityProbe(Fleet fleet, LongConsumer lagNanos) {
-    this.fleet = fleet;
+  VisibilityProbe(LoadTarget target, LongConsumer lagNanos) {
+    this.target = target;
     this.lagNanos = lagNanos;
     thread = Thread.ofPlatform().name("visibility-probe").daemon().start(this::pollSamples);
   }
 
   void noteCommit(int writerSlot, long tid, long acknowledgedNanos) {
-    int size = fleet.getSize();
+    int size = target.getSize();
     if (size > 1) {
       int observerSlot = (writerSlot + ThreadLocalRandom.current().nextInt(1, size)) % size;
       arrivals.add(new Sample(observerSlot, tid, acknowledgedNanos));
@@ -53,7 +53,7 @@ final class VisibilityProbe implements AutoCloseable {
   }
 
   private boolean completeSample(Sample sample) {
-    long visibleTid = fleet.getClient(sample.observerSlot).getDriverClient().getVisibleTid();
+    long visibleTid = target.getVisibleTid(sample.observerSlot);
     long elapsedNanos = System.nanoTime() - sample.acknowledgedNanos;
     if (visibleTid < sample.tid && elapsedNanos < TIMEOUT_NANOS) {
       return false;
