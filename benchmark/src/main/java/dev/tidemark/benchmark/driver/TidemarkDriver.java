@@ -10,6 +10,7 @@ import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.TidemarkClientBuilder;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.Transaction;
+import dev.tidemark.protocol.Limits;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -95,7 +96,14 @@ public final class TidemarkDriver implements Driver {
 
     @Override
     public long allocateOids(int count) {
-      return client.allocateOids(count);
+      if (count <= Limits.MAX_COMMIT_OBJECTS) {
+        return client.allocateOids(count);
+      }
+      long firstOid;
+      do {
+        firstOid = client.claimOids(0);
+      } while (client.claimOids(firstOid + count - 1) != firstOid);
+      return firstOid;
     }
 
     @Override
