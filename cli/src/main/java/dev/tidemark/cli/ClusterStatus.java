@@ -1,0 +1,210 @@
+package dev.tidemark.cli;
+
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.transport.ControlClient;
+import dev.tidemark.protocol.transport.ControlException;
+import dev.tidemark.replication.Member;
+import dev.tidemark.server.command.CommandException;
+import dev.tidemark.server.command.ConnectionOptions;
+import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.server.command.Json;
+import dev.tidemark.server.node.ServerStatus;
+import dev.tidemark.server.session.ClientStatus;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the servers of a cluster report at about one moment.
+ *
+ * @param healthy whether there is a primary and every server serves
+ * @param primary the primary's address, or null if none answered
+ */
+record ClusterStatus(
+    boolean healthy,
+    @Nullable String primary,
+    long lastTid,
+    List<Server> servers,
+    List<Client> clients) {
+  /**
+   * One server's row.
+   *
+   * @param role primary, standby, replica or unreachable
+   * @param lagEntries how many log entries it has applied fewer than the most advanced server
+   */
+  record Server(
+      String address,
+      String role,
+      long lagEntries,
+      @Nullable ServerStatus status,
+      @Nullable String error) {}
+
+  /**
+   * One client's row. TIDs are microseconds, so differences between them are times.
+   *
+   * @param lagMillis from the last commit written to its socket to its server's last commit
+   * @param snapshotAgeMillis from its oldest open snapshot to its watermark
+   */
+  record Client(
+      String name,
+      String address,
+      String server,
+      long watermark,
+      long oldestSnapshotTid,
+      long lagMillis,
+      long snapshotAgeMillis) {}
+
+  private record Answer(
+      String address,
+      @Nullable ServerStatus status,
+      List<Client> clients,
+      @Nullable ControlException failure) {}
+
+  /**
+   * Asks the given servers, and the other members that those name.
+   *
+   * @throws CommandException if none answers
+   */
+  static ClusterStatus fetch(ConnectionOptions connection) {
+    List<Answer> answers = new ArrayList<>(askServers(connection, connection.getServers()));
+    List<ServerStatus> first = getStatuses(answers);
+    if (first.isEmpty()) {
+      boolean denied =
+          answers.stream()
+              .anyMatch(
+                  answer ->
+                      answer.failure() != null
+                          && answer.failure().getCode() == ErrorCode.PERMISSION_DENIED);
+      throw new CommandException(
+          denied ? ExitCode.PERMISSION_DENIED : ExitCode.UNAVAILABLE,
+          "No server answers:\n"
+              + String.join("\n", answers.stream().map(ClusterStatus::describeFailure).toList()));
+    }
+    List<Member> members =
+        Collections.max(first, Comparator.comparingLong(ServerStatus::appliedIndex)).members();
+    answers.addAll(
+        askServers(
+            connection,
+            members.stream()
+                .filter(
+                    member -> first.stream().noneMatch(status -> status.memberId() == member.id()))
+                .map(Member::clientAddress)
+                .filter(address -> !connection.getServers().contains(address))
+                .toList()));
+    return summarize(answers);
+  }
+
+  private static ClusterStatus summarize(List<Answer> answers) {
+    List<ServerStatus> statuses = getStatuses(answers);
+    ServerStatus newest =
+        Collections.max(statuses, Comparator.comparingLong(ServerStatus::appliedIndex));
+    List<Server> servers =
+        answers.stream()
+            .map(answer -> describeServer(answer, newest))
+            .sorted(Comparator.comparing(Server::address))
+            .toList();
+    String primary =
+        servers.stream()
+            .filter(server -> server.role().equals("primary"))
+            .map(Server::address)
+            .findFirst()
+            .orElse(null);
+    boolean healthy =
+        primary != null
+            && statuses.size() == answers.size()
+            && statuses.stream().allMatch(ServerStatus::serving);
+    List<Client> clients =
+        answers.stream()
+            .flatMap(answer -> answer.clients().stream())
+            .sorted(
+                Comparator.comparingLong(Client::lagMillis)
+                    .thenComparingLong(Client::snapshotAgeMillis)
+                    .reversed())
+            .toList();
+    return new ClusterStatus(healthy, primary, newest.lastTid(), servers, clients);
+  }
+
+  private static Server describeServer(Answer answer, ServerStatus newest) {
+    ServerStatus status = answer.status();
+    if (status == null) {
+      return new Server(answer.address(), "unreachable", 0, null, describeFailure(answer));
+    }
+    boolean voter =
+        newest.members().stream()
+            .anyMatch(member -> member.id() == status.memberId() && member.voter());
+    String role =
+        status.primary() && status.term() == newest.term()
+            ? "primary"
+            : voter ? "standby" : "replica";
+    return new Server(
+        answer.address(), role, newest.appliedIndex() - status.appliedIndex(), status, null);
+  }
+
+  private static String describeFailure(Answer answer) {
+    return String.valueOf(Objects.requireNonNull(answer.failure()).getMessage());
+  }
+
+  private static List<ServerStatus> getStatuses(List<Answer> answers) {
+    return answers.stream().flatMap(answer -> Stream.ofNullable(answer.status())).toList();
+  }
+
+  private static List<Answer> askServers(ConnectionOptions connection, List<String> addresses) {
+    List<CompletableFuture<Answer>> answers =
+        addresses.stream()
+            .distinct()
+            .map(
+                address ->
+                    CompletableFuture.supplyAsync(
+                        () -> askServer(connection, address), Thread::startVirtualThread))
+            .toList();
+    return answers.stream().map(CompletableFuture::join).toList();
+  }
+
+  private static Answer askServer(ConnectionOptions connection, String address) {
+    try (ControlClient client = connection.connect(address)) {
+      ServerStatus status = ServerStatus.fetch(client);
+      return new Answer(address, status, fetchClients(client, address, status), null);
+    } catch (ControlException failure) {
+      return new Answer(address, null, List.of(), failure);
+    }
+  }
+
+  /** Returns no clients if the certificate's role may not list them. */
+  private static List<Client> fetchClients(
+      ControlClient control, String server, ServerStatus status) {
+    try {
+      return Stream.of(
+              Json.decode(
+                  control.runCommand(ServerStatus.CLIENTS_COMMAND, new byte[0]),
+                  ClientStatus[].class))
+          .map(
+              client ->
+                  new Client(
+                      client.name(),
+                      client.address(),
+                      server,
+                      client.watermark(),
+                      client.oldestSnapshotTid(),
+                      measureMillis(client.sentTid(), status.lastTid()),
+                      measureMillis(client.oldestSnapshotTid(), client.watermark())))
+          .toList();
+    } catch (ControlException failure) {
+      if (failure.getCode() != ErrorCode.PERMISSION_DENIED) {
+        throw failure;
+      }
+      return List.of();
+    }
+  }
+
+  private static long measureMillis(long earlierTid, long laterTid) {
+    return earlierTid <= 0 || earlierTid >= laterTid
+        ? 0
+        : TimeUnit.MICROSECONDS.toMillis(laterTid - earlierTid);
+  }
+}

@@ -1,0 +1,61 @@
+package dev.tidemark.cli;
+
+import dev.tidemark.benchmark.command.BenchCommand;
+import dev.tidemark.benchmark.command.DemoCommand;
+import dev.tidemark.client.TidemarkException;
+import dev.tidemark.client.UnavailableException;
+import dev.tidemark.server.command.CommandException;
+import dev.tidemark.server.command.Commands;
+import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.server.node.InitCommand;
+import dev.tidemark.server.node.ServerCommand;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code tidemark} executable. It mounts the commands that the modules define. */
+@Command(
+    name = "tidemark",
+    description = "A networked object database with large, verified client caches.",
+    subcommands = {
+      DemoCommand.class,
+      ClusterCommand.class,
+      InitCommand.class,
+      ServerCommand.class,
+      CertificateCommand.class,
+      StatusCommand.class,
+      BenchCommand.class,
+      ClasspathCommand.class,
+      VersionCommand.class,
+    })
+public final class Main {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean helpRequested;
+
+  public static void main(String[] arguments) {
+    Commands.configureLogging();
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  static CommandLine createCommandLine() {
+    return Commands.createCommandLine(new Main())
+        .setExecutionExceptionHandler(
+            (failure, commandLine, _) ->
+                Commands.reportFailure(translateFailure(failure), commandLine.getErr()));
+  }
+
+  /** Gives the client's exceptions, which the server module does not know, their exit codes. */
+  private static Exception translateFailure(Exception failure) {
+    if (failure instanceof TidemarkException) {
+      ExitCode code =
+          failure instanceof UnavailableException ? ExitCode.UNAVAILABLE : ExitCode.FAILURE;
+      return new CommandException(code, String.valueOf(failure.getMessage()), failure);
+    }
+    return failure;
+  }
+}

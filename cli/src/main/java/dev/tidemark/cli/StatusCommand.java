@@ -1,0 +1,146 @@
+package dev.tidemark.cli;
+
+import dev.tidemark.protocol.Units;
+import dev.tidemark.protocol.transport.ControlClient;
+import dev.tidemark.server.command.CommandException;
+import dev.tidemark.server.command.ConnectionOptions;
+import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.server.command.OutputOptions;
+import dev.tidemark.server.command.Table;
+import dev.tidemark.server.command.Text;
+import dev.tidemark.server.node.ServerStatus;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Shows a running cluster. */
+@Command(
+    name = "status",
+    description =
+        "Show the servers' roles, lag and disks, and the clients. Exits with 3 if there is no primary.")
+// Picocli sets the fields.
+@SuppressWarnings("NullAway.Init")
+final class StatusCommand implements Callable<Integer> {
+  private static final int DEFAULT_CLIENT_ROWS = 20;
+
+  @Mixin private ConnectionOptions connection;
+  @Mixin private OutputOptions output;
+
+  @Option(names = "--conflicts", description = "Show the most contended objects instead.")
+  private boolean conflicts;
+
+  @Option(
+      names = "--all-clients",
+      description = "List every client, not only the 20 with the most lag. JSON always does.")
+  private boolean allClients;
+
+  @Override
+  public Integer call() {
+    ClusterStatus status = ClusterStatus.fetch(connection);
+    if (!conflicts) {
+      output.printResult(status, () -> formatStatus(status));
+    }
+    if (status.primary() == null) {
+      throw new CommandException(ExitCode.UNAVAILABLE, "The cluster has no primary");
+    }
+    if (conflicts) {
+      try (ControlClient primary = connection.connect(status.primary())) {
+        ConflictReport report = ConflictReport.fetch(primary);
+        output.printResult(report, report::formatText);
+      }
+    }
+    return ExitCode.SUCCESS.getCode();
+  }
+
+  private String formatStatus(ClusterStatus status) {
+    List<String> sections = new ArrayList<>();
+    sections.add(
+        "%s; last transaction %d (%s)"
+            .formatted(
+                status.healthy() ? "Healthy" : "Degraded",
+                status.lastTid(),
+                Instant.EPOCH
+                    .plus(status.lastTid(), ChronoUnit.MICROS)
+                    .truncatedTo(ChronoUnit.SECONDS)));
+    sections.add(formatServers(status.servers()));
+    status.servers().stream()
+        .flatMap(server -> Stream.ofNullable(server.error()))
+        .map(Text::escape)
+        .forEach(sections::add);
+    if (!status.clients().isEmpty()) {
+      sections.add(formatClients(status.clients()));
+    }
+    return String.join("\n\n", sections);
+  }
+
+  private static String formatServers(List<ClusterStatus.Server> servers) {
+    Table table =
+        new Table(
+            "ADDRESS",
+            "ROLE",
+            "ID",
+            "STATE",
+            "LAG (ENTRIES)",
+            "CLIENTS",
+            "STORE",
+            "HISTORY",
+            "DISK FREE",
+            "UPTIME");
+    for (ClusterStatus.Server server : servers) {
+      ServerStatus status = server.status();
+      if (status == null) {
+        table.addRow(
+            server.address(), server.role(), null, null, null, null, null, null, null, null);
+      } else {
+        table.addRow(
+            server.address(),
+            server.role(),
+            status.memberId(),
+            describeState(status),
+            server.lagEntries(),
+            status.clientCount(),
+            Units.formatBytes(status.storeBytes()),
+            Units.formatBytes(status.historyBytes()),
+            Units.formatBytes(status.freeDiskBytes()),
+            Units.formatDuration(Duration.ofSeconds(status.uptimeSeconds())));
+      }
+    }
+    return table.toString();
+  }
+
+  private static String describeState(ServerStatus status) {
+    if (status.draining()) {
+      return "draining";
+    }
+    if (!status.verified()) {
+      return "rejoining";
+    }
+    return status.serving() ? "serving" : "waiting";
+  }
+
+  private String formatClients(List<ClusterStatus.Client> clients) {
+    int rowCount = allClients ? clients.size() : Math.min(clients.size(), DEFAULT_CLIENT_ROWS);
+    Table table =
+        new Table("CLIENT", "ADDRESS", "SERVER", "LAG", "OLDEST SNAPSHOT", "SNAPSHOT AGE");
+    for (ClusterStatus.Client client : clients.subList(0, rowCount)) {
+      table.addRow(
+          client.name(),
+          client.address(),
+          client.server(),
+          Units.formatDuration(Duration.ofMillis(client.lagMillis())),
+          client.oldestSnapshotTid(),
+          Units.formatDuration(Duration.ofMillis(client.snapshotAgeMillis())));
+    }
+    return table
+        + (rowCount == clients.size()
+            ? ""
+            : "\n" + (clients.size() - rowCount) + " more with --all-clients");
+  }
+}
