@@ -27,6 +27,9 @@ final class Attempt {
 
   boolean reportedNotSaved;
 
+/** The OID that this attempt creates, or -1. Only after a rollback can it already exist. */
+long createdOid = -1;
+
   Attempt(int id, TrueHistory history, long snapshotTid) {
     this.id = id;
     this.history = history;

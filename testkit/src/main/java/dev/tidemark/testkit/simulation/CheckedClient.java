@@ -105,7 +105,7 @@ final class CheckedClient {
       checkWatermark(winnerTid);
       world.check(
           monitor.getHistory().hasChangeAfterSnapshot(attempt)
-              || !monitor.getHistory().equals(attempt.history),
+              || monitor.getHistory().findStartTid(attempt.createdOid, Long.MAX_VALUE) != 0,
           () -> "P4: %s had no concurrent writer, but got %s".formatted(attempt, conflict));
     }
   }
