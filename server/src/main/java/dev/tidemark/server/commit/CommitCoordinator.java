@@ -189,7 +189,7 @@ final class CommitCoordinator implements PrimaryEndpoint {
   }
 
   /** For commands that are safe to repeat, so that the end of the term is a plain refusal. */
-  private static Proposer.Completion whenApplied(Runnable action, Consumer<PrimaryReply> reply) {
+  static Proposer.Completion whenApplied(Runnable action, Consumer<PrimaryReply> reply) {
     return new Proposer.Completion() {
       @Override
       public void onApplied(long tid) {

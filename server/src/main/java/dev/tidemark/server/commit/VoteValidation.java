@@ -31,6 +31,10 @@ final class VoteValidation {
 
   /** Returns the {@link Conflict} or {@link Refused} that rejects {@code vote}, or null. */
   static @Nullable PrimaryReply findRejection(Vote vote, ObjectStore store, ReplicatedState state) {
+    // Only a deposed primary lacks commits that a client has seen.
+    if (vote.snapshotTid() > state.getLastTid()) {
+      return CommitCoordinator.DEPOSED;
+    }
     Refused tooOld = state.findSnapshotError(vote.snapshotTid());
     return tooOld != null ? tooOld : new VoteValidation(vote, store).validate(state);
   }
@@ -54,8 +58,7 @@ final class VoteValidation {
       long oid = vote.checkedOids()[index];
       compareRead(oid, vote.checkedTids()[index], Math.abs(store.getCurrentTid(oid)));
     }
-    // A deposed primary may lack commits that the client has seen; that proves no fault.
-    cacheFault &= vote.snapshotTid() <= state.getLastTid();
+
     return conflictOids.isEmpty()
         ? refusal
         : new Conflict(

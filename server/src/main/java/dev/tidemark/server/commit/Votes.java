@@ -130,7 +130,13 @@ final class Votes {
         context.counters().cacheFaults.add(conflict.cacheFault() ? 1 : 0);
         context.conflicts().recordConflict(conflict, vote.label());
       }
-      if (rejection != null) {
+      if (rejection instanceof Refused refused && refused.code() == ErrorCode.INVALID_REQUEST) {
+        // A deposed primary does not know the OIDs that its successor has issued.
+        proposer.propose(
+            new Command.Confirm(-1, 0),
+            CommitCoordinator.whenApplied(() -> reply.accept(refused), reply));
+        release();
+      } else if (rejection != null) {
         end(rejection);
       } else if (vote.finish()) {
         finish();

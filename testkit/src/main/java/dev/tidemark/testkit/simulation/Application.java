@@ -200,7 +200,8 @@ final class Application {
               if (attempt.history.equals(cluster.getHistory())) {
                 addKnownOid(oid);
               }
-              attempt.createdOid = oid; writeObject(transaction, attempt, oid, Write.CREATE);
+              attempt.createdOid = oid;
+              writeObject(transaction, attempt, oid, Write.CREATE);
             },
             thread);
   }

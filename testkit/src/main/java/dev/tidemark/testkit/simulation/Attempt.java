@@ -27,8 +27,8 @@ final class Attempt {
 
   boolean reportedNotSaved;
 
-/** The OID that this attempt creates, or -1. Only after a rollback can it already exist. */
-long createdOid = -1;
+  /** The OID that this attempt creates, or -1. Only after a rollback can it already exist. */
+  long createdOid = -1;
 
   Attempt(int id, TrueHistory history, long snapshotTid) {
     this.id = id;
