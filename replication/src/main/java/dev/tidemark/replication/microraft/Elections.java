@@ -55,8 +55,10 @@ final class Elections {
   void sendRequest(Member target, VoteRequest request) {
     if (request.preVote()) {
       context.getGate().startPreVote();
-      if (System.nanoTime() - quietUntilNanos < 0) {
-        return; // The election in which this server last voted may still succeed.
+      RaftState state = context.getNode().state();
+      // The election in which this server last voted may still succeed.
+      if (System.nanoTime() - quietUntilNanos < 0 || !state.isVotingMember(state.localEndpoint())) {
+        return;
       }
     } else if (request.term() != candidacyTerm) {
       candidacyTerm = request.term();

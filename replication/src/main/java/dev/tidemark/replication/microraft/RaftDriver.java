@@ -371,9 +371,16 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
       }
     }
 
-    /** An unverified sole voter is replaying an old membership and must not elect itself. */
+    /**
+     * A server that is catching up knows only an old membership. The library would drop a leader
+     * that is not in it, and elect this server if it was then the only voter.
+     */
     private void runHeartbeat(Runnable task, long delay, TimeUnit unit) {
-      if (!verified && isSoleVoter()) {
+      boolean followsLeader =
+          state.leaderState() == null
+              && state.leader() != null
+              && !node.isLeaderHeartbeatTimeoutElapsed();
+      if (followsLeader || (!verified && isSoleVoter())) {
         schedule(task, delay, unit);
       } else {
         task.run();
