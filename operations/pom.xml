@@ -18,5 +18,10 @@
       <groupId>dev.tidemark</groupId>
       <artifactId>tidemark-server</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.tidemark</groupId>
+      <artifactId>tidemark-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

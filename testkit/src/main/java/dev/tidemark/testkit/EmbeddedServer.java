@@ -3,6 +3,7 @@ package dev.tidemark.testkit;
 import dev.tidemark.client.CommitOutcomeUnknownException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.TidemarkClientBuilder;
+import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
@@ -13,7 +14,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +21,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -136,6 +135,11 @@ public final class EmbeddedServer implements AutoCloseable {
     }
   }
 
+  /** While set, the server sees no free disk space. It refuses commits within a second or two. */
+  public void setDiskFull(boolean full) {
+    faults.setDiskFull(full);
+  }
+
   /** Stops the server cleanly and starts it again, with the same data and address. */
   public synchronized void restart() {
     server.close();
@@ -157,7 +161,7 @@ public final class EmbeddedServer implements AutoCloseable {
     boolean failed = failure.isDone();
     server.close();
     if (temporaryDirectory != null) {
-      deleteRecursively(temporaryDirectory);
+      FileTrees.deleteTree(temporaryDirectory);
     }
     if (failed) {
       throw new IllegalStateException("The embedded server failed", failure.join());
@@ -179,18 +183,5 @@ public final class EmbeddedServer implements AutoCloseable {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
     }
     return server;
-  }
-
-  private static void deleteRecursively(Path directory) {
-    if (!Files.exists(directory)) {
-      return;
-    }
-    try (Stream<Path> paths = Files.walk(directory)) {
-      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-        Files.delete(path);
-      }
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
   }
 }

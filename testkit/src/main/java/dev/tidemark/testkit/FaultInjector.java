@@ -11,6 +11,7 @@ import dev.tidemark.protocol.transport.Connection;
 import dev.tidemark.protocol.transport.ConnectionHandler;
 import dev.tidemark.protocol.transport.Role;
 import dev.tidemark.protocol.transport.Scheduler;
+import dev.tidemark.server.DiskSpace;
 import dev.tidemark.server.node.TidemarkServer;
 import java.util.HashSet;
 import java.util.Queue;
@@ -36,6 +37,7 @@ final class FaultInjector implements TidemarkServer.Interceptor {
   /** The commits whose next outcome query, which the client makes by itself, gets no verdict. */
   private final Set<CommitId> hiddenOutcomes = ConcurrentHashMap.newKeySet();
 
+  private volatile boolean diskFull;
   private volatile boolean refusingConnections;
 
   void addFault(Fault fault) {
@@ -184,5 +186,14 @@ final class FaultInjector implements TidemarkServer.Interceptor {
     public void close() {
       delegate.close();
     }
+  }
+
+  void setDiskFull(boolean full) {
+    diskFull = full;
+  }
+
+  @Override
+  public DiskSpace adjustDiskSpace(DiskSpace actual) {
+    return diskFull ? new DiskSpace(0, actual.totalBytes()) : actual;
   }
 }

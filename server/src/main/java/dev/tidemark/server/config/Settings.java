@@ -90,6 +90,9 @@ public final class Settings {
           Setting.createSize(
               "replication.retained_size", LogSettings.DEFAULT_RETAINED_BYTES, "0B", "1024TiB"));
 
+  public static final Setting<Long> COPY_RATE =
+      register(Setting.createSize("replication.copy_rate", 200L << 20, "1MiB", "1TiB"));
+
   // The keys of each [[members]] table.
   static final Setting<Integer> ID = Setting.createInteger("id", null, 0, MAX_MEMBER_ID);
   static final Setting<String> CLIENT_ADDRESS = Setting.createAddress("client_address");

@@ -1,6 +1,7 @@
 package dev.tidemark.server.copy;
 
 import dev.tidemark.protocol.io.DurableFiles;
+import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.server.copy.CopySource.ChunkRequest;
 import dev.tidemark.server.copy.CopySource.Export;
 import dev.tidemark.server.copy.CopySource.ExportedFile;

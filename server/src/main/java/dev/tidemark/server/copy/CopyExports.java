@@ -1,6 +1,7 @@
 package dev.tidemark.server.copy;
 
 import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.ReplicatedLog;

@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What a server offers to a member that copies its state. Calls block. */
 public interface CopySource {
+  String CREATE_EXPORT_COMMAND = "copy.export";
+  String READ_CHUNK_COMMAND = "copy.read";
+  String REPORT_CATCH_UP_COMMAND = "copy.catch-up";
   int CHUNK_BYTES = 2 << 20;
 
   /** One file of an export; {@code path} is relative and uses slashes. */

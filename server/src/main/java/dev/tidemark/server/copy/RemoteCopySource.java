@@ -1,26 +1,24 @@
 package dev.tidemark.server.copy;
 
-import dev.tidemark.protocol.transport.ControlClient;
+import dev.tidemark.replication.Member;
 import dev.tidemark.server.command.Json;
 
-/** A {@link CopySource} behind a control connection. */
-record RemoteCopySource(ControlClient client) implements CopySource {
-  static final String CREATE_EXPORT = "copy.export";
-  static final String READ_CHUNK = "copy.read";
-  static final String REPORT_CATCH_UP = "copy.catch-up";
+/** The {@link CopySource} of another server. */
+record RemoteCopySource(PeerConnections connections, Member peer) implements CopySource {
 
   @Override
   public Export createExport(ExportRequest request) {
-    return Json.decode(client.runCommand(CREATE_EXPORT, Json.encode(request)), Export.class);
+    return Json.decode(
+        connections.runCommand(peer, CREATE_EXPORT_COMMAND, Json.encode(request)), Export.class);
   }
 
   @Override
   public byte[] readChunk(ChunkRequest request) {
-    return client.runCommand(READ_CHUNK, Json.encode(request));
+    return connections.runCommand(peer, READ_CHUNK_COMMAND, Json.encode(request));
   }
 
   @Override
   public void reportCatchUp(CatchUpReport report) {
-    client.runCommand(REPORT_CATCH_UP, Json.encode(report));
+    connections.runCommand(peer, REPORT_CATCH_UP_COMMAND, Json.encode(report));
   }
 }

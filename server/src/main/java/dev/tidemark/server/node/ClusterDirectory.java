@@ -114,6 +114,38 @@ public record ClusterDirectory(Path path) {
     return List.copyOf(files.keySet());
   }
 
+  /**
+   * Creates the directory of a server that joins a running cluster, with an empty data directory
+   * and the settings of the first server here, apart from its paths and listen addresses.
+   */
+  public void createJoiningServer(UUID databaseId, Member member, List<Member> members)
+      throws IOException {
+    Path templateFile = getConfigFile(listMemberIds().stream().findFirst().orElse(0));
+    ServerConfig template = ServerConfig.read(templateFile, Map.of());
+    if (!template.get(Settings.DATABASE_ID).equals(databaseId)) {
+      throw new CommandException(
+          ExitCode.USAGE, path + " does not belong to the running database " + databaseId);
+    }
+    Map<String, String> settings = new TreeMap<>(ConfigFile.read(templateFile).settings());
+    Stream.of(
+            Settings.MEMBER_ID,
+            Settings.DATA_DIRECTORY,
+            Settings.CERTIFICATES,
+            Settings.LISTEN,
+            Settings.PEER_LISTEN,
+            Settings.METRICS_LISTEN)
+        .forEach(setting -> settings.remove(setting.name()));
+    boolean tls = template.findCertificateDirectory().isPresent();
+    ConfigFile file = createConfigFile(databaseId, member, members, tls, settings);
+    ServerConfig config = new ServerConfig(getConfigFile(member.id()), file, Map.of());
+    PrivateFiles.createDirectory(getServerDirectory(member.id()));
+    if (tls) {
+      issueServerCertificate(member);
+    }
+    PrivateFiles.createDirectory(config.getDataDirectory());
+    PrivateFiles.writeText(getConfigFile(member.id()), file.formatToml());
+  }
+
   private ConfigFile createConfigFile(
       UUID databaseId,
       Member member,

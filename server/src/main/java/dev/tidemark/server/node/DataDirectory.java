@@ -9,6 +9,7 @@ import dev.tidemark.server.config.PrivateFiles;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Setting;
 import dev.tidemark.server.config.Settings;
+import dev.tidemark.server.copy.CopyDirectories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +27,8 @@ import java.util.stream.Stream;
  * bootstrap       exists from init until a founding member's first start
  * log/            the replicated log
  * state/          objects/, changes/ and checkpoint; a store copy replaces it as a whole
+ * copy/           store copies in progress
+ * damaged/        states that failed to open, until this server is current again
  * </pre>
  */
 public final class DataDirectory implements AutoCloseable {
@@ -90,6 +93,14 @@ public final class DataDirectory implements AutoCloseable {
 
   public StateDirectory getState() {
     return new StateDirectory(path.resolve("state"));
+  }
+
+  CopyDirectories getCopyDirectories() {
+    return new CopyDirectories(path.resolve("copy"), getState().path());
+  }
+
+  Path getDamagedDirectory() {
+    return path.resolve("damaged");
   }
 
   public boolean isBootstrapPending() {

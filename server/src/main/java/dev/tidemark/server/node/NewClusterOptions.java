@@ -75,18 +75,22 @@ public final class NewClusterOptions {
     }
   }
 
+  /** Returns the default address for replication of the server at {@code clientAddress}. */
+  public static String derivePeerAddress(String clientAddress) {
+    InetSocketAddress client = Addresses.parse(clientAddress);
+    if (client.getPort() == 0) {
+      throw new IllegalArgumentException("the port of " + clientAddress + " must be above 0");
+    }
+    return Addresses.format(
+        InetSocketAddress.createUnresolved(
+            client.getHostString(), client.getPort() + PEER_PORT_OFFSET));
+  }
+
   private List<Member> createMembers() {
     List<Member> members = new ArrayList<>();
     try {
       for (String address : Addresses.parseList(servers)) {
-        InetSocketAddress client = Addresses.parse(address);
-        if (client.getPort() == 0) {
-          throw new IllegalArgumentException("the port of " + address + " must be above 0");
-        }
-        InetSocketAddress peer =
-            InetSocketAddress.createUnresolved(
-                client.getHostString(), client.getPort() + PEER_PORT_OFFSET);
-        members.add(new Member(members.size(), address, Addresses.format(peer), true));
+        members.add(new Member(members.size(), address, derivePeerAddress(address), true));
       }
     } catch (IllegalArgumentException invalid) {
       throw new CommandException(ExitCode.USAGE, "--servers: " + invalid.getMessage(), invalid);

@@ -1,10 +1,17 @@
 package dev.tidemark.server.node;
 
 import dev.tidemark.protocol.transport.Connector;
+import dev.tidemark.protocol.transport.ControlClient;
 import dev.tidemark.protocol.transport.Scheduler;
+import dev.tidemark.replication.Member;
 import dev.tidemark.replication.ReplicatedLog;
 import dev.tidemark.server.DiskSpace;
 import dev.tidemark.server.config.ServerConfig;
+import dev.tidemark.server.config.Settings;
+import dev.tidemark.server.copy.PeerConnections;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -22,4 +29,26 @@ public record NodeResources(
     Scheduler commitScheduler,
     Supplier<DiskSpace> diskSpace,
     AdminCommands adminCommands,
-    Consumer<Throwable> failureHandler) {}
+    Consumer<Throwable> failureHandler) {
+  /** Returns the current members other than this server. */
+  List<Member> listPeers() {
+    return log.getMembers().stream()
+        .filter(member -> member.id() != config.getSelf().id())
+        .toList();
+  }
+
+  PeerConnections createPeerConnections(Duration timeout) {
+    return new PeerConnections(address -> connectPeer(address, timeout));
+  }
+
+  /** Returns the statuses of those {@code members} that answer within {@code timeout}. */
+  Collection<ServerStatus> fetchStatuses(List<Member> members, Duration timeout) {
+    return ServerStatus.fetchAll(
+            members, config.get(Settings.DATABASE_ID), address -> connectPeer(address, timeout))
+        .values();
+  }
+
+  private ControlClient connectPeer(String address, Duration timeout) {
+    return ControlClient.connect(connector, commitScheduler, address, timeout);
+  }
+}

@@ -5,12 +5,14 @@ import dev.tidemark.server.ServerCore;
 import dev.tidemark.server.ServerEnvironment;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
+import dev.tidemark.server.copy.RepairingStore;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.FileChangeLog;
 import dev.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -18,6 +20,8 @@ import java.util.concurrent.Executors;
 
 /** The object store, the change log and the protocol core over one state directory. Thread-safe. */
 public final class Replica implements AutoCloseable {
+  private static final Duration REPAIR_TIMEOUT = Duration.ofSeconds(1);
+
   private final Resources resources = new Resources();
   private final ObjectStore store;
   private final ChangeLog changeLog;
@@ -37,7 +41,10 @@ public final class Replica implements AutoCloseable {
       ServerEnvironment environment =
           new ServerEnvironment(
               config.getSelf().id(),
-              store,
+              new RepairingStore(
+                  store,
+                  resources.add(node.createPeerConnections(REPAIR_TIMEOUT)),
+                  node::listPeers),
               changeLog,
               node.log(),
               state::writeCheckpoint,

@@ -1,12 +1,18 @@
 package dev.tidemark.server.node;
 
 import dev.tidemark.protocol.transport.ControlClient;
+import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.command.Json;
 import dev.tidemark.server.commit.ConflictStatistics;
 import dev.tidemark.server.session.ClientStatus;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
 
 /**
  * One server's answer to the command {@value #COMMAND}, as JSON.
@@ -48,5 +54,30 @@ public record ServerStatus(
   /** Asks the server at the other end of {@code client}. */
   public static ServerStatus fetch(ControlClient client) {
     return Json.decode(client.runCommand(COMMAND, new byte[0]), ServerStatus.class);
+  }
+
+  /**
+   * Asks all {@code members} at once, and returns the statuses by member ID. A member is absent if
+   * it does not answer, or if another member or database answers at its address.
+   */
+  public static Map<Integer, ServerStatus> fetchAll(
+      List<Member> members, UUID databaseId, Function<String, ControlClient> connector) {
+    Map<Integer, ServerStatus> statuses = new ConcurrentSkipListMap<>();
+    try (ExecutorService requests = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Member member : members) {
+        requests.execute(
+            () -> {
+              try (ControlClient client = connector.apply(member.clientAddress())) {
+                ServerStatus status = fetch(client);
+                if (status.memberId() == member.id() && status.databaseId().equals(databaseId)) {
+                  statuses.put(member.id(), status);
+                }
+              } catch (ControlException _) {
+                // The member is absent from the result.
+              }
+            });
+      }
+    }
+    return statuses;
   }
 }

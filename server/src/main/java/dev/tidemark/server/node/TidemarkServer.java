@@ -6,9 +6,6 @@ import dev.tidemark.protocol.transport.Connection;
 import dev.tidemark.protocol.transport.ConnectionHandler;
 import dev.tidemark.protocol.transport.NettyTransport;
 import dev.tidemark.protocol.transport.Role;
-import dev.tidemark.replication.LogListener;
-import dev.tidemark.replication.LogPosition;
-import dev.tidemark.replication.Member;
 import dev.tidemark.replication.ReplicatedLog;
 import dev.tidemark.server.DiskSpace;
 import dev.tidemark.server.ServerCore;
@@ -33,24 +30,27 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A running server: the protocol core with real files, sockets and threads. Thread-safe. */
 public final class TidemarkServer implements AutoCloseable {
   /** Stands between an accepted connection and the core; tests inject faults with it. */
   public interface Interceptor {
     ConnectionHandler accept(Connection connection, Function<Connection, ConnectionHandler> core);
+
+    /** Returns the disk space that the server is to see. */
+    default DiskSpace adjustDiskSpace(DiskSpace actual) {
+      return actual;
+    }
   }
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(TidemarkServer.class);
   private static final Duration DISK_SPACE_INTERVAL = Duration.ofMillis(200);
 
   private final Resources resources = new Resources();
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private final AtomicBoolean closed = new AtomicBoolean();
   private final NodeResources node;
-  private volatile Replica replica;
+  private final ReplicaHolder replicaHolder;
+  private final MemberCommands memberCommands;
 
   /**
    * Opens the data directory and the ports. The server {@link #isServing serves} somewhat later.
@@ -94,13 +94,14 @@ public final class TidemarkServer implements AutoCloseable {
               log,
               commitTransport.createConnector(credentials),
               commitTransport.getNextScheduler(),
-              sampleDiskSpace(directory),
+              sampleDiskSpace(() -> interceptor.adjustDiskSpace(directory.getDiskSpace())),
               new AdminCommands(),
               failure::complete);
-      replica = new Replica(node);
-      replicaSlot.add(() -> replica.close());
+      replicaHolder = replicaSlot.add(new ReplicaHolder(node));
+      memberCommands = new MemberCommands(node, this::getCore);
+      memberCommands.register();
       new StatusCommands(node, this::getReplica).register();
-      log.start(new CoreListener(), getCore().getState().getPosition());
+      log.start(replicaHolder, replicaHolder.getPosition());
       directory.completeBootstrap();
       resources.add(
           clientTransport.listen(
@@ -114,11 +115,11 @@ public final class TidemarkServer implements AutoCloseable {
   }
 
   public Replica getReplica() {
-    return replica;
+    return replicaHolder.getReplica();
   }
 
   public ServerCore getCore() {
-    return replica.getCore();
+    return getReplica().getCore();
   }
 
   public boolean isServing() {
@@ -130,11 +131,15 @@ public final class TidemarkServer implements AutoCloseable {
     return failure;
   }
 
-  /** Takes a last checkpoint, so that the next start replays little, and releases everything. */
+  /**
+   * Hands over its clients and primary role, takes a last checkpoint, so that the next start
+   * replays little, and releases everything.
+   */
   @Override
   public void close() {
     if (closed.compareAndSet(false, true) && !failure.isDone()) {
       resources.add(() -> getCore().takeCheckpoint());
+      resources.add(memberCommands::prepareShutdown);
     }
     resources.close();
   }
@@ -170,8 +175,8 @@ public final class TidemarkServer implements AutoCloseable {
   }
 
   /** Keeps the system calls off the commit path. */
-  private Supplier<DiskSpace> sampleDiskSpace(DataDirectory directory) {
-    AtomicReference<DiskSpace> latest = new AtomicReference<>(directory.getDiskSpace());
+  private Supplier<DiskSpace> sampleDiskSpace(Supplier<DiskSpace> source) {
+    AtomicReference<DiskSpace> latest = new AtomicReference<>(source.get());
     ScheduledExecutorService sampler =
         resources.add(
             Executors.newSingleThreadScheduledExecutor(
@@ -179,38 +184,7 @@ public final class TidemarkServer implements AutoCloseable {
     long intervalMillis = DISK_SPACE_INTERVAL.toMillis();
     var _ =
         sampler.scheduleWithFixedDelay(
-            () -> latest.set(directory.getDiskSpace()),
-            intervalMillis,
-            intervalMillis,
-            TimeUnit.MILLISECONDS);
+            () -> latest.set(source.get()), intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
     return () -> Objects.requireNonNull(latest.get());
-  }
-
-  private final class CoreListener implements LogListener {
-    @Override
-    public void apply(LogPosition position, byte[] entry) {
-      getCore().apply(position, entry);
-    }
-
-    @Override
-    public void onLeaderChanged(long term, @Nullable Member leader) {
-      LOGGER.info(
-          "Term {}: the leader is {}", term, leader == null ? "unknown" : "server " + leader.id());
-      getCore().onLeaderChanged(term, leader);
-    }
-
-    @Override
-    public CompletableFuture<LogPosition> installSnapshot(Member source, long minimumIndex) {
-      IllegalStateException cause =
-          new IllegalStateException(
-              "The log entries that this server needs are purged on server " + source.id());
-      onFailure(cause);
-      return CompletableFuture.failedFuture(cause);
-    }
-
-    @Override
-    public void onFailure(Throwable cause) {
-      failure.complete(cause);
-    }
   }
 }

@@ -3,6 +3,7 @@ package dev.tidemark.server.copy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.server.copy.CopySource.CatchUpReport;
 import dev.tidemark.server.copy.CopySource.ChunkRequest;

@@ -1,4 +1,4 @@
-package dev.tidemark.server.copy;
+package dev.tidemark.protocol.io;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,17 +9,17 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Lists and deletes directory trees. */
-final class FileTrees {
+public final class FileTrees {
   private FileTrees() {}
 
-  static List<Path> listFiles(Path root) throws IOException {
+  public static List<Path> listFiles(Path root) throws IOException {
     try (Stream<Path> paths = Files.walk(root)) {
       return paths.filter(Files::isRegularFile).sorted().toList();
     }
   }
 
   /** Deletes {@code root} with its contents, if it exists. */
-  static void deleteTree(Path root) {
+  public static void deleteTree(Path root) {
     if (!Files.exists(root)) {
       return;
     }

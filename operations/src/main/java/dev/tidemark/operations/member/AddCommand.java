@@ -1,0 +1,73 @@
+package dev.tidemark.operations.member;
+
+import dev.tidemark.protocol.transport.Addresses;
+import dev.tidemark.replication.Member;
+import dev.tidemark.server.command.CommandException;
+import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.server.node.ClusterDirectory;
+import dev.tidemark.server.node.NewClusterOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "add",
+    description =
+        "Add a read replica, and create its configuration. 'promote' or 'replace' then makes it a voter.")
+// Picocli sets the fields.
+@SuppressWarnings("NullAway.Init")
+final class AddCommand extends ClusterCommand {
+  @Parameters(paramLabel = "HOST:PORT", description = "The new server's client address.")
+  private String address;
+
+  @Option(
+      names = "--peer-address",
+      paramLabel = "HOST:PORT",
+      description = "Its address for replication. Default: PORT+100.")
+  private @Nullable String peerAddress;
+
+  @Option(
+      names = "--directory",
+      required = true,
+      paramLabel = "DIRECTORY",
+      description = "The directory that 'tidemark init' created.")
+  private Path directory;
+
+  @Override
+  String execute(ClusterView view) throws IOException, InterruptedException {
+    ClusterDirectory layout = new ClusterDirectory(directory);
+    // IDs are not reused: a removed server that still runs must not pass for the new one.
+    int memberId =
+        1
+            + Stream.concat(
+                    layout.listMemberIds().stream(), view.getMembers().stream().map(Member::id))
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
+    Member member = createMember(memberId);
+    List<Member> members = Stream.concat(view.getMembers().stream(), Stream.of(member)).toList();
+    layout.createJoiningServer(view.primary().databaseId(), member, members);
+    changeMembers(view, members);
+    return "Added server %d as a read replica. Copy %s to its host and run: tidemark server --config %s"
+        .formatted(memberId, layout.getServerDirectory(memberId), layout.getConfigFile(memberId));
+  }
+
+  private Member createMember(int memberId) {
+    try {
+      return new Member(
+          memberId,
+          Addresses.format(Addresses.parse(address)),
+          peerAddress == null
+              ? NewClusterOptions.derivePeerAddress(address)
+              : Addresses.format(Addresses.parse(peerAddress)),
+          false);
+    } catch (IllegalArgumentException invalid) {
+      throw new CommandException(ExitCode.USAGE, String.valueOf(invalid.getMessage()), invalid);
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package dev.tidemark.operations.member;
+
+import dev.tidemark.protocol.Units;
+import dev.tidemark.protocol.transport.ControlClient;
+import dev.tidemark.replication.Member;
+import dev.tidemark.server.command.CommandException;
+import dev.tidemark.server.command.ConnectionOptions;
+import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.server.command.Json;
+import dev.tidemark.server.command.OutputOptions;
+import dev.tidemark.server.node.MemberRequests;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.function.Predicate;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/**
+ * The options and steps that the member commands share. Each step waits until it has taken effect.
+ */
+// Picocli sets the fields.
+@SuppressWarnings("NullAway.Init")
+abstract class ClusterCommand implements Callable<Integer> {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  record Result(String message, int primaryId, List<Member> members) {}
+
+  @Mixin private ConnectionOptions connection;
+  @Mixin private OutputOptions output;
+
+  @Option(
+      names = "--wait",
+      paramLabel = "DURATION",
+      defaultValue = "1m",
+      description = "How long to wait for a primary, or for a server to catch up. Default: 1m.")
+  private Duration waitTimeout;
+
+  /** Does the command's work, and returns a sentence that describes the result. */
+  abstract String execute(ClusterView view) throws IOException, InterruptedException;
+
+  @Override
+  public final Integer call() throws IOException, InterruptedException {
+    String message = execute(waitForPrimary());
+    ClusterView view = waitForPrimary();
+    output.printResult(
+        new Result(message, view.primary().memberId(), view.getMembers()), () -> message);
+    return ExitCode.SUCCESS.getCode();
+  }
+
+  final ClusterView waitUntil(String description, Predicate<ClusterView> condition)
+      throws InterruptedException {
+    long startNanos = System.nanoTime();
+    while (true) {
+      ClusterView view = ClusterView.fetch(connection);
+      if (view != null && condition.test(view)) {
+        return view;
+      }
+      if (System.nanoTime() - startNanos > waitTimeout.toNanos()) {
+        throw new CommandException(
+            ExitCode.UNAVAILABLE,
+            "Waited %s until %s; see 'tidemark status', or raise --wait"
+                .formatted(
+                    Units.formatDuration(waitTimeout),
+                    view == null ? "there is a primary" : description));
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  final void sendRequest(Member member, String command, Object request) {
+    try (ControlClient client = connection.connect(member.clientAddress())) {
+      client.runCommand(command, Json.encode(request));
+    }
+  }
+
+  final ClusterView changeMembers(ClusterView view, List<Member> members)
+      throws InterruptedException {
+    String problem = view.findMissingMajority(members, -1);
+    if (problem != null) {
+      throw new CommandException(
+          ExitCode.UNAVAILABLE, "The change would stop the cluster: " + problem);
+    }
+    sendRequest(
+        view.getMember(view.primary().memberId()),
+        MemberRequests.CHANGE_COMMAND,
+        new MemberRequests.Change(view.getMembers(), members));
+    return waitUntil(
+        "the membership has changed",
+        next -> Set.copyOf(next.getMembers()).equals(Set.copyOf(members)));
+  }
+
+  final ClusterView promoteMember(ClusterView initialView, int memberId)
+      throws InterruptedException {
+    Member member = initialView.getMember(memberId);
+    if (member.voter()) {
+      return initialView;
+    }
+    ClusterView view =
+        waitUntil("server " + memberId + " serves", next -> next.isServing(memberId));
+    Member voter = new Member(memberId, member.clientAddress(), member.peerAddress(), true);
+    changeMembers(
+        view,
+        view.getMembers().stream().map(other -> other.id() == memberId ? voter : other).toList());
+    return waitUntil("server " + memberId + " serves", next -> next.isServing(memberId));
+  }
+
+  final void removeMember(ClusterView initialView, int memberId) throws InterruptedException {
+    Member member = initialView.getMember(memberId);
+    List<Member> remaining =
+        initialView.getMembers().stream().filter(other -> !other.equals(member)).toList();
+    String problem = initialView.findMissingMajority(remaining, memberId);
+    if (problem != null) {
+      throw new CommandException(
+          ExitCode.UNAVAILABLE,
+          "Removing server " + memberId + " would stop the cluster: " + problem);
+    }
+    ClusterView view =
+        initialView.statuses().containsKey(memberId) ? drainMember(member) : initialView;
+    changeMembers(
+        view, view.getMembers().stream().filter(other -> other.id() != memberId).toList());
+  }
+
+  final ClusterView drainMember(Member member) throws InterruptedException {
+    sendRequest(member, MemberRequests.DRAIN_COMMAND, new MemberRequests.Drain(true));
+    return waitUntil(
+        "server " + member.id() + " has no clients and is not the primary",
+        view -> {
+          var status = view.statuses().get(member.id());
+          return view.primary().memberId() != member.id()
+              && (status == null || status.clientCount() == 0);
+        });
+  }
+
+  private ClusterView waitForPrimary() throws InterruptedException {
+    return waitUntil("there is a primary", _ -> true);
+  }
+}

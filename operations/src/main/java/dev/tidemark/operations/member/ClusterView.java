@@ -1,0 +1,109 @@
+package dev.tidemark.operations.member;
+
+import dev.tidemark.protocol.transport.ControlClient;
+import dev.tidemark.protocol.transport.ControlException;
+import dev.tidemark.replication.Member;
+import dev.tidemark.server.command.CommandException;
+import dev.tidemark.server.command.ConnectionOptions;
+import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.server.node.ServerStatus;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The primary's membership, and what each member said about itself, at one moment.
+ *
+ * @param statuses by member ID; a member that did not answer is absent
+ */
+record ClusterView(ServerStatus primary, Map<Integer, ServerStatus> statuses) {
+  /** Asks every member; returns null if none is the primary. */
+  static @Nullable ClusterView fetch(ConnectionOptions connection) {
+    ServerStatus seed = fetchAnyStatus(connection);
+    Map<Integer, ServerStatus> statuses =
+        ServerStatus.fetchAll(seed.members(), seed.databaseId(), connection::connect);
+    ServerStatus primary =
+        statuses.values().stream()
+            .filter(ServerStatus::primary)
+            .max(Comparator.comparingLong(ServerStatus::term))
+            .orElse(null);
+    if (primary == null) {
+      return null;
+    }
+    return new ClusterView(
+        primary,
+        primary.members().equals(seed.members())
+            ? statuses
+            : ServerStatus.fetchAll(primary.members(), seed.databaseId(), connection::connect));
+  }
+
+  List<Member> getMembers() {
+    return primary.members();
+  }
+
+  Member getMember(int memberId) {
+    return getMembers().stream()
+        .filter(member -> member.id() == memberId)
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new CommandException(
+                    ExitCode.USAGE,
+                    "There is no member "
+                        + memberId
+                        + "; the members are "
+                        + getMembers().stream().map(Member::id).toList()));
+  }
+
+  /** A draining server is about to stop, so it does not count. */
+  boolean isServing(int memberId) {
+    ServerStatus status = statuses.get(memberId);
+    return status != null && status.serving() && status.verified();
+  }
+
+  /**
+   * Returns why the voters among {@code members} have no majority without {@code excludedId}, or
+   * null.
+   */
+  @Nullable String findMissingMajority(List<Member> members, int excludedId) {
+    List<Integer> voterIds = members.stream().filter(Member::voter).map(Member::id).toList();
+    List<Integer> servingIds =
+        voterIds.stream().filter(id -> id != excludedId && isServing(id)).toList();
+    int majority = voterIds.size() / 2 + 1;
+    return servingIds.size() >= majority
+        ? null
+        : "the voters %s need a majority of %d, and the other serving ones are %s"
+            .formatted(voterIds, majority, servingIds);
+  }
+
+  void checkSafeToStop(int memberId) {
+    getMember(memberId);
+    String problem = findMissingMajority(getMembers(), memberId);
+    if (problem != null) {
+      throw new CommandException(
+          ExitCode.UNAVAILABLE, "Server " + memberId + " is not safe to stop: " + problem);
+    }
+  }
+
+  /** Prefers a serving server, because the membership of another may be outdated. */
+  private static ServerStatus fetchAnyStatus(ConnectionOptions connection) {
+    ServerStatus fallback = null;
+    ControlException lastFailure = null;
+    for (String address : connection.getServers()) {
+      try (ControlClient client = connection.connect(address)) {
+        fallback = ServerStatus.fetch(client);
+        if (fallback.serving()) {
+          break;
+        }
+      } catch (ControlException failure) {
+        lastFailure = failure;
+      }
+    }
+    if (fallback == null) {
+      throw Objects.requireNonNull(lastFailure);
+    }
+    return fallback;
+  }
+}

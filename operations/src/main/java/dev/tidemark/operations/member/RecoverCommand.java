@@ -1,0 +1,41 @@
+package dev.tidemark.operations.member;
+
+import dev.tidemark.replication.LogPosition;
+import dev.tidemark.replication.LogSettings;
+import dev.tidemark.replication.Member;
+import dev.tidemark.replication.microraft.MicroRaftLog;
+import dev.tidemark.server.config.ServerConfig;
+import dev.tidemark.server.node.ServerStatus;
+import java.io.IOException;
+import java.util.List;
+import picocli.CommandLine.Command;
+
+@Command(
+    name = "recover",
+    description =
+        "After the permanent loss of a majority, make a stopped server the only member. May lose saved commits.")
+final class RecoverCommand extends OfflineCommand {
+  @Override
+  String describeRisk() {
+    return "Saved commits that this server had not received are lost, and clients that saw them fail with"
+        + " HistoryDivergedException. If the other servers ever start again with their data, they form a second cluster.";
+  }
+
+  @Override
+  boolean isBlockedBy(ServerStatus peer) {
+    return true;
+  }
+
+  @Override
+  String execute(ServerConfig config, LogSettings log, LogPosition checkpoint) throws IOException {
+    Member self = config.getSelf();
+    MicroRaftLog.forceMembers(
+        log,
+        checkpoint,
+        List.of(new Member(self.id(), self.clientAddress(), self.peerAddress(), true)));
+    return "Server "
+        + self.id()
+        + " is now the only member. Delete the data of all other servers, start this one,"
+        + " and add voters with 'tidemark member add' and 'tidemark member promote'.";
+  }
+}

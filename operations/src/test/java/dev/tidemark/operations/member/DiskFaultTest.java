@@ -1,0 +1,211 @@
+package dev.tidemark.operations.member;
+
+import static dev.tidemark.operations.member.TestCluster.readLog;
+import static dev.tidemark.operations.member.TestCluster.restartServer;
+import static dev.tidemark.operations.member.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.client.Transaction;
+import dev.tidemark.client.UnavailableException;
+import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.Message.Load;
+import dev.tidemark.protocol.Message.Loaded;
+import dev.tidemark.protocol.io.FileTrees;
+import dev.tidemark.protocol.transport.ControlClient;
+import dev.tidemark.protocol.transport.ControlException;
+import dev.tidemark.server.command.CommandException;
+import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.server.node.ServerStatus;
+import dev.tidemark.testkit.EmbeddedServer;
+import dev.tidemark.testkit.LocalCluster;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DiskFaultTest {
+  private static final int OBJECT_BYTES = 1 << 20;
+
+  @TempDir Path directory;
+
+  @Test
+  void copiesStateToEmptyAndDamagedServerUnderLoad() throws IOException {
+    try (LocalCluster cluster =
+            TestCluster.configure(directory)
+                .setting("replication.copy_rate", "16MiB")
+                .create()
+                .start();
+        CheckedLoad load = new CheckedLoad(cluster.getServers())) {
+      int target = (TestCluster.waitForPrimary(cluster) + 1) % 3;
+      Path data = cluster.getDataDirectory(target);
+      cluster.killServer(target);
+      FileTrees.deleteTree(data);
+      List<Long> oids = createObjects(cluster, 24);
+      load.waitForCommits(200);
+
+      cluster.startServer(target);
+      waitUntil(
+          "part of the copy has arrived",
+          () -> countBytes(data.resolve("copy/incoming")) >= 4 << 20);
+      cluster.killServer(target);
+      restartServer(cluster, target);
+      assertThat(readLog(cluster, target))
+          .containsPattern("[1-9]\\d{6,} bytes remain from an earlier attempt");
+      checkObjects(cluster, target, oids);
+
+      cluster.killServer(target);
+      Files.writeString(data.resolve("state/checkpoint"), "damaged");
+      restartServer(cluster, target);
+      assertThat(readLog(cluster, target)).contains("Moved the damaged state");
+      checkObjects(cluster, target, oids);
+      waitUntil("the damaged state is deleted", () -> !Files.exists(data.resolve("damaged")));
+
+      // The copied server is now needed for a majority.
+      cluster.killServer((target + 1) % 3);
+      load.waitForCommits(20);
+      load.checkServer(cluster.getClientAddress(target));
+    }
+  }
+
+  @Test
+  void repairsRecordFromPeerAndRefusesOneThatNobodyHas() throws IOException {
+    try (LocalCluster cluster =
+        TestCluster.configure(directory).setting("storage.engine", "segments").create().start()) {
+      List<Long> oids = createObjects(cluster, 2);
+      cluster.getServerIndexes().forEach(index -> checkObjects(cluster, index, oids));
+      cluster.stop();
+      damageObject(cluster, 0, 0);
+      for (int index = 0; index < 3; index++) {
+        damageObject(cluster, index, 1);
+      }
+      cluster.start();
+
+      checkObjects(cluster, 0, oids.subList(0, 1));
+      assertThat(readLog(cluster, 0)).contains("Replaced object " + oids.getFirst());
+      assertThatThrownBy(() -> loadObject(cluster, 0, oids.getLast()))
+          .isInstanceOfSatisfying(
+              ControlException.class,
+              refusal -> assertThat(refusal.getCode()).isEqualTo(ErrorCode.DAMAGED_RECORD));
+    }
+  }
+
+  @Test
+  void keepsDamagedStateWhenNoPeerAnswers() throws IOException {
+    try (LocalCluster cluster = TestCluster.configure(directory).serverCount(1).create().start()) {
+      cluster.stop();
+      Path checkpoint = cluster.getDataDirectory(0).resolve("state/checkpoint");
+      Files.writeString(checkpoint, "damaged");
+      assertThatThrownBy(cluster::start)
+          .isInstanceOfSatisfying(
+              CommandException.class,
+              failure -> assertThat(failure.getExitCode()).isEqualTo(ExitCode.CORRUPTION))
+          .hasMessageContaining("nothing was changed");
+      assertThat(checkpoint).hasContent("damaged");
+    }
+  }
+
+  @Test
+  void fullDiskRefusesCommitsServesReadsAndRecovers() {
+    try (EmbeddedServer server = EmbeddedServer.start(directory, Map.of());
+        TidemarkClient client = server.createClientBuilder().connect()) {
+      long oid =
+          client.run(
+              (Transaction transaction) -> {
+                return transaction.create(new byte[] {1});
+              });
+      server.setDiskFull(true);
+      waitUntil("commits are refused", () -> findRefusal(client, oid) != null);
+      assertThat(findRefusal(client, oid)).hasMessageContaining("disk");
+      try (TidemarkClient reader = server.createClientBuilder().connect();
+          Transaction transaction = reader.beginLatest()) {
+        assertThat(transaction.load(oid)).containsExactly(1);
+      }
+      server.setDiskFull(false);
+      waitUntil("commits are accepted", () -> findRefusal(client, oid) == null);
+    }
+  }
+
+  private static UnavailableException findRefusal(TidemarkClient client, long oid) {
+    try (Transaction transaction = client.begin()) {
+      transaction.store(oid, new byte[] {1}).commit();
+      return null;
+    } catch (UnavailableException refusal) {
+      return refusal;
+    }
+  }
+
+  private static List<Long> createObjects(LocalCluster cluster, int count) {
+    List<Long> oids = new ArrayList<>();
+    try (TidemarkClient client = CheckedLoad.connect(cluster.getServers())) {
+      while (oids.size() < count) {
+        oids.add(
+            client.run(
+                (Transaction transaction) -> {
+                  return transaction.create(createData(oids.size()));
+                }));
+      }
+    }
+    return oids;
+  }
+
+  private static void checkObjects(LocalCluster cluster, int serverIndex, List<Long> oids) {
+    for (int index = 0; index < oids.size(); index++) {
+      long oid = oids.get(index);
+      waitUntil(
+          "object " + oid + " is applied", () -> loadObject(cluster, serverIndex, oid) != null);
+      assertThat(Envelope.getData(loadObject(cluster, serverIndex, oid)))
+          .isEqualTo(createData(index));
+    }
+  }
+
+  /** Loads on a control connection, which unlike a client never moves to another server. */
+  private static byte[] loadObject(LocalCluster cluster, int index, long oid) {
+    try (ControlClient server = cluster.connect(index, Duration.ofSeconds(20))) {
+      return server
+          .call(new Load(ServerStatus.fetch(server).lastTid(), new long[] {oid}), Loaded.class)
+          .versions()
+          .getFirst()
+          .envelope();
+    }
+  }
+
+  /** Flips a bit in the stored copy of an object, whose random bytes no store can compress. */
+  private static void damageObject(LocalCluster cluster, int serverIndex, int objectIndex)
+      throws IOException {
+    String pattern = new String(createData(objectIndex), 1000, 32, StandardCharsets.ISO_8859_1);
+    int damagedCount = 0;
+    for (Path file :
+        FileTrees.listFiles(cluster.getDataDirectory(serverIndex).resolve("state/objects"))) {
+      byte[] bytes = Files.readAllBytes(file);
+      int offset = new String(bytes, StandardCharsets.ISO_8859_1).indexOf(pattern);
+      if (offset >= 0) {
+        bytes[offset] ^= 1;
+        Files.write(file, bytes);
+        damagedCount++;
+      }
+    }
+    assertThat(damagedCount).isPositive();
+  }
+
+  private static long countBytes(Path root) throws IOException {
+    return Files.exists(root)
+        ? FileTrees.listFiles(root).stream().mapToLong(file -> file.toFile().length()).sum()
+        : 0;
+  }
+
+  private static byte[] createData(int index) {
+    byte[] data = new byte[OBJECT_BYTES];
+    new SplittableRandom(index).nextBytes(data);
+    return data;
+  }
+}

@@ -1,0 +1,128 @@
+package dev.tidemark.server.node;
+
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.Units;
+import dev.tidemark.protocol.transport.ControlException;
+import dev.tidemark.protocol.transport.Role;
+import dev.tidemark.replication.Member;
+import dev.tidemark.server.ServerCore;
+import dev.tidemark.server.command.Json;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Answers the {@link MemberRequests}. Thread-safe. */
+final class MemberCommands {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MemberCommands.class);
+  private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(30);
+
+  private final NodeResources node;
+  private final Supplier<ServerCore> core;
+
+  MemberCommands(NodeResources node, Supplier<ServerCore> core) {
+    this.node = node;
+    this.core = core;
+  }
+
+  void register() {
+    register(MemberRequests.CHANGE_COMMAND, MemberRequests.Change.class, this::changeMembers);
+    register(
+        MemberRequests.TRANSFER_COMMAND,
+        MemberRequests.Transfer.class,
+        request -> transferPrimary(request.memberId()));
+    register(
+        MemberRequests.DRAIN_COMMAND,
+        MemberRequests.Drain.class,
+        request -> setDraining(request.draining()));
+  }
+
+  /** Spares the cluster an election timeout, if another voter can take over. */
+  void prepareShutdown() {
+    try {
+      setDraining(true);
+    } catch (ControlException failure) {
+      LOGGER.info("Stopping without a transfer of the primary role: {}", failure.getMessage());
+    }
+  }
+
+  private <R> void register(String command, Class<R> requestType, Consumer<R> action) {
+    node.adminCommands()
+        .register(
+            command,
+            Role.ADMIN,
+            body -> {
+              action.accept(Json.decode(body, requestType));
+              return new byte[0];
+            });
+  }
+
+  private void setDraining(boolean draining) {
+    core.get().setDraining(draining);
+    if (draining && core.get().isPrimary()) {
+      List<Member> voters = node.listPeers().stream().filter(Member::voter).toList();
+      node.fetchStatuses(voters, STATUS_TIMEOUT).stream()
+          .filter(ServerStatus::serving)
+          .max(Comparator.comparingLong(ServerStatus::appliedIndex))
+          .ifPresent(successor -> transferPrimary(successor.memberId()));
+    }
+  }
+
+  private void transferPrimary(int memberId) {
+    checkPrimary();
+    if (node.log().getMembers().stream()
+        .noneMatch(member -> member.id() == memberId && member.voter())) {
+      throw new ControlException(
+          ErrorCode.INVALID_REQUEST, "Server " + memberId + " is not a voter");
+    }
+    awaitLog(
+        node.log().transferLeadership(memberId),
+        TRANSFER_TIMEOUT,
+        "The transfer to server " + memberId);
+  }
+
+  /** One change runs at a time, so that the safety check of each saw the result of the last. */
+  private synchronized void changeMembers(MemberRequests.Change change) {
+    checkPrimary();
+    if (!Set.copyOf(change.expected()).equals(Set.copyOf(node.log().getMembers()))) {
+      throw new ControlException(
+          ErrorCode.UNAVAILABLE, "The membership has changed meanwhile; run the command again");
+    }
+    awaitLog(node.log().changeMembers(change.members()), CHANGE_TIMEOUT, "The membership change");
+  }
+
+  private void checkPrimary() {
+    if (!core.get().isPrimary()) {
+      throw new ControlException(ErrorCode.UNAVAILABLE, "This server is not the primary");
+    }
+  }
+
+  private static void awaitLog(
+      CompletableFuture<Void> operation, Duration timeout, String subject) {
+    try {
+      operation.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (ExecutionException failure) {
+      throw new ControlException(ErrorCode.UNAVAILABLE, subject + " failed: " + failure.getCause());
+    } catch (TimeoutException _) {
+      throw new ControlException(
+          ErrorCode.UNAVAILABLE,
+          subject
+              + " is not confirmed after "
+              + Units.formatDuration(timeout)
+              + "; it may still take effect");
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new ControlException(ErrorCode.UNAVAILABLE, subject + " was interrupted");
+    }
+  }
+}

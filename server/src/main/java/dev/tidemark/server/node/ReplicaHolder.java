@@ -1,0 +1,231 @@
+package dev.tidemark.server.node;
+
+import dev.tidemark.protocol.io.FileTrees;
+import dev.tidemark.protocol.transport.Role;
+import dev.tidemark.replication.LogListener;
+import dev.tidemark.replication.LogPosition;
+import dev.tidemark.replication.Member;
+import dev.tidemark.server.command.Json;
+import dev.tidemark.server.config.Settings;
+import dev.tidemark.server.copy.CopyDirectories;
+import dev.tidemark.server.copy.CopyExports;
+import dev.tidemark.server.copy.CopyReceiver;
+import dev.tidemark.server.copy.CopySource;
+import dev.tidemark.server.copy.CopySource.CatchUpReport;
+import dev.tidemark.server.copy.CopySource.ChunkRequest;
+import dev.tidemark.server.copy.CopySource.ExportRequest;
+import dev.tidemark.server.copy.PeerConnections;
+import dev.tidemark.server.copy.RepairingStore;
+import dev.tidemark.server.state.ReplicatedState;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Passes the log's events to the current {@link Replica}, replaces that replica with a peer's copy
+ * when the log asks for a snapshot, and serves such copies to the peers. Thread-safe.
+ */
+final class ReplicaHolder implements LogListener, AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaHolder.class);
+  private static final Duration COPY_REQUEST_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration EXPORT_IDLE_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  private final NodeResources node;
+  private final Resources resources = new Resources();
+  private final CopyDirectories directories;
+  private final CopyExports exports;
+  private final CopyReceiver receiver;
+
+  /** Runs installations and the deletion of their leftovers, so that those never overlap. */
+  private final ExecutorService installer;
+
+  private final AtomicInteger pendingInstallationCount = new AtomicInteger();
+  private final Object leaderLock = new Object();
+  private volatile Replica replica;
+  private long term;
+  private @Nullable Member leader;
+
+  ReplicaHolder(NodeResources node) throws IOException {
+    this.node = node;
+    directories = node.directory().getCopyDirectories();
+    directories.finishInstallation();
+    exports =
+        new CopyExports(
+            directories.getExports(), new StateExporter(), node.config().get(Settings.COPY_RATE));
+    replica = DamageRecovery.openReplica(node);
+    resources.add(() -> replica.close());
+    PeerConnections connections = resources.add(node.createPeerConnections(COPY_REQUEST_TIMEOUT));
+    receiver =
+        new CopyReceiver(
+            node.config().getSelf().id(), directories, connections, this::getAvailableBytes);
+    installer =
+        resources.add(
+            Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().name("tidemark-copy").daemon().factory()));
+    ScheduledExecutorService timer =
+        resources.add(
+            Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().name("tidemark-copy-timer").daemon().factory()));
+    resources.add(receiver::cancelDownloads);
+    var _ = timer.scheduleWithFixedDelay(this::maintainCopies, 1, 1, TimeUnit.SECONDS);
+    registerCommands(node.adminCommands());
+  }
+
+  Replica getReplica() {
+    return replica;
+  }
+
+  /** Returns the position after which the log must deliver its entries. */
+  LogPosition getPosition() {
+    return replica.getCore().getState().getPosition();
+  }
+
+  @Override
+  public void apply(LogPosition position, byte[] entry) {
+    replica.getCore().apply(position, entry);
+  }
+
+  @Override
+  public void onLeaderChanged(long newTerm, @Nullable Member newLeader) {
+    LOGGER.info(
+        "Term {}: the leader is {}",
+        newTerm,
+        newLeader == null ? "unknown" : "server " + newLeader.id());
+    synchronized (leaderLock) {
+      term = newTerm;
+      leader = newLeader;
+      replica.getCore().onLeaderChanged(newTerm, newLeader);
+    }
+  }
+
+  @Override
+  public CompletableFuture<LogPosition> installSnapshot(Member source, long minimumIndex) {
+    pendingInstallationCount.incrementAndGet();
+    return CompletableFuture.supplyAsync(() -> installCopy(source, minimumIndex), installer)
+        .whenComplete((_, _) -> pendingInstallationCount.decrementAndGet())
+        .exceptionallyComposeAsync(
+            CompletableFuture::failedFuture,
+            CompletableFuture.delayedExecutor(RETRY_DELAY.toMillis(), TimeUnit.MILLISECONDS));
+  }
+
+  @Override
+  public void onFailure(Throwable cause) {
+    node.failureHandler().accept(cause);
+  }
+
+  /** The log must be closed first. */
+  @Override
+  public void close() {
+    resources.close();
+  }
+
+  private LogPosition installCopy(Member source, long minimumIndex) {
+    try {
+      receiver.downloadState(source, minimumIndex);
+    } catch (IOException | RuntimeException failure) {
+      LOGGER.warn("The copy from server {} is interrupted: {}", source.id(), failure.getMessage());
+      throw new IllegalStateException(
+          "The copy from server " + source.id() + " is incomplete", failure);
+    }
+    try {
+      replaceReplica();
+    } catch (IOException | RuntimeException failure) {
+      onFailure(failure);
+      throw new IllegalStateException("The copy cannot be opened", failure);
+    }
+    LOGGER.info("Installed the copy of server {} at index {}", source.id(), getPosition().index());
+    return getPosition();
+  }
+
+  private void replaceReplica() throws IOException {
+    exports.releaseIdleExports(Duration.ZERO);
+    boolean draining = replica.getCore().isDraining();
+    replica.close();
+    directories.finishInstallation();
+    Replica installed = new Replica(node);
+    installed.getCore().setDraining(draining);
+    synchronized (leaderLock) {
+      replica = installed;
+      installed.getCore().onLeaderChanged(term, leader);
+    }
+  }
+
+  private void maintainCopies() {
+    try {
+      // An export holds files and log entries that would otherwise be deleted.
+      exports.releaseIdleExports(getAvailableBytes() < 0 ? Duration.ZERO : EXPORT_IDLE_TIMEOUT);
+      boolean serving = replica.getCore().isServing();
+      if (pendingInstallationCount.get() == 0) {
+        receiver.reportCatchUp(getPosition().index(), serving);
+        if (serving) {
+          CompletableFuture.runAsync(this::deleteLeftovers, installer).join();
+        }
+      }
+    } catch (RuntimeException failure) {
+      LOGGER.warn("The files of store copies cannot be released", failure);
+    }
+  }
+
+  private void deleteLeftovers() {
+    directories.deleteIncoming();
+    FileTrees.deleteTree(node.directory().getDamagedDirectory());
+  }
+
+  private long getAvailableBytes() {
+    return node.diskSpace().get().freeBytes() - node.config().get(Settings.MIN_FREE_SPACE);
+  }
+
+  private void registerCommands(AdminCommands commands) {
+    commands.register(
+        CopySource.CREATE_EXPORT_COMMAND,
+        Role.SERVER,
+        body -> Json.encode(exports.createExport(Json.decode(body, ExportRequest.class))));
+    commands.register(
+        CopySource.READ_CHUNK_COMMAND,
+        Role.SERVER,
+        body -> exports.readChunk(Json.decode(body, ChunkRequest.class)));
+    commands.register(
+        CopySource.REPORT_CATCH_UP_COMMAND,
+        Role.SERVER,
+        body -> {
+          exports.reportCatchUp(Json.decode(body, CatchUpReport.class));
+          return new byte[0];
+        });
+    commands.register(
+        RepairingStore.COMMAND,
+        Role.SERVER,
+        body -> {
+          Replica current = replica;
+          return RepairingStore.readForPeer(body, current.getStore(), current.getCore()::getState);
+        });
+  }
+
+  private final class StateExporter implements CopyExports.Exporter {
+    /** The checkpoint goes first, so that the store and the change log are at least as new. */
+    @Override
+    public LogPosition exportState(Path directory) {
+      Replica current = replica;
+      StateDirectory export = new StateDirectory(directory);
+      ReplicatedState checkpoint = current.getCore().takeCheckpoint();
+      current.getStore().exportTo(export.getObjectsDirectory());
+      current.getChangeLog().exportTo(export.getChangesDirectory());
+      export.writeCheckpoint(checkpoint);
+      return checkpoint.getPosition();
+    }
+
+    @Override
+    public Runnable retainLogFrom(long index) {
+      return node.log().retainFrom(index);
+    }
+  }
+}
