@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.Transaction;
-import dev.tidemark.client.UnavailableException;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message.Load;
@@ -125,7 +125,7 @@ class DiskFaultTest {
               });
       server.setDiskFull(true);
       waitUntil("commits are refused", () -> findRefusal(client, oid) != null);
-      assertThat(findRefusal(client, oid)).hasMessageContaining("disk");
+      assertThat(findRefusal(client, oid)).hasMessageContaining("DISK_FULL");
       try (TidemarkClient reader = server.createClientBuilder().connect();
           Transaction transaction = reader.beginLatest()) {
         assertThat(transaction.load(oid)).containsExactly(1);
@@ -135,11 +135,11 @@ class DiskFaultTest {
     }
   }
 
-  private static UnavailableException findRefusal(TidemarkClient client, long oid) {
+  private static TidemarkException findRefusal(TidemarkClient client, long oid) {
     try (Transaction transaction = client.begin()) {
       transaction.store(oid, new byte[] {1}).commit();
       return null;
-    } catch (UnavailableException refusal) {
+    } catch (TidemarkException refusal) {
       return refusal;
     }
   }

@@ -44,7 +44,7 @@ public final class CopyExports implements CopySource {
   private static final class Lease {
     final int memberId;
     final Export export;
-    Runnable releaseLog;
+    final Runnable releaseLog;
     long lastUseNanos = System.nanoTime();
 
     Lease(int memberId, Export export, Runnable releaseLog) {
@@ -69,6 +69,12 @@ public final class CopyExports implements CopySource {
 
   @Override
   public synchronized Export createExport(ExportRequest request) {
+    for (Lease lease : leases.values()) {
+      if (lease.memberId == request.memberId()
+          && lease.export.position().index() >= request.minimumIndex()) {
+        return renewLease(lease.export.id()).export;
+      }
+    }
     releaseLeases(lease -> lease.memberId == request.memberId());
     UUID id = UUID.randomUUID();
     Path root = getRoot(id);
@@ -120,12 +126,8 @@ public final class CopyExports implements CopySource {
   }
 
   @Override
-  public synchronized void reportCatchUp(CatchUpReport report) {
-    Lease lease = renewLease(report.exportId());
-    Runnable releaseEarlier = lease.releaseLog;
-    lease.releaseLog = exporter.retainLogFrom(report.appliedIndex());
-    releaseEarlier.run();
-    FileTrees.deleteTree(getRoot(report.exportId()));
+  public synchronized void releaseExport(UUID exportId) {
+    releaseLeases(lease -> lease.export.id().equals(exportId));
   }
 
   /** Releases the exports that were not used for {@code idleTimeout}; zero releases all. */

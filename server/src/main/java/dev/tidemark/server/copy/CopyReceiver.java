@@ -1,9 +1,7 @@
 package dev.tidemark.server.copy;
 
-import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.replication.Member;
-import dev.tidemark.server.copy.CopySource.CatchUpReport;
 import dev.tidemark.server.copy.CopySource.Export;
 import dev.tidemark.server.copy.CopySource.ExportRequest;
 import dev.tidemark.server.copy.CopySource.ExportedFile;
@@ -11,9 +9,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,13 +18,11 @@ public final class CopyReceiver {
   private static final Logger LOGGER = LoggerFactory.getLogger(CopyReceiver.class);
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
 
-  private record Origin(CopySource source, UUID exportId) {}
-
   private final int memberId;
   private final CopyDirectories directories;
   private final PeerConnections connections;
   private final LongSupplier availableBytes;
-  private final AtomicReference<@Nullable Origin> catchUpOrigin = new AtomicReference<>();
+
   private volatile boolean cancelled;
   private long lastProgressNanos;
 
@@ -44,9 +38,9 @@ public final class CopyReceiver {
     this.availableBytes = availableBytes;
   }
 
-  /** Leaves a complete copy for {@link CopyDirectories#finishInstallation}. */
-  public void downloadState(Member peer, long minimumIndex) throws IOException {
-    catchUpOrigin.set(null);
+  /** Leaves a complete copy for {@link CopyDirectories#finishInstallation}; returns its export. */
+  public UUID downloadState(Member peer, long minimumIndex) throws IOException {
+
     CopySource source = new RemoteCopySource(connections, peer);
     Export export = source.createExport(new ExportRequest(memberId, minimumIndex));
     long totalBytes = export.files().stream().mapToLong(ExportedFile::sizeBytes).sum();
@@ -67,28 +61,15 @@ public final class CopyReceiver {
     lastProgressNanos = System.nanoTime();
     download.copyFiles();
     directories.markComplete();
-    catchUpOrigin.set(new Origin(source, export.id()));
+    return export.id();
   }
 
-  /**
-   * Makes the source of the last copy keep the log after {@code appliedIndex}. Call it
-   * periodically: replaying what was committed during a long copy can outlast the log's normal
-   * retention.
-   */
-  public void reportCatchUp(long appliedIndex, boolean current) {
-    Origin origin = catchUpOrigin.get();
-    if (origin == null) {
-      return;
-    }
-    boolean finished = current;
+  /** Tells the source that the copy is installed. If that fails, the export expires by itself. */
+  public void releaseExport(Member peer, UUID exportId) {
     try {
-      origin.source().reportCatchUp(new CatchUpReport(origin.exportId(), appliedIndex));
+      new RemoteCopySource(connections, peer).releaseExport(exportId);
     } catch (ControlException failure) {
-      LOGGER.debug("The source of the copy did not take the report", failure);
-      finished |= failure.getCode() != ErrorCode.UNAVAILABLE;
-    }
-    if (finished) {
-      catchUpOrigin.compareAndSet(origin, null);
+      LOGGER.info("Server {} has not released its export: {}", peer.id(), failure.getMessage());
     }
   }
 

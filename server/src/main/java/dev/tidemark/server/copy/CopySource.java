@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 public interface CopySource {
   String CREATE_EXPORT_COMMAND = "copy.export";
   String READ_CHUNK_COMMAND = "copy.read";
-  String REPORT_CATCH_UP_COMMAND = "copy.catch-up";
+  String RELEASE_EXPORT_COMMAND = "copy.release";
   int CHUNK_BYTES = 2 << 20;
 
   /** One file of an export; {@code path} is relative and uses slashes. */
@@ -18,7 +18,10 @@ public interface CopySource {
   /** Immutable files that open as the state at {@code position}. */
   record Export(UUID id, LogPosition position, List<ExportedFile> files) {}
 
-  /** Asks for an export at or above {@code minimumIndex}, in place of the member's earlier one. */
+  /**
+   * Asks for an export at or above {@code minimumIndex}. A member that has not released its earlier
+   * one gets that again, so that it can resume. Other callers use a random negative ID.
+   */
   record ExportRequest(int memberId, long minimumIndex) {}
 
   /**
@@ -28,14 +31,11 @@ public interface CopySource {
    */
   record ChunkRequest(UUID exportId, int fileIndex, long offset, byte @Nullable [] presentDigest) {}
 
-  /** Reports that the member has installed the export and applied the log up to an index. */
-  record CatchUpReport(UUID exportId, long appliedIndex) {}
-
   Export createExport(ExportRequest request);
 
   /** Returns the chunk's SHA-256 digest, followed by its bytes unless the member has them. */
   byte[] readChunk(ChunkRequest request);
 
-  /** Deletes the export's files, and keeps the later log entries while the reports continue. */
-  void reportCatchUp(CatchUpReport report);
+  /** Deletes the export's files, and lets the log purge the entries after it. */
+  void releaseExport(UUID exportId);
 }

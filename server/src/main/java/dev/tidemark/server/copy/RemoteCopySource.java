@@ -2,6 +2,7 @@ package dev.tidemark.server.copy;
 
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.command.Json;
+import java.util.UUID;
 
 /** The {@link CopySource} of another server. */
 record RemoteCopySource(PeerConnections connections, Member peer) implements CopySource {
@@ -18,7 +19,7 @@ record RemoteCopySource(PeerConnections connections, Member peer) implements Cop
   }
 
   @Override
-  public void reportCatchUp(CatchUpReport report) {
-    connections.runCommand(peer, REPORT_CATCH_UP_COMMAND, Json.encode(report));
+  public void releaseExport(UUID exportId) {
+    connections.runCommand(peer, RELEASE_EXPORT_COMMAND, Json.encode(exportId));
   }
 }

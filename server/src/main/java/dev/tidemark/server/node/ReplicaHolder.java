@@ -11,21 +11,22 @@ import dev.tidemark.server.copy.CopyDirectories;
 import dev.tidemark.server.copy.CopyExports;
 import dev.tidemark.server.copy.CopyReceiver;
 import dev.tidemark.server.copy.CopySource;
-import dev.tidemark.server.copy.CopySource.CatchUpReport;
 import dev.tidemark.server.copy.CopySource.ChunkRequest;
 import dev.tidemark.server.copy.CopySource.ExportRequest;
 import dev.tidemark.server.copy.PeerConnections;
 import dev.tidemark.server.copy.RepairingStore;
 import dev.tidemark.server.state.ReplicatedState;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,8 +38,7 @@ import org.slf4j.LoggerFactory;
 final class ReplicaHolder implements LogListener, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaHolder.class);
   private static final Duration COPY_REQUEST_TIMEOUT = Duration.ofSeconds(20);
-  private static final Duration EXPORT_IDLE_TIMEOUT = Duration.ofMinutes(1);
-  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Duration EXPORT_IDLE_TIMEOUT = Duration.ofMinutes(5);
 
   private final NodeResources node;
   private final Resources resources = new Resources();
@@ -49,7 +49,7 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
   /** Runs installations and the deletion of their leftovers, so that those never overlap. */
   private final ExecutorService installer;
 
-  private final AtomicInteger pendingInstallationCount = new AtomicInteger();
+  private final AtomicBoolean cleanupQueued = new AtomicBoolean();
   private final Object leaderLock = new Object();
   private volatile Replica replica;
   private long term;
@@ -110,12 +110,7 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
 
   @Override
   public CompletableFuture<LogPosition> installSnapshot(Member source, long minimumIndex) {
-    pendingInstallationCount.incrementAndGet();
-    return CompletableFuture.supplyAsync(() -> installCopy(source, minimumIndex), installer)
-        .whenComplete((_, _) -> pendingInstallationCount.decrementAndGet())
-        .exceptionallyComposeAsync(
-            CompletableFuture::failedFuture,
-            CompletableFuture.delayedExecutor(RETRY_DELAY.toMillis(), TimeUnit.MILLISECONDS));
+    return CompletableFuture.supplyAsync(() -> installCopy(source, minimumIndex), installer);
   }
 
   @Override
@@ -130,12 +125,11 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
   }
 
   private LogPosition installCopy(Member source, long minimumIndex) {
+    UUID exportId;
     try {
-      receiver.downloadState(source, minimumIndex);
-    } catch (IOException | RuntimeException failure) {
-      LOGGER.warn("The copy from server {} is interrupted: {}", source.id(), failure.getMessage());
-      throw new IllegalStateException(
-          "The copy from server " + source.id() + " is incomplete", failure);
+      exportId = receiver.downloadState(source, minimumIndex);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
     }
     try {
       replaceReplica();
@@ -143,6 +137,7 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
       onFailure(failure);
       throw new IllegalStateException("The copy cannot be opened", failure);
     }
+    receiver.releaseExport(source, exportId);
     LOGGER.info("Installed the copy of server {} at index {}", source.id(), getPosition().index());
     return getPosition();
   }
@@ -164,12 +159,8 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
     try {
       // An export holds files and log entries that would otherwise be deleted.
       exports.releaseIdleExports(getAvailableBytes() < 0 ? Duration.ZERO : EXPORT_IDLE_TIMEOUT);
-      boolean serving = replica.getCore().isServing();
-      if (pendingInstallationCount.get() == 0) {
-        receiver.reportCatchUp(getPosition().index(), serving);
-        if (serving) {
-          CompletableFuture.runAsync(this::deleteLeftovers, installer).join();
-        }
+      if (replica.getCore().isServing() && cleanupQueued.compareAndSet(false, true)) {
+        installer.execute(this::deleteLeftovers);
       }
     } catch (RuntimeException failure) {
       LOGGER.warn("The files of store copies cannot be released", failure);
@@ -177,8 +168,15 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
   }
 
   private void deleteLeftovers() {
-    directories.deleteIncoming();
-    FileTrees.deleteTree(node.directory().getDamagedDirectory());
+    cleanupQueued.set(false);
+    try {
+      if (replica.getCore().isServing()) {
+        directories.deleteIncoming();
+        FileTrees.deleteTree(node.directory().getDamagedDirectory());
+      }
+    } catch (UncheckedIOException failure) {
+      LOGGER.warn("Unneeded files cannot be deleted: {}", failure.getMessage());
+    }
   }
 
   private long getAvailableBytes() {
@@ -188,17 +186,17 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
   private void registerCommands(AdminCommands commands) {
     commands.register(
         CopySource.CREATE_EXPORT_COMMAND,
-        Role.SERVER,
+        Role.ADMIN,
         body -> Json.encode(exports.createExport(Json.decode(body, ExportRequest.class))));
     commands.register(
         CopySource.READ_CHUNK_COMMAND,
-        Role.SERVER,
+        Role.ADMIN,
         body -> exports.readChunk(Json.decode(body, ChunkRequest.class)));
     commands.register(
-        CopySource.REPORT_CATCH_UP_COMMAND,
-        Role.SERVER,
+        CopySource.RELEASE_EXPORT_COMMAND,
+        Role.ADMIN,
         body -> {
-          exports.reportCatchUp(Json.decode(body, CatchUpReport.class));
+          exports.releaseExport(Json.decode(body, UUID.class));
           return new byte[0];
         });
     commands.register(

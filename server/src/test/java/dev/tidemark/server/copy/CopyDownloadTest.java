@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.replication.LogPosition;
-import dev.tidemark.server.copy.CopySource.CatchUpReport;
 import dev.tidemark.server.copy.CopySource.ChunkRequest;
 import dev.tidemark.server.copy.CopySource.Export;
 import dev.tidemark.server.copy.CopySource.ExportRequest;
@@ -60,6 +59,7 @@ class CopyDownloadTest {
     Files.write(target.resolve("objects/obsolete"), new byte[1]);
     files.put("checkpoint", createBytes(60));
     transferredBytes = 0;
+    exports.releaseIdleExports(Duration.ZERO);
 
     download(Long.MAX_VALUE);
 
@@ -95,18 +95,15 @@ class CopyDownloadTest {
   }
 
   @Test
-  void holdsLogUntilMemberStopsReporting() throws IOException {
-    exports.createExport(new ExportRequest(1, 0));
+  void keepsExportAndLogUntilRelease() throws IOException {
     Export export = exports.createExport(new ExportRequest(1, 0));
+    exports.releaseIdleExports(Duration.ofHours(1));
+    assertThat(exports.createExport(new ExportRequest(1, 0))).isEqualTo(export);
     assertThat(heldIndexes).containsExactly(40L);
 
-    exports.reportCatchUp(new CatchUpReport(export.id(), 55));
-    exports.releaseIdleExports(Duration.ofHours(1));
-    assertThat(heldIndexes).containsExactly(55L);
-    assertThat(FileTrees.listFiles(directory)).isEmpty();
-
-    exports.releaseIdleExports(Duration.ZERO);
+    exports.releaseExport(export.id());
     assertThat(heldIndexes).isEmpty();
+    assertThat(FileTrees.listFiles(directory)).isEmpty();
     assertThatThrownBy(() -> exports.readChunk(new ChunkRequest(export.id(), 0, 0, null)))
         .hasMessageContaining("has expired");
   }
@@ -135,8 +132,8 @@ class CopyDownloadTest {
           }
 
           @Override
-          public void reportCatchUp(CatchUpReport report) {
-            exports.reportCatchUp(report);
+          public void releaseExport(UUID exportId) {
+            exports.releaseExport(exportId);
           }
         };
     CopyDownload download =
