@@ -4,6 +4,7 @@ import dev.tidemark.benchmark.command.BenchCommand;
 import dev.tidemark.benchmark.command.DemoCommand;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.UnavailableException;
+import dev.tidemark.operations.member.MemberCommand;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.Commands;
 import dev.tidemark.server.command.ExitCode;
@@ -25,6 +26,7 @@ import picocli.CommandLine.ScopeType;
       ServerCommand.class,
       CertificateCommand.class,
       StatusCommand.class,
+      MemberCommand.class,
       BenchCommand.class,
       ClasspathCommand.class,
       VersionCommand.class,
