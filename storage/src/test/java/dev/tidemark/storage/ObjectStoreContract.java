@@ -9,8 +9,11 @@ import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -131,6 +134,43 @@ public abstract class ObjectStoreContract {
       model.verifyStore(export, 0);
       model.verifyStore(store, model.getLastTid());
     }
+  }
+
+  @Test
+  void syncsAndExportsDuringAppliesHoldWholeCommits() throws IOException {
+    CompletableFuture<List<ObjectStore>> exports =
+        CompletableFuture.supplyAsync(this::takeExports, task -> new Thread(task).start());
+    while (!exports.isDone() && model.getLastTid() < 60_000) {
+      model.applyCommits(store, 20);
+      store.setHorizon(model.getLastTid() - 10);
+    }
+    for (ObjectStore export : exports.join()) {
+      try (export) {
+        model.verifyStore(export, export.getLastTid());
+      }
+    }
+    ObjectStore reopened = openAfterCrash(directory.resolve("crash"));
+    try (reopened) {
+      model.verifyStore(reopened, reopened.getLastTid());
+    }
+  }
+
+  private List<ObjectStore> takeExports() {
+    List<ObjectStore> exports = new ArrayList<>();
+    for (int round = 0; round < 5; round++) {
+      long previousTid = store.getLastTid();
+      await()
+          .pollInterval(Duration.ofMillis(1))
+          .until(() -> store.getLastTid() > Math.min(previousTid + 200, 59_999));
+      store.sync();
+      try {
+        exports.add(openExport(directory.resolve("export" + round)));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      assertThat(exports.getLast().getLastTid()).isGreaterThanOrEqualTo(previousTid);
+    }
+    return exports;
   }
 
   @Test
