@@ -53,8 +53,10 @@ public final class TidemarkDriver implements Driver {
     return new Client(builder.connect());
   }
 
-  @Override
-  public List<Duration> getServerCpuTimes() {
+  /** Returns the client under one that a driver of this class has connected. */
+public static TidemarkClient getClient(DriverClient client) { return ((Client) client).client(); }
+
+@Override public List<Duration> getServerCpuTimes() {
     return serverCpuTimes.get();
   }
 

@@ -1,0 +1,137 @@
+package dev.tidemark.benchmark.scenario;
+
+import java.util.concurrent.FutureTask;
+import dev.tidemark.benchmark.command.Drivers;
+import dev.tidemark.benchmark.driver.Driver;
+import dev.tidemark.benchmark.driver.TidemarkDriver;
+import dev.tidemark.benchmark.load.Fleet;
+import dev.tidemark.benchmark.load.LoadGenerator;
+import dev.tidemark.benchmark.load.Measurement;
+import dev.tidemark.benchmark.report.StepReport;
+import dev.tidemark.benchmark.workload.Dataset;
+import dev.tidemark.benchmark.workload.VandelWorkload;
+import dev.tidemark.benchmark.workload.Workload;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.client.TidemarkClientBuilder;
+import dev.tidemark.testkit.LocalCluster;
+import dev.tidemark.testkit.checker.HistoryRecorder;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+
+/** What every scenario has: a populated cluster, and clients whose answers are recorded. */
+record Testbed(
+    LocalCluster cluster,
+    Path cacheDirectory,
+    HistoryRecorder recorder,
+    Dataset dataset,
+    VandelWorkload workload,
+    Consumer<String> log) {
+  static final long SEED = 1;
+  static final Duration WAIT_TIMEOUT = Duration.ofMinutes(5);
+  private static final int MAX_IN_FLIGHT = 50_000;
+
+  /** Open-loop load that runs until it is stopped. */
+  static final class RunningLoad {
+    private final LoadGenerator generator;
+    private final Future<Measurement> measurement;
+
+    private RunningLoad(LoadGenerator generator, double scale, Consumer<String> log) {
+      this.generator = generator;
+      this.measurement = startTask(() -> generator.run(scale, Duration.ofDays(1), log));
+    }
+
+    StepReport stop() {
+      generator.stop();
+      return StepReport.of(awaitTask(measurement));
+    }
+  }
+
+  /** Connects {@code count} clients named {@code name-firstIndex} and up. */
+  Fleet connectFleet(String name, int firstIndex, int count, long cacheBytes, Consumer<TidemarkClientBuilder> settings) {
+    Driver driver =
+        new TidemarkDriver(
+            _ -> {
+              TidemarkClientBuilder builder = createBuilder();
+              settings.accept(builder);
+              return builder;
+            },
+            cacheDirectory,
+            List::of);
+    return new Fleet(driver, recorder, dataset, name, firstIndex, count, cacheBytes);
+  }
+
+  /** Connects ordinary clients with small, warm caches. */
+  Fleet connectWarmFleet(String name, int count) {
+    Fleet fleet = connectFleet(name, 0, count, Fleet.MIN_CACHE_BYTES, _ -> {});
+    fleet.warmCaches(workload, SEED, log);
+    return fleet;
+  }
+
+  /** Connects a client with an empty cache, whose transactions are not recorded. */
+  TidemarkClient connectUnrecorded() {
+    return createBuilder().inMemoryCache().cacheSizeBytes(Fleet.MIN_CACHE_BYTES).connect();
+  }
+
+  RunningLoad startLoad(Fleet fleet, Workload plans, double scale) {
+    Driver driver = Drivers.createForServers(cluster.getServers(), cacheDirectory);
+    return new RunningLoad(new LoadGenerator(driver, fleet, plans, fleet.getSize(), MAX_IN_FLIGHT, System.nanoTime()), scale, log);
+  }
+
+  StepReport runLoad(Fleet fleet, Workload plans, double scale, Duration duration) throws InterruptedException {
+    RunningLoad load = startLoad(fleet, plans, scale);
+    Thread.sleep(duration);
+    return load.stop();
+  }
+
+  private TidemarkClientBuilder createBuilder() {
+    return TidemarkClient.builder().servers(cluster.getServers()).unavailableTimeout(WAIT_TIMEOUT);
+  }
+
+  static List<TidemarkClient> getClients(Fleet fleet) {
+    return IntStream.range(0, fleet.getSize())
+        .mapToObj(slot -> TidemarkDriver.getClient(fleet.getClient(slot).getDriverClient()))
+        .toList();
+  }
+
+  static double getP99Millis(StepReport report, Measurement.Series series) {
+    return Objects.requireNonNull(report.latencyMillis().get(series.name().toLowerCase(Locale.ROOT))).p99();
+  }
+
+  static double getSecondsSince(long startNanos) {
+    return (System.nanoTime() - startNanos) / 1e9;
+  }
+
+  static void waitUntil(String description, BooleanSupplier condition) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() - startNanos > WAIT_TIMEOUT.toNanos()) {
+        throw new IllegalStateException("Timeout of " + WAIT_TIMEOUT + " waiting until " + description);
+      }
+      Thread.sleep(2);
+    }
+  }
+
+  /** Runs {@code task} on a platform thread, so that it competes fairly with the load. */
+  static <T> Future<T> startTask(Callable<T> task) {
+    var future = new FutureTask<>(task);
+    Thread.ofPlatform().daemon().start(future);
+    return future;
+  }
+
+  static <T> T awaitTask(Future<T> task) {
+    try {
+      return task.get();
+    } catch (ExecutionException | InterruptedException e) {
+      throw new IllegalStateException("A task of the scenario failed", e);
+    }
+  }
+}
