@@ -54,9 +54,12 @@ public final class TidemarkDriver implements Driver {
   }
 
   /** Returns the client under one that a driver of this class has connected. */
-public static TidemarkClient getClient(DriverClient client) { return ((Client) client).client(); }
+  public static TidemarkClient getClient(DriverClient client) {
+    return ((Client) client).client();
+  }
 
-@Override public List<Duration> getServerCpuTimes() {
+  @Override
+  public List<Duration> getServerCpuTimes() {
     return serverCpuTimes.get();
   }
 

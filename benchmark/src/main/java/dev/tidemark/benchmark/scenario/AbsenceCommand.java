@@ -6,7 +6,9 @@ import dev.tidemark.benchmark.load.Fleet;
 import dev.tidemark.benchmark.load.Measurement;
 import dev.tidemark.benchmark.report.StepReport;
 import dev.tidemark.benchmark.workload.TransactionType;
+import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.protocol.Limits;
+import dev.tidemark.testkit.LocalClusterBuilder;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -14,25 +16,24 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
-import dev.tidemark.client.TidemarkClient;
-import dev.tidemark.client.Transaction;
-import dev.tidemark.client.ConflictException;
-import dev.tidemark.testkit.LocalClusterBuilder;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /**
  * {@code tidemark bench absence}. The missed commits are real, but tiny and made as fast as the
- * cluster allows. They spread uniformly over a large OID range, which is the worst case for the size
- * of a change summary.
+ * cluster allows. They spread uniformly over a large OID range, which is the worst case for the
+ * size of a change summary.
  */
-@Command(name = "absence", sortOptions = false,
-    description = "Let clients with large caches miss many commits, then time the return of one, and of all at once, under load.")
+@Command(
+    name = "absence",
+    sortOptions = false,
+    description =
+        "Let clients with large caches miss many commits, then time the return of one, and of all at once, under load.")
 public final class AbsenceCommand extends ScenarioCommand {
   private static final int OBJECTS_PER_COMMIT = 8;
   private static final int FILLER_CLIENTS = 4;
@@ -41,16 +42,28 @@ public final class AbsenceCommand extends ScenarioCommand {
   private static final int SINGLE_RETURN_COUNT = 3;
   private static final Duration SHORT_RETENTION = Duration.ofSeconds(10);
 
-  @Option(names = "--commits", paramLabel = "COUNT", description = "Missed commits. Default: ${DEFAULT-VALUE}, an hour of the publisher's load.")
+  @Option(
+      names = "--commits",
+      paramLabel = "COUNT",
+      description = "Missed commits. Default: ${DEFAULT-VALUE}, an hour of the publisher's load.")
   private long commitCount = 4_300_000;
 
-  @Option(names = "--oid-range", paramLabel = "COUNT", description = "OIDs over which they spread. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--oid-range",
+      paramLabel = "COUNT",
+      description = "OIDs over which they spread. Default: ${DEFAULT-VALUE}.")
   private long oidCount = 300_000_000;
 
-  @Option(names = "--cache-entries", paramLabel = "COUNT", description = "Index entries of each client. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--cache-entries",
+      paramLabel = "COUNT",
+      description = "Index entries of each client. Default: ${DEFAULT-VALUE}.")
   private int entryCount = 2_000_000;
 
-  @Option(names = "--expire-exact", description = "Let the exact invalidations expire, as they do after a day, so that only summaries remain.")
+  @Option(
+      names = "--expire-exact",
+      description =
+          "Let the exact invalidations expire, as they do after a day, so that only summaries remain.")
   private boolean expireExact;
 
   public AbsenceCommand() {
@@ -60,8 +73,12 @@ public final class AbsenceCommand extends ScenarioCommand {
   @Override
   void validateOptions() {
     Options.require(commitCount >= 1, "--commits must be at least 1");
-    Options.require(entryCount >= 1 && entryCount <= 100_000_000, "--cache-entries must be from 1 to 100000000");
-    Options.require(oidCount >= entryCount && oidCount <= Limits.MAX_OID / 2, "--oid-range must be from --cache-entries to 2^39");
+    Options.require(
+        entryCount >= 1 && entryCount <= 100_000_000,
+        "--cache-entries must be from 1 to 100000000");
+    Options.require(
+        oidCount >= entryCount && oidCount <= Limits.MAX_OID / 2,
+        "--oid-range must be from --cache-entries to 2^39");
   }
 
   @Override
@@ -73,7 +90,8 @@ public final class AbsenceCommand extends ScenarioCommand {
   }
 
   @Override
-  void runScenario(Testbed testbed, ScenarioReport.Builder report) throws IOException, InterruptedException {
+  void runScenario(Testbed testbed, ScenarioReport.Builder report)
+      throws IOException, InterruptedException {
     long firstOid;
     long filledTid;
     try (TidemarkClient client = testbed.connectUnrecorded()) {
@@ -86,16 +104,29 @@ public final class AbsenceCommand extends ScenarioCommand {
     commitFillers(testbed, firstOid);
 
     try (Fleet residents = testbed.connectWarmFleet("resident", RESIDENT_CLIENTS)) {
-      testbed.runLoad(residents, testbed.workload(), scale, expireExact ? warmUp.plus(SHORT_RETENTION.multipliedBy(2)) : warmUp);
+      testbed.runLoad(
+          residents,
+          testbed.workload(),
+          scale,
+          expireExact ? warmUp.plus(SHORT_RETENTION.multipliedBy(2)) : warmUp);
       StepReport calm = testbed.runLoad(residents, testbed.workload(), scale, warmUp);
-      report.addFigure("before: others' edit p99, ms", Testbed.getP99Millis(calm, Measurement.Series.EDIT));
+      report.addFigure(
+          "before: others' edit p99, ms", Testbed.getP99Millis(calm, Measurement.Series.EDIT));
 
       Testbed.RunningLoad load = testbed.startLoad(residents, testbed.workload(), scale);
       for (int index = 0; index < SINGLE_RETURN_COUNT; index++) {
         try (Fleet single = connectReturning(testbed, caches, "single", index)) {
-          report.addAtMost("single return " + (index + 1) + ": verification, s", getVerificationSeconds(single), 2);
+          report.addAtMost(
+              "single return " + (index + 1) + ": verification, s",
+              getVerificationSeconds(single),
+              2);
           if (index == SINGLE_RETURN_COUNT - 1) {
-            CacheCensus.take(testbed, Testbed.getClients(single).getFirst(), caches.getPaddingOids(), filledTid).addTo(report, "single return");
+            CacheCensus.take(
+                    testbed,
+                    Testbed.getClients(single).getFirst(),
+                    caches.getPaddingOids(),
+                    filledTid)
+                .addTo(report, "single return");
           }
           single.warmCaches(testbed.workload(), Testbed.SEED, testbed.log());
         }
@@ -105,46 +136,78 @@ public final class AbsenceCommand extends ScenarioCommand {
     }
   }
 
-  private void measureMassReturn(Testbed testbed, LargeCaches caches, Fleet residents, ScenarioReport.Builder report) {
+  private void measureMassReturn(
+      Testbed testbed, LargeCaches caches, Fleet residents, ScenarioReport.Builder report) {
     testbed.log().accept(clientCount + " clients return");
     Testbed.RunningLoad load = testbed.startLoad(residents, testbed.workload(), scale);
     long startNanos = System.nanoTime();
     List<Future<Fleet>> returns =
-        IntStream.range(0, clientCount).mapToObj(index -> Testbed.startTask(() -> connectReturning(testbed, caches, "returning", index))).toList();
+        IntStream.range(0, clientCount)
+            .mapToObj(
+                index ->
+                    Testbed.startTask(() -> connectReturning(testbed, caches, "returning", index)))
+            .toList();
     List<Fleet> fleets = returns.stream().map(Testbed::awaitTask).toList();
-    report.addFigure("mass return: until all serve, with opening the caches, s", Testbed.getSecondsSince(startNanos));
-    report.addFigure("mass return: others' edit p99, ms", Testbed.getP99Millis(load.stop(), Measurement.Series.EDIT));
-    report.addFigure("mass return: longest verification, s", fleets.stream().mapToDouble(AbsenceCommand::getVerificationSeconds).max().orElseThrow());
-    report.addAtMost("mass return: caches discarded", (double) fleets.stream().mapToLong(fleet -> Testbed.getClients(fleet).getFirst().getStatistics().cacheResetCount()).sum(), 0);
+    report.addFigure(
+        "mass return: until all serve, with opening the caches, s",
+        Testbed.getSecondsSince(startNanos));
+    report.addFigure(
+        "mass return: others' edit p99, ms",
+        Testbed.getP99Millis(load.stop(), Measurement.Series.EDIT));
+    report.addFigure(
+        "mass return: longest verification, s",
+        fleets.stream().mapToDouble(AbsenceCommand::getVerificationSeconds).max().orElseThrow());
+    report.addAtMost(
+        "mass return: caches discarded",
+        (double)
+            fleets.stream()
+                .mapToLong(
+                    fleet -> Testbed.getClients(fleet).getFirst().getStatistics().cacheResetCount())
+                .sum(),
+        0);
     caches.deleteCopies();
     SplittableRandom random = new SplittableRandom(Testbed.SEED);
     for (Fleet fleet : fleets) {
       try (fleet) {
         for (int count = 0; count < 20; count++) {
-          fleet.getClient(0).execute(testbed.workload().createPlan(TransactionType.RENDER, 0, random), testbed.workload());
+          fleet
+              .getClient(0)
+              .execute(
+                  testbed.workload().createPlan(TransactionType.RENDER, 0, random),
+                  testbed.workload());
         }
       }
     }
   }
 
-  private static Fleet connectReturning(Testbed testbed, LargeCaches caches, String name, int index) {
+  private static Fleet connectReturning(
+      Testbed testbed, LargeCaches caches, String name, int index) {
     return testbed.connectFleet(name, index, 1, Fleet.MIN_CACHE_BYTES, caches::configure);
   }
 
   private static double getVerificationSeconds(Fleet fleet) {
-    return Testbed.getClients(fleet).getFirst().getStatistics().lastVerificationDuration().toNanos() / 1e9;
+    return Testbed.getClients(fleet).getFirst().getStatistics().lastVerificationDuration().toNanos()
+        / 1e9;
   }
 
   private void commitFillers(Testbed testbed, long firstOid) throws InterruptedException {
     AtomicLong startedCount = new AtomicLong();
-    List<TidemarkClient> clients = Stream.generate(testbed::connectUnrecorded).limit(FILLER_CLIENTS).toList();
+    List<TidemarkClient> clients =
+        Stream.generate(testbed::connectUnrecorded).limit(FILLER_CLIENTS).toList();
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       CompletableFuture<?> workers =
-          CompletableFuture.allOf(IntStream.range(0, FILLER_WORKERS).mapToObj(worker -> CompletableFuture.runAsync(() -> {
-                    while (startedCount.incrementAndGet() <= commitCount) {
-                      commitFiller(clients.get(worker % FILLER_CLIENTS), firstOid);
-                    }
-                  }, executor)).toArray(CompletableFuture<?>[]::new));
+          CompletableFuture.allOf(
+              IntStream.range(0, FILLER_WORKERS)
+                  .mapToObj(
+                      worker ->
+                          CompletableFuture.runAsync(
+                              () -> {
+                                while (startedCount.incrementAndGet() <= commitCount) {
+                                  commitFiller(clients.get(worker % FILLER_CLIENTS), firstOid);
+                                }
+                              },
+                              executor))
+                  .toArray(CompletableFuture<?>[]::new));
       for (int tick = 1; !workers.isDone(); tick++) {
         Thread.sleep(100);
         if (tick % 50 == 0) {
@@ -158,11 +221,13 @@ public final class AbsenceCommand extends ScenarioCommand {
   }
 
   private void commitFiller(TidemarkClient client, long firstOid) {
-    client.run(transaction -> {
-      transaction.setCacheAdmission(false);
-      for (int count = 0; count < OBJECTS_PER_COMMIT; count++) {
-        transaction.store(firstOid + ThreadLocalRandom.current().nextLong(oidCount), new byte[1]);
-      }
-    });
+    client.run(
+        transaction -> {
+          transaction.setCacheAdmission(false);
+          for (int count = 0; count < OBJECTS_PER_COMMIT; count++) {
+            transaction.store(
+                firstOid + ThreadLocalRandom.current().nextLong(oidCount), new byte[1]);
+          }
+        });
   }
 }

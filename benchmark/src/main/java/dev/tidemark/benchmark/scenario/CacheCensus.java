@@ -1,10 +1,10 @@
 package dev.tidemark.benchmark.scenario;
 
-import java.util.Arrays;
-import java.util.List;
 import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.TidemarkClient;
+import java.util.Arrays;
+import java.util.List;
 
 /**
  * Compares a cache with the database, entry by entry, after an outage. The client must be otherwise
@@ -25,7 +25,8 @@ record CacheCensus(long changedCount, long unchangedCount, long keptCount, long 
         ReadTransaction truth = reference.beginAt(cached.getSnapshotTid())) {
       truth.setCacheAdmission(false);
       for (int start = 0; start < oids.length; start += LargeCaches.BATCH_OIDS) {
-        long[] batch = Arrays.copyOfRange(oids, start, Math.min(oids.length, start + LargeCaches.BATCH_OIDS));
+        long[] batch =
+            Arrays.copyOfRange(oids, start, Math.min(oids.length, start + LargeCaches.BATCH_OIDS));
         long hitsBefore = client.getStatistics().hitCount();
         List<ObjectVersion> versions = truth.loadVersions(batch);
         for (ObjectVersion version : versions) {
@@ -38,7 +39,9 @@ record CacheCensus(long changedCount, long unchangedCount, long keptCount, long 
         keptCount += client.getStatistics().hitCount() - hitsBefore;
         // A changed object was not loaded again, so any hit is a stale entry.
         hitsBefore = client.getStatistics().hitCount();
-        versions.stream().filter(version -> version.startTid() > filledTid).forEach(version -> cached.findCachedStartTid(version.oid()));
+        versions.stream()
+            .filter(version -> version.startTid() > filledTid)
+            .forEach(version -> cached.findCachedStartTid(version.oid()));
         wrongCount += client.getStatistics().hitCount() - hitsBefore;
       }
     }

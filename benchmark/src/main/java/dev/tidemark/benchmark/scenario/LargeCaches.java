@@ -2,6 +2,9 @@ package dev.tidemark.benchmark.scenario;
 
 import dev.tidemark.benchmark.command.FileTrees;
 import dev.tidemark.benchmark.load.Fleet;
+import dev.tidemark.client.ReadTransaction;
+import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.client.TidemarkClientBuilder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,17 +14,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import dev.tidemark.client.ReadTransaction;
-import dev.tidemark.client.TidemarkClient;
-import dev.tidemark.client.TidemarkClientBuilder;
 
 /**
  * Gives hundreds of clients on one machine a cache index of millions of entries.
  *
- * <p>One real client fills a small cache with the workload's objects, and the rest of its index with
- * absences, which need no record. Each client then starts from a copy of that cache. The copies
- * share the index checkpoint as a hard link, which is safe because a cache replaces that file and
- * never modifies it.
+ * <p>One real client fills a small cache with the workload's objects, and the rest of its index
+ * with absences, which need no record. Each client then starts from a copy of that cache. The
+ * copies share the index checkpoint as a hard link, which is safe because a cache replaces that
+ * file and never modifies it.
  */
 final class LargeCaches {
   static final int BATCH_OIDS = 16_384;
@@ -40,19 +40,24 @@ final class LargeCaches {
     this.firstPaddingOid = firstPaddingOid;
     this.paddingStride = Math.max(1, paddingOidCount / entryCount);
     testbed.log().accept("filling a cache with " + entryCount + " entries");
-    try (Fleet template = testbed.connectFleet("template", 0, 1, Fleet.MIN_CACHE_BYTES, this::configure)) {
+    try (Fleet template =
+        testbed.connectFleet("template", 0, 1, Fleet.MIN_CACHE_BYTES, this::configure)) {
       template.warmCaches(testbed.workload(), Testbed.SEED, testbed.log());
       loadAll(Testbed.getClients(template).getFirst(), getPaddingOids());
     }
   }
 
   long[] getPaddingOids() {
-    return LongStream.range(0, entryCount).map(index -> firstPaddingOid + index * paddingStride).toArray();
+    return LongStream.range(0, entryCount)
+        .map(index -> firstPaddingOid + index * paddingStride)
+        .toArray();
   }
 
   /** Leaves room for the workload's entries, and takes no checkpoint during a run. */
   void configure(TidemarkClientBuilder builder) {
-    builder.cacheMaxEntryCount(entryCount + entryCount / 8 + 100_000).cacheCheckpointInterval(Duration.ofDays(1));
+    builder
+        .cacheMaxEntryCount(entryCount + entryCount / 8 + 100_000)
+        .cacheCheckpointInterval(Duration.ofDays(1));
   }
 
   /** Copies the template for the clients {@code name-0} to {@code name-(count - 1)}. */
@@ -84,7 +89,8 @@ final class LargeCaches {
   static void loadAll(TidemarkClient client, long[] oids) {
     try (ReadTransaction transaction = client.beginRead()) {
       for (int start = 0; start < oids.length; start += BATCH_OIDS) {
-        transaction.loadVersions(Arrays.copyOfRange(oids, start, Math.min(oids.length, start + BATCH_OIDS)));
+        transaction.loadVersions(
+            Arrays.copyOfRange(oids, start, Math.min(oids.length, start + BATCH_OIDS)));
       }
     }
   }

@@ -1,7 +1,7 @@
 package dev.tidemark.benchmark.scenario;
 
-import dev.tidemark.protocol.Message.Loaded;
 import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.Message.Loaded;
 import dev.tidemark.protocol.transport.Connection;
 import dev.tidemark.protocol.transport.ConnectionHandler;
 import dev.tidemark.protocol.transport.NettyTransport;
@@ -23,7 +23,10 @@ final class ReplyDelayProxy {
     this.maxDelayNanos = maxDelay.toNanos();
   }
 
-  /** Starts a proxy on a free loopback port, which ends with {@code transport}, and returns its address. */
+  /**
+   * Starts a proxy on a free loopback port, which ends with {@code transport}, and returns its
+   * address.
+   */
   static String start(NettyTransport transport, String serverAddress, Duration maxDelay) {
     ReplyDelayProxy proxy = new ReplyDelayProxy(transport, serverAddress, maxDelay);
     return "127.0.0.1:" + transport.listen("127.0.0.1:0", proxy::accept).getPort();
@@ -43,12 +46,14 @@ final class ReplyDelayProxy {
     @Override
     public void onMessage(long requestId, Message message) {
       if (message instanceof Loaded) {
-        target.getScheduler().schedule(
-            ThreadLocalRandom.current().nextLong(maxDelayNanos),
-            () -> {
-              target.send(requestId, message);
-              target.flush();
-            });
+        target
+            .getScheduler()
+            .schedule(
+                ThreadLocalRandom.current().nextLong(maxDelayNanos),
+                () -> {
+                  target.send(requestId, message);
+                  target.flush();
+                });
       } else {
         target.send(requestId, message);
       }

@@ -3,6 +3,9 @@ package dev.tidemark.benchmark.scenario;
 import dev.tidemark.benchmark.command.Options;
 import dev.tidemark.benchmark.load.Fleet;
 import dev.tidemark.benchmark.workload.Dataset;
+import dev.tidemark.client.ClientStatistics;
+import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.testkit.LocalCluster;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -10,23 +13,29 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import dev.tidemark.client.ClientStatistics;
-import dev.tidemark.client.TidemarkClient;
-import dev.tidemark.testkit.LocalCluster;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** {@code tidemark bench restart-storm}. */
-@Command(name = "restart-storm", sortOptions = false,
-    description = "Kill every server under load, restart them, and time the return of clients with large caches.")
+@Command(
+    name = "restart-storm",
+    sortOptions = false,
+    description =
+        "Kill every server under load, restart them, and time the return of clients with large caches.")
 public final class RestartStormCommand extends ScenarioCommand {
   private static final long PADDING_FIRST_OID = 1L << 39;
   private static final int FULL_CACHE_RESERVE_FACTOR = 4;
 
-  @Option(names = "--cache-entries", paramLabel = "COUNT", description = "Index entries of each client. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--cache-entries",
+      paramLabel = "COUNT",
+      description = "Index entries of each client. Default: ${DEFAULT-VALUE}.")
   private int entryCount = 2_000_000;
 
-  @Option(names = "--restarts", paramLabel = "COUNT", description = "Each follows --warm-up of load. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--restarts",
+      paramLabel = "COUNT",
+      description = "Each follows --warm-up of load. Default: ${DEFAULT-VALUE}.")
   private int restartCount = 3;
 
   public RestartStormCommand() {
@@ -37,61 +46,106 @@ public final class RestartStormCommand extends ScenarioCommand {
 
   @Override
   void validateOptions() {
-    Options.require(entryCount >= 1 && entryCount <= 100_000_000, "--cache-entries must be from 1 to 100000000");
+    Options.require(
+        entryCount >= 1 && entryCount <= 100_000_000,
+        "--cache-entries must be from 1 to 100000000");
     Options.require(restartCount >= 1, "--restarts must be at least 1");
   }
 
   @Override
-  void runScenario(Testbed testbed, ScenarioReport.Builder report) throws IOException, InterruptedException {
+  void runScenario(Testbed testbed, ScenarioReport.Builder report)
+      throws IOException, InterruptedException {
     LargeCaches caches = new LargeCaches(testbed, entryCount, PADDING_FIRST_OID, entryCount);
     caches.createCopies("client", clientCount);
     Dataset dataset = testbed.dataset();
-    long[] datasetOids = LongStream.range(0, objectCount).map(index -> dataset.getFirstOid() + index).toArray();
-    long fullCacheBytes = Fleet.MIN_CACHE_BYTES + FULL_CACHE_RESERVE_FACTOR * dataset.computeTotalBytes();
+    long[] datasetOids =
+        LongStream.range(0, objectCount).map(index -> dataset.getFirstOid() + index).toArray();
+    long fullCacheBytes =
+        Fleet.MIN_CACHE_BYTES + FULL_CACHE_RESERVE_FACTOR * dataset.computeTotalBytes();
     testbed.log().accept("connecting " + clientCount + " clients");
-    try (Fleet fleet = testbed.connectFleet("client", 0, clientCount, Fleet.MIN_CACHE_BYTES, caches::configure);
-        Fleet full = testbed.connectFleet("full", 0, 1, fullCacheBytes, builder -> builder.cacheMaxEntryCount(2 * objectCount))) {
+    try (Fleet fleet =
+            testbed.connectFleet(
+                "client", 0, clientCount, Fleet.MIN_CACHE_BYTES, caches::configure);
+        Fleet full =
+            testbed.connectFleet(
+                "full",
+                0,
+                1,
+                fullCacheBytes,
+                builder -> builder.cacheMaxEntryCount(2 * objectCount))) {
       caches.deleteCopies();
       TidemarkClient witness = Testbed.getClients(full).getFirst();
       LargeCaches.loadAll(witness, datasetOids);
       long filledTid = witness.getLastTid();
-      List<TidemarkClient> clients = Stream.concat(Testbed.getClients(fleet).stream(), Stream.of(witness)).toList();
+      List<TidemarkClient> clients =
+          Stream.concat(Testbed.getClients(fleet).stream(), Stream.of(witness)).toList();
       Testbed.RunningLoad load = testbed.startLoad(fleet, testbed.workload(), scale);
       for (int restart = 1; restart <= restartCount; restart++) {
         Thread.sleep(warmUp);
         measureRestart("restart " + restart, testbed, clients, report);
       }
       Thread.sleep(warmUp.dividedBy(3));
-      report.addFigure("failed transactions", (double) load.stop().failures().values().stream().mapToLong(Long::longValue).sum());
-      List<ClientStatistics> statistics = Testbed.getClients(fleet).stream().map(TidemarkClient::getStatistics).toList();
-      report.addAtMost("caches discarded", (double) statistics.stream().mapToLong(ClientStatistics::cacheResetCount).sum(), 0);
-      report.addAtLeast("entries of the smallest cache", (double) statistics.stream().mapToLong(ClientStatistics::cacheEntryCount).min().orElseThrow(), 0.99 * entryCount);
-      CacheCensus.take(testbed, witness, datasetOids, filledTid).addTo(report, "cache of the whole database");
+      report.addFigure(
+          "failed transactions",
+          (double) load.stop().failures().values().stream().mapToLong(Long::longValue).sum());
+      List<ClientStatistics> statistics =
+          Testbed.getClients(fleet).stream().map(TidemarkClient::getStatistics).toList();
+      report.addAtMost(
+          "caches discarded",
+          (double) statistics.stream().mapToLong(ClientStatistics::cacheResetCount).sum(),
+          0);
+      report.addAtLeast(
+          "entries of the smallest cache",
+          (double)
+              statistics.stream().mapToLong(ClientStatistics::cacheEntryCount).min().orElseThrow(),
+          0.99 * entryCount);
+      CacheCensus.take(testbed, witness, datasetOids, filledTid)
+          .addTo(report, "cache of the whole database");
     }
   }
 
-  private static void measureRestart(String name, Testbed testbed, List<TidemarkClient> clients, ScenarioReport.Builder report) throws InterruptedException {
+  private static void measureRestart(
+      String name, Testbed testbed, List<TidemarkClient> clients, ScenarioReport.Builder report)
+      throws InterruptedException {
     LocalCluster cluster = testbed.cluster();
     testbed.log().accept(name + ": killing every server");
-    cluster.getServerIndexes().forEach(index -> cluster.getProcess(index).ifPresent(ProcessHandle::destroyForcibly));
+    cluster
+        .getServerIndexes()
+        .forEach(index -> cluster.getProcess(index).ifPresent(ProcessHandle::destroyForcibly));
     cluster.getServerIndexes().forEach(cluster::killServer);
-    Testbed.waitUntil("no client serves", () -> clients.stream().noneMatch(client -> client.getStatistics().serving()));
+    Testbed.waitUntil(
+        "no client serves",
+        () -> clients.stream().noneMatch(client -> client.getStatistics().serving()));
 
     Instant startTime = Instant.now();
     cluster.getServerIndexes().forEach(cluster::startServer);
     List<ClientStatistics> returned = new ArrayList<>();
     List<TidemarkClient> waiting = new ArrayList<>(clients);
-    Testbed.waitUntil("every client serves", () -> {
-      waiting.removeIf(client -> {
-        ClientStatistics statistics = client.getStatistics();
-        return statistics.serving() && returned.add(statistics);
-      });
-      return waiting.isEmpty();
-    });
+    Testbed.waitUntil(
+        "every client serves",
+        () -> {
+          waiting.removeIf(
+              client -> {
+                ClientStatistics statistics = client.getStatistics();
+                return statistics.serving() && returned.add(statistics);
+              });
+          return waiting.isEmpty();
+        });
 
-    var seconds = returned.stream().mapToDouble(statistics -> Duration.between(startTime, statistics.lastVerificationTime()).toNanos() / 1e9).summaryStatistics();
+    var seconds =
+        returned.stream()
+            .mapToDouble(
+                statistics ->
+                    Duration.between(startTime, statistics.lastVerificationTime()).toNanos() / 1e9)
+            .summaryStatistics();
     report.addAtMost(name + ": process start until all serve, s", seconds.getMax(), 5);
-    report.addAtMost(name + ": first until last client serves, s", seconds.getMax() - seconds.getMin(), 1);
-    report.addFigure(name + ": longest handshake, s", returned.stream().mapToDouble(statistics -> statistics.lastVerificationDuration().toNanos() / 1e9).max().orElseThrow());
+    report.addAtMost(
+        name + ": first until last client serves, s", seconds.getMax() - seconds.getMin(), 1);
+    report.addFigure(
+        name + ": longest handshake, s",
+        returned.stream()
+            .mapToDouble(statistics -> statistics.lastVerificationDuration().toNanos() / 1e9)
+            .max()
+            .orElseThrow());
   }
 }

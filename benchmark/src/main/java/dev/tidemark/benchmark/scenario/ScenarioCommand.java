@@ -9,15 +9,15 @@ import dev.tidemark.benchmark.load.Population;
 import dev.tidemark.benchmark.load.Verification;
 import dev.tidemark.benchmark.workload.Dataset;
 import dev.tidemark.benchmark.workload.VandelWorkload;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.function.Consumer;
 import dev.tidemark.server.command.OutputOptions;
 import dev.tidemark.testkit.LocalCluster;
 import dev.tidemark.testkit.LocalClusterBuilder;
 import dev.tidemark.testkit.checker.HistoryRecorder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -32,16 +32,29 @@ abstract class ScenarioCommand implements Callable<Integer> {
   @Option(names = "--clients", paramLabel = "COUNT", description = "Default: ${DEFAULT-VALUE}.")
   int clientCount;
 
-  @Option(names = "--objects", paramLabel = "COUNT", description = "Objects to populate. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--objects",
+      paramLabel = "COUNT",
+      description = "Objects to populate. Default: ${DEFAULT-VALUE}.")
   int objectCount = 200_000;
 
-  @Option(names = "--size-factor", paramLabel = "FACTOR", description = "Multiplies the mean object sizes. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--size-factor",
+      paramLabel = "FACTOR",
+      description = "Multiplies the mean object sizes. Default: ${DEFAULT-VALUE}.")
   double sizeFactor = 0.1;
 
-  @Option(names = "--scale", paramLabel = "MULTIPLE", description = "Multiple of the publisher's load. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--scale",
+      paramLabel = "MULTIPLE",
+      description = "Multiple of the publisher's load. Default: ${DEFAULT-VALUE}.")
   double scale = 1;
 
-  @Option(names = "--warm-up", converter = Options.SecondsConverter.class, paramLabel = "DURATION", description = "Unmeasured load, for the JIT compilers. Default: 15s.")
+  @Option(
+      names = "--warm-up",
+      converter = Options.SecondsConverter.class,
+      paramLabel = "DURATION",
+      description = "Unmeasured load, for the JIT compilers. Default: 15s.")
   Duration warmUp = Duration.ofSeconds(15);
 
   @Mixin private ClusterOptions clusterOptions;
@@ -54,7 +67,8 @@ abstract class ScenarioCommand implements Callable<Integer> {
   /** Ends the command with a usage error if one of the scenario's own options is out of range. */
   abstract void validateOptions();
 
-  abstract void runScenario(Testbed testbed, ScenarioReport.Builder report) throws IOException, InterruptedException;
+  abstract void runScenario(Testbed testbed, ScenarioReport.Builder report)
+      throws IOException, InterruptedException;
 
   void configureCluster(LocalClusterBuilder builder, ClusterOptions options) {
     options.configure(builder);
@@ -62,15 +76,19 @@ abstract class ScenarioCommand implements Callable<Integer> {
 
   @Override
   public final Integer call() throws IOException, InterruptedException {
-    Options.require(clientCount >= 1 && clientCount <= 100_000, "--clients must be from 1 to 100000");
-    Options.require(objectCount >= Dataset.MIN_OBJECTS, "--objects must be at least " + Dataset.MIN_OBJECTS);
-    Options.require(sizeFactor > 0 && sizeFactor <= 100, "--size-factor must be above 0 and at most 100");
+    Options.require(
+        clientCount >= 1 && clientCount <= 100_000, "--clients must be from 1 to 100000");
+    Options.require(
+        objectCount >= Dataset.MIN_OBJECTS, "--objects must be at least " + Dataset.MIN_OBJECTS);
+    Options.require(
+        sizeFactor > 0 && sizeFactor <= 100, "--size-factor must be above 0 and at most 100");
     Options.require(scale > 0 && scale <= 1000, "--scale must be above 0 and at most 1000");
     validateOptions();
     clusterOptions.validateOptions();
     Consumer<String> log = Options.createLog(spec);
     try (WorkDirectory work = new WorkDirectory(null)) {
-      LocalCluster cluster = work.startCluster(builder -> configureCluster(builder, clusterOptions));
+      LocalCluster cluster =
+          work.startCluster(builder -> configureCluster(builder, clusterOptions));
       Path caches = work.resolve("caches");
       Path record = work.resolve("record");
       Driver driver = Drivers.createForServers(cluster.getServers(), caches);
@@ -78,7 +96,9 @@ abstract class ScenarioCommand implements Callable<Integer> {
       Dataset dataset;
       try (HistoryRecorder recorder = new HistoryRecorder(record, false)) {
         dataset = Population.populate(driver, recorder, objectCount, sizeFactor, log);
-        VandelWorkload workload = new VandelWorkload(dataset, Testbed.SEED, VandelWorkload.READ_SKEW, VandelWorkload.WRITE_SKEW);
+        VandelWorkload workload =
+            new VandelWorkload(
+                dataset, Testbed.SEED, VandelWorkload.READ_SKEW, VandelWorkload.WRITE_SKEW);
         runScenario(new Testbed(cluster, caches, recorder, dataset, workload, log), figures);
       }
       ScenarioReport report = figures.build(Verification.verify(driver, dataset, record, log));

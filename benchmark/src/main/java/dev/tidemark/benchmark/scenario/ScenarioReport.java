@@ -1,11 +1,11 @@
 package dev.tidemark.benchmark.scenario;
 
+import dev.tidemark.server.command.Table;
+import dev.tidemark.testkit.checker.CheckResult;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
-import dev.tidemark.server.command.Table;
-import dev.tidemark.testkit.checker.CheckResult;
 
 /**
  * The result of a scenario.

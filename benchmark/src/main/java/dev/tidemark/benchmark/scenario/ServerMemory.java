@@ -1,13 +1,13 @@
 package dev.tidemark.benchmark.scenario;
 
+import dev.tidemark.testkit.LocalCluster;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
-import dev.tidemark.testkit.LocalCluster;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Measures the servers' live heap and direct buffers with {@code jcmd}. It forces a full GC. */
 final class ServerMemory {
@@ -15,7 +15,8 @@ final class ServerMemory {
   static final String TRACKING_OPTION = "-XX:NativeMemoryTracking=summary";
 
   private static final Pattern LIVE_HEAP = Pattern.compile("(?m)^Total +\\d+ +(\\d+)");
-  private static final Pattern DIRECT_BUFFERS = Pattern.compile("Other \\(reserved=\\d+, committed=(\\d+)");
+  private static final Pattern DIRECT_BUFFERS =
+      Pattern.compile("Other \\(reserved=\\d+, committed=(\\d+)");
 
   private ServerMemory() {}
 

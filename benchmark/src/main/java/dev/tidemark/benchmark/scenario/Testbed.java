@@ -1,6 +1,5 @@
 package dev.tidemark.benchmark.scenario;
 
-import java.util.concurrent.FutureTask;
 import dev.tidemark.benchmark.command.Drivers;
 import dev.tidemark.benchmark.driver.Driver;
 import dev.tidemark.benchmark.driver.TidemarkDriver;
@@ -11,20 +10,21 @@ import dev.tidemark.benchmark.report.StepReport;
 import dev.tidemark.benchmark.workload.Dataset;
 import dev.tidemark.benchmark.workload.VandelWorkload;
 import dev.tidemark.benchmark.workload.Workload;
+import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.client.TidemarkClientBuilder;
+import dev.tidemark.testkit.LocalCluster;
+import dev.tidemark.testkit.checker.HistoryRecorder;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
-import dev.tidemark.client.TidemarkClient;
-import dev.tidemark.client.TidemarkClientBuilder;
-import dev.tidemark.testkit.LocalCluster;
-import dev.tidemark.testkit.checker.HistoryRecorder;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** What every scenario has: a populated cluster, and clients whose answers are recorded. */
@@ -56,7 +56,12 @@ record Testbed(
   }
 
   /** Connects {@code count} clients named {@code name-firstIndex} and up. */
-  Fleet connectFleet(String name, int firstIndex, int count, long cacheBytes, Consumer<TidemarkClientBuilder> settings) {
+  Fleet connectFleet(
+      String name,
+      int firstIndex,
+      int count,
+      long cacheBytes,
+      Consumer<TidemarkClientBuilder> settings) {
     Driver driver =
         new TidemarkDriver(
             _ -> {
@@ -83,10 +88,14 @@ record Testbed(
 
   RunningLoad startLoad(Fleet fleet, Workload plans, double scale) {
     Driver driver = Drivers.createForServers(cluster.getServers(), cacheDirectory);
-    return new RunningLoad(new LoadGenerator(driver, fleet, plans, fleet.getSize(), MAX_IN_FLIGHT, System.nanoTime()), scale, log);
+    return new RunningLoad(
+        new LoadGenerator(driver, fleet, plans, fleet.getSize(), MAX_IN_FLIGHT, System.nanoTime()),
+        scale,
+        log);
   }
 
-  StepReport runLoad(Fleet fleet, Workload plans, double scale, Duration duration) throws InterruptedException {
+  StepReport runLoad(Fleet fleet, Workload plans, double scale, Duration duration)
+      throws InterruptedException {
     RunningLoad load = startLoad(fleet, plans, scale);
     Thread.sleep(duration);
     return load.stop();
@@ -103,7 +112,9 @@ record Testbed(
   }
 
   static double getP99Millis(StepReport report, Measurement.Series series) {
-    return Objects.requireNonNull(report.latencyMillis().get(series.name().toLowerCase(Locale.ROOT))).p99();
+    return Objects.requireNonNull(
+            report.latencyMillis().get(series.name().toLowerCase(Locale.ROOT)))
+        .p99();
   }
 
   static double getSecondsSince(long startNanos) {
@@ -114,7 +125,8 @@ record Testbed(
     long startNanos = System.nanoTime();
     while (!condition.getAsBoolean()) {
       if (System.nanoTime() - startNanos > WAIT_TIMEOUT.toNanos()) {
-        throw new IllegalStateException("Timeout of " + WAIT_TIMEOUT + " waiting until " + description);
+        throw new IllegalStateException(
+            "Timeout of " + WAIT_TIMEOUT + " waiting until " + description);
       }
       Thread.sleep(2);
     }

@@ -2,11 +2,11 @@ package dev.tidemark.benchmark.scenario;
 
 import dev.tidemark.benchmark.load.Fleet;
 import dev.tidemark.benchmark.load.RecordingClient;
-import java.util.Arrays;
-import java.util.concurrent.TimeUnit;
 import dev.tidemark.client.Change;
 import dev.tidemark.client.InvalidationListener;
 import dev.tidemark.client.TidemarkClient;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -32,8 +32,13 @@ final class ThrottledClient implements AutoCloseable, InvalidationListener {
   private volatile long gapCount;
 
   ThrottledClient(Testbed testbed, int index) {
-    fleet = testbed.connectFleet("slow", index, 1, Fleet.MIN_CACHE_BYTES,
-        builder -> builder.dedicatedThread(true).watermarkObserver(_ -> delayNetworkThread()));
+    fleet =
+        testbed.connectFleet(
+            "slow",
+            index,
+            1,
+            Fleet.MIN_CACHE_BYTES,
+            builder -> builder.dedicatedThread(true).watermarkObserver(_ -> delayNetworkThread()));
     fleet.warmCaches(testbed.workload(), Testbed.SEED, testbed.log());
     firstTid = getClient().addListener(this);
   }
@@ -50,12 +55,17 @@ final class ThrottledClient implements AutoCloseable, InvalidationListener {
     mode = newMode;
   }
 
-  /** Returns whether it has heard exactly what the change log holds, in order. Commits must have ended. */
+  /**
+   * Returns whether it has heard exactly what the change log holds, in order. Commits must have
+   * ended.
+   */
   boolean hasHeardEveryCommit() throws InterruptedException {
     ChangeDigest logged = new ChangeDigest();
     getClient().beginLatest().close();
     getClient().changesSince(firstTid).forEach(logged::add);
-    Testbed.waitUntil("the listener has caught up", () -> gapCount > 0 || heard.getLastTid() >= logged.getLastTid());
+    Testbed.waitUntil(
+        "the listener has caught up",
+        () -> gapCount > 0 || heard.getLastTid() >= logged.getLastTid());
     return gapCount == 0 && heard.getHash() == logged.getHash();
   }
 
@@ -86,7 +96,8 @@ final class ThrottledClient implements AutoCloseable, InvalidationListener {
 
   private void delayNetworkThread() {
     long startNanos = System.nanoTime();
-    while (mode == Mode.STALLED || (mode == Mode.TRICKLE && System.nanoTime() - startNanos < TRICKLE_SLEEP_NANOS)) {
+    while (mode == Mode.STALLED
+        || (mode == Mode.TRICKLE && System.nanoTime() - startNanos < TRICKLE_SLEEP_NANOS)) {
       LockSupport.parkNanos(POLL_NANOS);
     }
   }
