@@ -84,11 +84,14 @@ public final class TidemarkClientBuilder {
   }
 
   /**
-   * Sets how often the disk cache stores its index. A crash loses the later entries. Default: 1
-   * min.
+   * Sets how often the disk cache stores its index. A crash loses the later entries. Zero turns
+   * checkpoints off, also the one at close. Default: 1 min.
    */
   public TidemarkClientBuilder cacheCheckpointInterval(Duration interval) {
-    checkpointInterval = checkRange("cacheCheckpointInterval", interval, Duration.ofMillis(10));
+    checkpointInterval =
+        interval.isZero()
+            ? interval
+            : checkRange("cacheCheckpointInterval", interval, Duration.ofMillis(10));
     return this;
   }
 

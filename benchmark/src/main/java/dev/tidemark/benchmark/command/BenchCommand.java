@@ -1,12 +1,12 @@
 package dev.tidemark.benchmark.command;
 
-import dev.tidemark.benchmark.scenario.HotNodeCommand;
-import dev.tidemark.benchmark.scenario.RestartStormCommand;
-import dev.tidemark.benchmark.scenario.AbsenceCommand;
-import dev.tidemark.benchmark.scenario.SlowClientCommand;
 import dev.tidemark.benchmark.catalog.CatalogCommand;
 import dev.tidemark.benchmark.driver.Driver;
 import dev.tidemark.benchmark.report.BenchmarkReport;
+import dev.tidemark.benchmark.scenario.AbsenceCommand;
+import dev.tidemark.benchmark.scenario.HotNodeCommand;
+import dev.tidemark.benchmark.scenario.RestartStormCommand;
+import dev.tidemark.benchmark.scenario.SlowClientCommand;
 import dev.tidemark.server.command.OutputOptions;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -25,7 +25,15 @@ import picocli.CommandLine.Spec;
     name = "bench",
     description = "Run the publisher's workload, check every answer, and print the figures.",
     sortOptions = false,
-    subcommands = {CatalogCommand.class, ReadBackCommand.class, CheckCommand.class, HotNodeCommand.class, RestartStormCommand.class, AbsenceCommand.class, SlowClientCommand.class})
+    subcommands = {
+      CatalogCommand.class,
+      ReadBackCommand.class,
+      CheckCommand.class,
+      HotNodeCommand.class,
+      RestartStormCommand.class,
+      AbsenceCommand.class,
+      SlowClientCommand.class
+    })
 // Picocli sets the fields.
 @SuppressWarnings("NullAway.Init")
 public final class BenchCommand implements Callable<Integer> {

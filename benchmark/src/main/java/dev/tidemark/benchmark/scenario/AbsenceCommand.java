@@ -165,7 +165,7 @@ public final class AbsenceCommand extends ScenarioCommand {
                     fleet -> Testbed.getClients(fleet).getFirst().getStatistics().cacheResetCount())
                 .sum(),
         0);
-    caches.deleteCopies();
+
     SplittableRandom random = new SplittableRandom(Testbed.SEED);
     for (Fleet fleet : fleets) {
       try (fleet) {

@@ -1,6 +1,5 @@
 package dev.tidemark.benchmark.scenario;
 
-import dev.tidemark.benchmark.command.FileTrees;
 import dev.tidemark.benchmark.load.Fleet;
 import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.TidemarkClient;
@@ -9,7 +8,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -31,7 +29,6 @@ final class LargeCaches {
   private final int entryCount;
   private final long firstPaddingOid;
   private final long paddingStride;
-  private final List<Path> copies = new ArrayList<>();
 
   /** Fills the template with {@code entryCount} absences, evenly spread over the given OIDs. */
   LargeCaches(Testbed testbed, int entryCount, long firstPaddingOid, long paddingOidCount) {
@@ -41,7 +38,7 @@ final class LargeCaches {
     this.paddingStride = Math.max(1, paddingOidCount / entryCount);
     testbed.log().accept("filling a cache with " + entryCount + " entries");
     try (Fleet template =
-        testbed.connectFleet("template", 0, 1, Fleet.MIN_CACHE_BYTES, this::configure)) {
+        testbed.connectFleet("template", 0, 1, Fleet.MIN_CACHE_BYTES, this::limitEntries)) {
       template.warmCaches(testbed.workload(), Testbed.SEED, testbed.log());
       loadAll(Testbed.getClients(template).getFirst(), getPaddingOids());
     }
@@ -53,11 +50,14 @@ final class LargeCaches {
         .toArray();
   }
 
-  /** Leaves room for the workload's entries, and takes no checkpoint during a run. */
+  /** Configures a client of a copy. Checkpoints of all copies would write tens of gigabytes. */
   void configure(TidemarkClientBuilder builder) {
-    builder
-        .cacheMaxEntryCount(entryCount + entryCount / 8 + 100_000)
-        .cacheCheckpointInterval(Duration.ofDays(1));
+    limitEntries(builder.cacheCheckpointInterval(Duration.ZERO));
+  }
+
+  /** Leaves room for the workload's entries. */
+  private void limitEntries(TidemarkClientBuilder builder) {
+    builder.cacheMaxEntryCount(entryCount + entryCount / 8 + 100_000);
   }
 
   /** Copies the template for the clients {@code name-0} to {@code name-(count - 1)}. */
@@ -69,7 +69,6 @@ final class LargeCaches {
     }
     for (int index = 0; index < count; index++) {
       Path copy = testbed.cacheDirectory().resolve(name + "-" + index);
-      copies.add(copy);
       for (Path source : sources) {
         Path target = copy.resolve(template.relativize(source));
         if (source.endsWith(CHECKPOINT_FILE_NAME)) {
@@ -79,11 +78,6 @@ final class LargeCaches {
         }
       }
     }
-  }
-
-  /** Call it before the clients close, or their last checkpoints would write tens of gigabytes. */
-  void deleteCopies() {
-    copies.forEach(FileTrees::delete);
   }
 
   static void loadAll(TidemarkClient client, long[] oids) {

@@ -73,7 +73,7 @@ public final class RestartStormCommand extends ScenarioCommand {
                 1,
                 fullCacheBytes,
                 builder -> builder.cacheMaxEntryCount(2 * objectCount))) {
-      caches.deleteCopies();
+
       TidemarkClient witness = Testbed.getClients(full).getFirst();
       LargeCaches.loadAll(witness, datasetOids);
       long filledTid = witness.getLastTid();

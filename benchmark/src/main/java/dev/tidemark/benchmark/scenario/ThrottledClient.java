@@ -39,7 +39,7 @@ final class ThrottledClient implements AutoCloseable, InvalidationListener {
             1,
             Fleet.MIN_CACHE_BYTES,
             builder -> builder.dedicatedThread(true).watermarkObserver(_ -> delayNetworkThread()));
-    fleet.warmCaches(testbed.workload(), Testbed.SEED, testbed.log());
+    fleet.warmCaches(testbed.workload(), Testbed.SEED, _ -> {});
     firstTid = getClient().addListener(this);
   }
 

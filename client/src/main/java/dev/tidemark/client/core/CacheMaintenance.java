@@ -15,14 +15,16 @@ final class CacheMaintenance {
   }
 
   void start() {
-    // The first checkpoint comes early, so that a short-lived process leaves a warm cache.
-    scheduleCheckpoint(session.options.checkpointInterval().toNanos() / 8);
+    if (session.options.checkpointInterval().isPositive()) {
+      // The first checkpoint comes early, so that a short-lived process leaves a warm cache.
+      scheduleCheckpoint(session.options.checkpointInterval().toNanos() / 8);
+    }
     scheduleAudit();
   }
 
   void checkpoint() {
     HistoryPosition position = session.watermark.getPosition();
-    if (position != null) {
+    if (position != null && session.options.checkpointInterval().isPositive()) {
       var _ = session.cache.checkpoint(position);
     }
   }

@@ -62,6 +62,11 @@ final class CommitOperation extends Operation<Long> implements Link.ReplyHandler
   }
 
   @Override
+  boolean queuesForLocks() {
+    return grant == null && request.reservationId() == 0;
+  }
+
+  @Override
   public boolean onReply(Message reply) {
     switch (reply) {
       case Saved saved -> {

@@ -32,6 +32,11 @@ abstract class Operation<T> {
   /** Sends the request. The session holds a valid lease on {@code link}. */
   abstract void start(Link link);
 
+  /** Returns whether the request queues for locks at the primary without holding any itself. */
+  boolean queuesForLocks() {
+    return false;
+  }
+
   /** Called on each tick from {@link #deadlineNanos} on, until the operation ends. */
   void onDeadline() {
     fail(

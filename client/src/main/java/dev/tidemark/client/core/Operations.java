@@ -1,5 +1,6 @@
 package dev.tidemark.client.core;
 
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -11,9 +12,19 @@ import org.jspecify.annotations.Nullable;
  * the session's scheduler; iteration is in insertion order, so that simulated runs repeat.
  */
 final class Operations {
+  /**
+   * A server stops reading a connection with 1,024 open requests. If all of them waited for locks,
+   * the loads and votes of the lock holders could not arrive, and each lock would last until its
+   * expiry. So further lock requests queue here.
+   */
+  static final int MAX_LOCK_REQUESTS = 128;
+
   private final Supplier<@Nullable Link> servingLink;
   private final Set<Operation<?>> unfinished = new LinkedHashSet<>();
   private final Set<Operation<?>> waiting = new LinkedHashSet<>();
+
+  private final Set<Operation<?>> lockRequests = new HashSet<>();
+  private final LinkedHashSet<Operation<?>> queuedLockRequests = new LinkedHashSet<>();
 
   Operations(Supplier<@Nullable Link> servingLink) {
     this.servingLink = servingLink;
@@ -27,11 +38,22 @@ final class Operations {
   void remove(Operation<?> operation) {
     unfinished.remove(operation);
     waiting.remove(operation);
+    if (operation.queuesForLocks()) {
+      lockRequests.remove(operation);
+      queuedLockRequests.remove(operation);
+    }
   }
 
   void startWhenServing(Operation<?> operation) {
     if (operation.result.isDone()) {
       return;
+    }
+    if (operation.queuesForLocks() && !lockRequests.contains(operation)) {
+      if (lockRequests.size() == MAX_LOCK_REQUESTS || !queuedLockRequests.isEmpty()) {
+        queuedLockRequests.add(operation);
+        return;
+      }
+      lockRequests.add(operation);
     }
     Link link = servingLink.get();
     if (link == null) {
@@ -45,6 +67,15 @@ final class Operations {
   /** Starts {@code operation} again at the next pong that leaves the lease valid. */
   void deferToNextPong(Operation<?> operation) {
     waiting.add(operation);
+  }
+
+  /** Starts queued lock requests, in arrival order, while there is room. */
+  void startQueuedLockRequests() {
+    while (!queuedLockRequests.isEmpty() && lockRequests.size() < MAX_LOCK_REQUESTS) {
+      Operation<?> operation = queuedLockRequests.removeFirst();
+      lockRequests.add(operation);
+      startWhenServing(operation);
+    }
   }
 
   void startWaiting() {

@@ -191,6 +191,7 @@ final class Session {
   }
 
   void flush() {
+    runGuarded(operations::startQueuedLockRequests);
     if (state instanceof Linked linked) {
       if (heartbeat.isUrgentPingRequested()) {
         sendPing(linked.link());

@@ -32,6 +32,11 @@ final class VoteOperation extends Operation<VoteOperation.Grant> implements Link
   }
 
   @Override
+  boolean queuesForLocks() {
+    return request.reservationId() == 0;
+  }
+
+  @Override
   public boolean onReply(Message reply) {
     Grant grant = Objects.requireNonNull(pending);
     switch (reply) {

@@ -26,6 +26,8 @@ import dev.tidemark.protocol.Message.Voted;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -274,6 +276,26 @@ class CommitTest extends ScriptedSession {
     assertThat(server.expect(Abort.class).message().commitId())
         .isEqualTo(vote.message().commitId());
     expectMiss(begin(), X, 5);
+  }
+
+  @Test
+  void votesThatWaitForLocksLeaveRoomForTheHoldersRequests() {
+    List<Request<Vote>> waitingVotes = new ArrayList<>();
+    for (int count = 0; count < Operations.MAX_LOCK_REQUESTS; count++) {
+      var _ = writeX().commit();
+      waitingVotes.add(server.expect(Vote.class));
+    }
+    var _ = writeX().commit();
+    server.expectNothing();
+
+    WritableSnapshot holder = writeX();
+    holder.setReservationId(7);
+    expectMiss(holder, Y, 5);
+    var _ = holder.commit();
+    assertThat(server.expect(Vote.class).message().reservationId()).isEqualTo(7);
+    invalidate(20, X);
+    server.reply(waitingVotes.getFirst(), new Conflict(new long[] {X}, new long[] {20}, false, 20));
+    assertThat(server.expect(Vote.class).message().reservationId()).isZero();
   }
 
   @Test
