@@ -10,6 +10,7 @@ import dev.tidemark.server.command.Commands;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.node.InitCommand;
 import dev.tidemark.server.node.ServerCommand;
+import dev.tidemark.testkit.simulation.SimulateCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -28,6 +29,7 @@ import picocli.CommandLine.ScopeType;
       StatusCommand.class,
       MemberCommand.class,
       BenchCommand.class,
+      SimulateCommand.class,
       ClasspathCommand.class,
       VersionCommand.class,
     })

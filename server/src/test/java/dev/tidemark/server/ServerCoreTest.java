@@ -111,6 +111,27 @@ class ServerCoreTest {
   }
 
   @Test
+  void queuedVotesOfAStoppedClientDelayOthersForOneTimeoutInAll() {
+    for (int count = 0; count < 5; count++) {
+      first.submit(first.createVote(false, 0, NO_CHECKS, write(1, Write.BLIND)));
+    }
+    long blocked = second.submit(second.createCommit(write(1, Write.BLIND)));
+
+    runFor(ServerSettings.DEFAULTS.voteTimeout());
+    assertThat(second.getReply(blocked)).isInstanceOf(Saved.class);
+  }
+
+  @Test
+  void deposedPrimaryDoesNotCallAnOidUnallocated() {
+    server.setCommitting(false);
+    long request = first.submit(first.createCommit(write(1_000_000, Write.CREATE)));
+    assertThat(first.getReply(request)).isNull();
+
+    server.startNextTerm();
+    assertRefused(first.getReply(request), ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
   void reservationHolderCommitsBeforeEarlierWaiters() {
     first.call(new Reserve(7, new long[] {1}));
     long waiter = second.submit(second.createCommit(write(1, Write.BLIND), write(2, Write.BLIND)));

@@ -14,6 +14,7 @@ import dev.tidemark.server.state.Command;
 import dev.tidemark.server.state.EntryCodec;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -111,6 +112,7 @@ final class Votes {
   private final class PendingCommit implements Proposer.Completion {
     final Vote vote;
     final LockTable.Request locks;
+    final long arrivalNanos = context.scheduler().getNanos();
     Consumer<PrimaryReply> reply;
     Stage stage = Stage.WAITING;
 
@@ -149,6 +151,17 @@ final class Votes {
     private void grant() {
       if (grantedBytes > PrimaryRouter.MAX_PENDING_BYTES) {
         end(new Refused(ErrorCode.OVERLOADED, "Unfinished votes hold " + grantedBytes + " bytes"));
+        return;
+      }
+      // Otherwise each queued vote of a client that has gone would hold the locks for a full
+      // timeout in turn. A client that still waits votes again.
+      long waitedNanos = context.scheduler().getNanos() - arrivalNanos;
+      if (waitedNanos > context.settings().voteTimeout().toNanos() / 2) {
+        end(
+            new Refused(
+                ErrorCode.VOTE_EXPIRED,
+                "The vote waited %d ms for its locks"
+                    .formatted(TimeUnit.NANOSECONDS.toMillis(waitedNanos))));
         return;
       }
       stage = Stage.GRANTED;

@@ -1,5 +1,6 @@
 package dev.tidemark.testkit.simulation;
 
+import dev.tidemark.client.cache.ObjectCache;
 import dev.tidemark.client.core.SessionObserver;
 import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.Message;
@@ -12,6 +13,7 @@ import dev.tidemark.protocol.Message.Pong;
 import dev.tidemark.protocol.Message.QueryOutcome;
 import dev.tidemark.protocol.Message.Verdict;
 import dev.tidemark.protocol.Message.Welcome;
+import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.transport.Connection;
 import dev.tidemark.protocol.transport.ConnectionHandler;
 import dev.tidemark.protocol.transport.Connector;
@@ -27,6 +29,7 @@ final class ClientMonitor implements Connector, SessionObserver {
   private final World world;
   private final SimulatedCluster cluster;
   private final SimulatedProcess process;
+  private final ObjectCache cache;
   private TrueHistory history;
 
   /** The connection that delivered the last pong, and that pong's time on the client's clock. */
@@ -39,14 +42,16 @@ final class ClientMonitor implements Connector, SessionObserver {
 
   private Runnable invalidationListener = () -> {};
 
-  ClientMonitor(World world, SimulatedCluster cluster, SimulatedProcess process) {
+  ClientMonitor(
+      World world, SimulatedCluster cluster, SimulatedProcess process, ObjectCache cache) {
+    this.cache = cache;
     this.world = world;
     this.cluster = cluster;
     this.process = process;
     history = cluster.getHistory();
   }
 
-  /** Returns the history of the server that last verified this client. */
+  /** Returns the history of the server that last welcomed this client. */
   TrueHistory getHistory() {
     return history;
   }
@@ -90,6 +95,18 @@ final class ClientMonitor implements Connector, SessionObserver {
     return new TappedConnection(cluster.network.connect(address, scheduler, tap), tap);
   }
 
+  /** The next server's history may differ after {@code watermark}, so no fact may reach further. */
+  private void checkCacheIsClamped(long watermark) {
+    for (long oid : cluster.knownOids) {
+      Version version = cache.contains(oid, watermark + 1) ? cache.get(oid, watermark + 1) : null;
+      world.check(
+          version == null || (version.startTid() <= watermark && version.endTid() == Version.OPEN),
+          () ->
+              "I1: %s presents watermark %d but caches %s"
+                  .formatted(process.name, watermark, Traces.describeValue(version)));
+    }
+  }
+
   private final class Tap implements ConnectionHandler {
     private final ConnectionHandler handler;
     private final TrueHistory serverHistory;
@@ -103,7 +120,12 @@ final class ClientMonitor implements Connector, SessionObserver {
 
     void onSend(Message message) {
       switch (message) {
-        case Hello hello -> presentedPosition = hello.position();
+        case Hello hello -> {
+          presentedPosition = hello.position();
+          if (presentedPosition != null) {
+            checkCacheIsClamped(presentedPosition.tid());
+          }
+        }
         case QueryOutcome _ -> world.count(Coverage.OUTCOME_QUERY);
         default -> {}
       }
@@ -112,12 +134,15 @@ final class ClientMonitor implements Connector, SessionObserver {
     @Override
     public void onMessage(long requestId, Message message) {
       switch (message) {
-        case Welcome welcome when presentedPosition != null ->
+        case Welcome welcome -> {
+          if (presentedPosition != null) {
             checkVerdict(welcome.verdict(), presentedPosition);
+          }
+          history = serverHistory;
+        }
         case Pong pong -> {
           verifiedTap = this;
           pongNanos = pong.sendNanos();
-          history = serverHistory;
         }
         case ChangeSummary _ -> world.count(Coverage.CHANGE_SUMMARY);
         case AuditResult result -> {
@@ -145,8 +170,7 @@ final class ClientMonitor implements Connector, SessionObserver {
           });
       boolean justified =
           switch (verdict) {
-            case RESUME ->
-                verifiedTap == null || serverHistory.containsSnapshot(history, observedTid);
+            case RESUME -> serverHistory.containsSnapshot(history, observedTid) || observedTid == 0;
             case RESET -> world.scenario.retentionShort();
             case RESTORED, DIVERGED -> cluster.hasHistoryChanged();
           };

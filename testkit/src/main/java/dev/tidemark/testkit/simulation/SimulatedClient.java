@@ -56,7 +56,7 @@ final class SimulatedClient {
     if (cache.getUsage().entryCount() > 0) {
       world.count(Coverage.RECOVERED_CACHE);
     }
-    ClientMonitor monitor = new ClientMonitor(world, cluster, process);
+    ClientMonitor monitor = new ClientMonitor(world, cluster, process, cache);
     ClientCore core =
         new ClientCore(
             world.scenario.createSessionOptions(name, cluster.getAddresses(), world.dice),
