@@ -2,6 +2,7 @@ package dev.tidemark.cli;
 
 import dev.tidemark.benchmark.command.BenchCommand;
 import dev.tidemark.benchmark.command.DemoCommand;
+import dev.tidemark.benchmark.torture.TortureCommand;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.UnavailableException;
 import dev.tidemark.operations.member.MemberCommand;
@@ -30,6 +31,7 @@ import picocli.CommandLine.ScopeType;
       MemberCommand.class,
       BenchCommand.class,
       SimulateCommand.class,
+      TortureCommand.class,
       ClasspathCommand.class,
       VersionCommand.class,
     })

@@ -26,10 +26,15 @@ final class ProxyNetwork implements AutoCloseable {
     Direction reverse() {
       return new Direction(receiver, sender);
     }
+
+    @Override
+    public String toString() {
+      return sender + " to " + receiver;
+    }
   }
 
   /** A fault that lasts until it is closed. Faults on one direction may overlap. */
-  interface Fault extends AutoCloseable {
+  interface Condition extends AutoCloseable {
     @Override
     void close();
   }
@@ -53,13 +58,13 @@ final class ProxyNetwork implements AutoCloseable {
     }
   }
 
-  Fault block(Collection<Direction> directions) {
+  Condition block(Collection<Direction> directions) {
     directions.forEach(direction -> getGate(direction).addBlocks(1));
     return () -> directions.forEach(direction -> getGate(direction).addBlocks(-1));
   }
 
   /** Holds each read of up to 64 KiB for a random time. */
-  Fault delay(Collection<Direction> directions) {
+  Condition delay(Collection<Direction> directions) {
     directions.forEach(direction -> getGate(direction).delayCount.incrementAndGet());
     return () -> directions.forEach(direction -> getGate(direction).delayCount.decrementAndGet());
   }

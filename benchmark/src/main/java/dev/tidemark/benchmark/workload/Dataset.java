@@ -91,7 +91,7 @@ public final class Dataset {
     return oid < firstOid + objectCount - largeCount ? ObjectKind.ARTICLE : ObjectKind.LARGE;
   }
 
-  long getHotNodeOid() {
+  public long getHotNodeOid() {
     return firstOid;
   }
 

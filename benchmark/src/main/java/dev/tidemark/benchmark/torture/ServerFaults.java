@@ -1,0 +1,156 @@
+package dev.tidemark.benchmark.torture;
+
+import dev.tidemark.benchmark.command.FileTrees;
+import dev.tidemark.benchmark.torture.Nemesis.Fault;
+import dev.tidemark.testkit.LocalCluster;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Faults of server processes and their disks. Each ends when every server serves again, so no more
+ * than a minority of the disks is ever wiped or old.
+ */
+public final class ServerFaults {
+  private final ProxiedCluster cluster;
+  private final LocalCluster servers;
+
+  private ServerFaults(ProxiedCluster cluster) {
+    this.cluster = cluster;
+    servers = cluster.getServers();
+  }
+
+  public static List<Fault> createGroup(ProxiedCluster cluster) {
+    ServerFaults faults = new ServerFaults(cluster);
+    List<Fault> group =
+        new ArrayList<>(
+            List.of(
+                new Fault("kill", faults::killSome),
+                new Fault("kill-primary", faults::killPrimary),
+                new Fault("kill-all", faults::killAll),
+                new Fault("kill-during-start", faults::killDuringStart),
+                new Fault("stop", faults::stopOne),
+                new Fault("pause", faults::pauseSome)));
+    if (cluster.getServerIndexes().size() > 1) {
+      group.add(new Fault("lose-disk", choices -> faults.loseDisks(choices, false)));
+      group.add(new Fault("lose-disk-and-kill-all", choices -> faults.loseDisks(choices, true)));
+      group.add(new Fault("lose-disk-of-quorum", faults::loseDisksOfQuorum));
+    }
+    return group;
+  }
+
+  private void killSome(Choices choices) throws IOException, InterruptedException {
+    killAndRestart(cluster.pickServers(choices), choices);
+  }
+
+  private void killPrimary(Choices choices) throws IOException, InterruptedException {
+    killAndRestart(cluster.shufflePrimaryFirst(choices).subList(0, 1), choices);
+  }
+
+  private void killAll(Choices choices) throws IOException, InterruptedException {
+    killAndRestart(cluster.getServerIndexes(), choices);
+  }
+
+  private void killAndRestart(List<Integer> victims, Choices choices)
+      throws IOException, InterruptedException {
+    kill(victims, choices);
+    choices.sleepMillis(0, 4000);
+    restoreCluster(choices);
+  }
+
+  private void killDuringStart(Choices choices) throws IOException, InterruptedException {
+    List<Integer> victims = cluster.pickServers(choices);
+    kill(victims, choices);
+    victims.forEach(servers::startServer);
+    choices.sleepMillis(300, 2500);
+    killAndRestart(victims, choices);
+  }
+
+  private void stopOne(Choices choices) {
+    int victim = cluster.pickServers(choices).getFirst();
+    cluster.requireAllRunning();
+    choices.log().accept("SIGTERM to server " + victim);
+    servers.stopServer(victim);
+    restoreCluster(choices);
+  }
+
+  private void pauseSome(Choices choices) throws InterruptedException {
+    List<Integer> victims = cluster.pickServers(choices);
+    choices.log().accept("SIGSTOP to servers " + victims);
+    victims.forEach(servers::pauseServer);
+    choices.sleepMillis(100, 6000);
+    victims.forEach(servers::resumeServer);
+    cluster.requireAllRunning();
+    restoreCluster(choices);
+  }
+
+  private void loseDisks(Choices choices, boolean killAll)
+      throws IOException, InterruptedException {
+    List<Integer> victims =
+        choices
+            .shuffle(cluster.getServerIndexes())
+            .subList(0, choices.random().nextInt(getMinoritySize()) + 1);
+    victims.forEach(cluster::saveDisk);
+    choices.sleepMillis(200, 4000);
+    kill(killAll ? cluster.getServerIndexes() : victims, choices);
+    victims.forEach(victim -> damageDisk(victim, choices));
+    restoreCluster(choices);
+  }
+
+  /**
+   * The case that plain Raft loses. While a minority lags, a bare quorum commits. All of that
+   * quorum is killed, a minority of it loses its disks, and returns before the intact rest: a
+   * majority that knows nothing of those commits.
+   */
+  private void loseDisksOfQuorum(Choices choices) throws IOException, InterruptedException {
+    List<Integer> order = cluster.shufflePrimaryFirst(choices);
+    int quorumSize = getMinoritySize() + 1;
+    List<Integer> lagging = order.subList(quorumSize, order.size());
+    List<Integer> quorum = choices.shuffle(order.subList(0, quorumSize));
+    List<Integer> victims = quorum.subList(0, getMinoritySize());
+    victims.forEach(cluster::saveDisk);
+    choices.log().accept("cutting off servers " + lagging);
+    try (var _ = cluster.getNetwork().block(ProxiedCluster.listBothDirections(quorum, lagging))) {
+      choices.sleepMillis(1500, 4000);
+      kill(quorum, choices);
+      cluster.getNetwork().resetConnections(ProxiedCluster.listBothDirections(quorum, lagging));
+    }
+    victims.forEach(victim -> damageDisk(victim, choices));
+    victims.forEach(servers::startServer);
+    choices.sleepMillis(4000, 8000);
+    restoreCluster(choices);
+  }
+
+  private void damageDisk(int victim, Choices choices) {
+    boolean wipe = choices.random().nextInt(3) == 0;
+    choices.log().accept((wipe ? "wiping" : "rolling back") + " the disk of server " + victim);
+    if (wipe) {
+      FileTrees.delete(servers.getDataDirectory(victim));
+    } else {
+      cluster.restoreDisk(victim);
+    }
+  }
+
+  /** Kills the servers; one time in three their machines also lose their memory. */
+  private void kill(List<Integer> victims, Choices choices) throws IOException {
+    cluster.requireAllRunning();
+    boolean reboot = choices.random().nextInt(3) == 0;
+    choices.log().accept("SIGKILL to servers " + victims + (reboot ? ", with a reboot" : ""));
+    victims.forEach(victim -> servers.getProcess(victim).ifPresent(ProcessHandle::destroyForcibly));
+    victims.forEach(servers::killServer);
+    if (reboot) {
+      for (int victim : victims) {
+        cluster.deleteMarker(victim);
+      }
+    }
+  }
+
+  private void restoreCluster(Choices choices) {
+    servers.start();
+    choices.log().accept("all servers serve");
+  }
+
+  private int getMinoritySize() {
+    return cluster.getServerIndexes().size() / 2;
+  }
+}
