@@ -74,8 +74,9 @@ public final class FailoverBenchmark implements Callable<Integer> {
     try (WorkDirectory work = new WorkDirectory(null);
         ProxyNetwork network = new ProxyNetwork()) {
       if (scenario == Scenario.PARTITION) {
-        ProxiedCluster proxied = new ProxiedCluster(work, clusterOptions, network);
-        measureFailovers(proxied.getServers(), network);
+        try (ProxiedCluster proxied = new ProxiedCluster(work, clusterOptions, 0)) {
+          measureFailovers(proxied.getServers(), proxied.getNetwork());
+        }
       } else if (scenario == Scenario.IDLE) {
         measureIdleCommits(work.startCluster(clusterOptions::configure));
       } else {
@@ -171,7 +172,7 @@ public final class FailoverBenchmark implements Callable<Integer> {
                   ProxiedCluster.getServerName(primary), ProxiedCluster.getServerName(peer));
           Collections.addAll(directions, direction, direction.reverse());
         }
-        try (ProxyNetwork.Fault _ = network.block(directions)) {
+        try (ProxyNetwork.Condition _ = network.block(directions)) {
           Thread.sleep(FAULT_DURATION);
         }
         Thread.sleep(500);
