@@ -79,6 +79,58 @@ class OutageTest {
   }
 
   @Test
+  void cacheOlderThanTheRetainedChangesIsResetExplicitly() {
+    Map<String, String> settings =
+        Map.of(
+            "changes.exact_retention",
+            "1s",
+            "changes.summary_retention",
+            "1s",
+            "storage.checkpoint_interval",
+            "100ms");
+    try (EmbeddedServer server = EmbeddedServer.start(settings);
+        TidemarkClient writer = server.createClientBuilder().connect()) {
+      long oid = createText(writer, "old");
+      long cacheTid;
+      try (TidemarkClient reader =
+          server.createClientBuilder().cacheDirectory(directory).connect()) {
+        readText(reader, oid);
+        cacheTid = reader.getLastTid();
+      }
+      await()
+          .atMost(Duration.ofSeconds(60))
+          .untilAsserted(
+              () -> {
+                storeText(writer, oid, "new");
+                assertThatThrownBy(() -> writer.changesSince(cacheTid).toList())
+                    .isInstanceOf(SnapshotTooOldException.class);
+              });
+
+      try (TidemarkClient reader =
+          server.createClientBuilder().cacheDirectory(directory).connect()) {
+        assertThat(readText(reader, oid)).isEqualTo("new");
+        assertThat(reader.getStatistics().cacheResetCount()).isEqualTo(1);
+      }
+    }
+  }
+
+  @Test
+  void secondServerOnTheSameDataIsRefused() {
+    Map<String, String> otherPorts =
+        Map.of(
+            "network.listen",
+            FreePorts.findAddress(),
+            "network.peer_listen",
+            FreePorts.findAddress());
+    try (EmbeddedServer server = EmbeddedServer.start(directory, Map.of());
+        TidemarkClient client = server.createClientBuilder().connect()) {
+      assertThatThrownBy(() -> EmbeddedServer.start(directory, otherPorts))
+          .hasMessageContaining(directory.toString());
+      assertThat(readText(client, createText(client, "unharmed"))).isEqualTo("unharmed");
+    }
+  }
+
+  @Test
   void unusedOidsAreNotIssuedAgainAfterARestart() {
     try (EmbeddedServer server = EmbeddedServer.start();
         TidemarkClient holder = server.createClientBuilder().connect()) {
