@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param initialMembers the membership until the log or a leader supplies a newer one
  * @param listenAddress the address to bind, which may differ from {@link Member#peerAddress}
  * @param electionTimeout the minimum time without a leader's message before an election starts
- * @param retainedBytes the entries below the checkpoint that are kept for lagging members
+ * @param retainedBytes the most that is kept below the checkpoint for lagging members
  * @param bootstrap true only for the first start after {@code tidemark init}; any other start on an
  *     empty directory joins the existing cluster and never creates one
  * @param tls the credentials for mutual TLS between servers, or null for plain TCP
@@ -33,7 +33,7 @@ public record LogSettings(
     boolean bootstrap,
     @Nullable Tls tls) {
   public static final Duration DEFAULT_ELECTION_TIMEOUT = Duration.ofMillis(400);
-  public static final long DEFAULT_RETAINED_BYTES = 1L << 30;
+  public static final long DEFAULT_RETAINED_BYTES = 8L << 30;
 
   /** Credentials whose {@code trustManager} accepts only the certificates of servers. */
   public record Tls(KeyManager keyManager, TrustManager trustManager) {}

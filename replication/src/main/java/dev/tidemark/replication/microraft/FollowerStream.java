@@ -103,6 +103,10 @@ final class FollowerStream {
     }
   }
 
+  long getAcknowledgedIndex() {
+    return acknowledgedIndex;
+  }
+
   /** Returns whether the follower is verified and within a window of the leader's log. */
   boolean isCaughtUp() {
     return connected

@@ -65,6 +65,7 @@ final class Leadership {
       throw new IllegalStateException("Another membership change is not yet committed");
     }
     MembershipChange next = new MembershipChange(current, members, getSelfId(), result);
+    next.checkQuorum(id -> id == getSelfId() || isCaughtUp(id));
     if (change != null) {
       change.fail("A later membership change has replaced this one");
     }
@@ -201,6 +202,14 @@ final class Leadership {
       index = Math.min(index, stream.getConsumedIndex());
     }
     return index;
+  }
+
+  /** Returns the index that every follower is known to have. */
+  long getReplicatedIndex() {
+    return streams.values().stream()
+        .mapToLong(FollowerStream::getAcknowledgedIndex)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   boolean isSendingOldEntries() {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class MembershipChange {
   private final List<Member> target;
   private final @Nullable Member newVoter;
+  private final boolean removesVoter;
   private final CompletableFuture<Void> result;
 
   /** Throws {@link IllegalArgumentException} for a change that is not safe. */
@@ -44,7 +45,19 @@ final class MembershipChange {
       throw new IllegalArgumentException(
           "The members' addresses exceed " + MemberCodec.MAX_MEMBERS_BYTES + " bytes in total");
     }
+    removesVoter = removed.stream().anyMatch(Member::voter);
     newVoter = added.stream().filter(Member::voter).findFirst().orElse(null);
+  }
+
+  /** Refuses to remove a voter without which the others could commit nothing. */
+  void checkQuorum(IntPredicate isCaughtUp) {
+    List<Member> voters = target.stream().filter(Member::voter).toList();
+    long readyCount = voters.stream().filter(voter -> isCaughtUp.test(voter.id())).count();
+    if (removesVoter && readyCount <= voters.size() / 2) {
+      throw new IllegalStateException(
+          "Only %d of the %d remaining voters are verified and caught up, which is no majority"
+              .formatted(readyCount, voters.size()));
+    }
   }
 
   private static Member toReplica(Member member) {

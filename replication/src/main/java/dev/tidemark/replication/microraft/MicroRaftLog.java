@@ -218,6 +218,7 @@ public final class MicroRaftLog implements ReplicatedLog {
         .retention()
         .purgeEntries(
             started.applier().getStateIndex(),
+            leadership == null ? Long.MAX_VALUE : leadership.getReplicatedIndex(),
             leadership != null && leadership.isSendingOldEntries(),
             System.nanoTime());
   }

@@ -14,6 +14,9 @@ interface RaftContext {
 
   RejoinGate getGate();
 
+  /** Returns whether this server is the only voter of the newest membership that it knows. */
+  boolean isSoleVoter();
+
   /** Returns the shortest interval between heartbeats. */
   long getHeartbeatNanos();
 

@@ -14,26 +14,13 @@ import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
-import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
-import io.microraft.impl.task.FlushTask;
-import io.microraft.impl.task.HeartbeatTask;
-import io.microraft.impl.task.LeaderElectionTimeoutTask;
-import io.microraft.model.message.AppendEntriesFailureResponse;
-import io.microraft.model.message.AppendEntriesSuccessResponse;
-import io.microraft.model.message.PreVoteRequest;
-import io.microraft.model.message.PreVoteResponse;
-import io.microraft.model.message.RaftMessage;
-import io.microraft.model.message.TriggerLeaderElectionRequest;
-import io.microraft.model.message.VoteResponse;
-import io.microraft.transport.Transport;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,7 +50,6 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
   private final DurableLog log;
   private final Applier applier;
   private final LogListener listener;
-  private final RandomGenerator random = new SecureRandom();
   private final ScaledClock clock;
   private final RejoinGate gate;
   private final PeerNetwork network;
@@ -95,7 +81,8 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
     clock = new ScaledClock(settings.electionTimeout(), System::nanoTime);
     gate =
         new RejoinGate(
-            settings.memberId(), verified ? PeerMessage.VERIFIED : random.nextLong() | 1);
+            settings.memberId(),
+            verified ? PeerMessage.VERIFIED : new SecureRandom().nextLong() | 1);
     network = new PeerNetwork(settings, thread.getLoop(), this);
     elections = new Elections(this, settings.electionTimeout());
     acknowledger = new Acknowledger(this, applier);
@@ -107,8 +94,8 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
                 .setRestoredState(LibraryModels.restoreState(settings.getSelf(), log))
                 .setConfig(CONFIG)
                 .setClock(clock)
-                .setExecutor(new LibraryExecutor())
-                .setTransport(new LibraryTransport())
+                .setExecutor(new LibraryExecutor(this, thread, clock, elections))
+                .setTransport(new LibraryTransport(this, elections, acknowledger))
                 .setStore(store)
                 .setStateMachine(store)
                 .build();
@@ -304,7 +291,8 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
     return announced;
   }
 
-  boolean isSoleVoter() {
+  @Override
+  public boolean isSoleVoter() {
     return state.votingMemberCount() == 1 && state.isVotingMember(state.localEndpoint());
   }
 
@@ -341,106 +329,5 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
   @Override
   public void runInBackground(IoTask task) {
     thread.executeInBackground(task);
-  }
-
-  /** Runs the library's tasks on the Raft thread, in scaled time. */
-  private final class LibraryExecutor implements RaftNodeExecutor {
-    /** Only the node's API calls this, which the Raft thread uses between the library's tasks. */
-    @Override
-    public void execute(Runnable task) {
-      task.run();
-    }
-
-    /** A flush task would count entries that are not yet durable; see {@link Leadership}. */
-    @Override
-    public void submit(Runnable task) {
-      if (!(task instanceof FlushTask)) {
-        thread.execute(task::run);
-      }
-    }
-
-    @Override
-    public void schedule(Runnable task, long delay, TimeUnit unit) {
-      int term = state.term();
-      if (task instanceof LeaderElectionTimeoutTask) {
-        scheduleWithJitter(() -> elections.onCandidacyTimeout(term), elections.getTimeoutNanos());
-      } else if (task instanceof HeartbeatTask) {
-        scheduleWithJitter(() -> runHeartbeat(task, delay, unit), clock.toRealNanos(delay, unit));
-      } else {
-        scheduleWithJitter(task::run, clock.toRealNanos(delay, unit));
-      }
-    }
-
-    /**
-     * A server that is catching up knows only an old membership. The library would drop a leader
-     * that is not in it, and elect this server if it was then the only voter.
-     */
-    private void runHeartbeat(Runnable task, long delay, TimeUnit unit) {
-      boolean followsLeader =
-          state.leaderState() == null
-              && state.leader() != null
-              && !node.isLeaderHeartbeatTimeoutElapsed();
-      if (followsLeader || (!verified && isSoleVoter())) {
-        schedule(task, delay, unit);
-      } else {
-        task.run();
-      }
-    }
-
-    /** The library's own jitter is too small in scaled time to prevent split votes. */
-    private void scheduleWithJitter(IoTask task, long delayNanos) {
-      thread.schedule(task, (long) (delayNanos * random.nextDouble(0.5, 1.5)));
-    }
-  }
-
-  /** Routes the library's outgoing messages. */
-  private final class LibraryTransport implements Transport {
-    @Override
-    public void send(RaftEndpoint endpoint, RaftMessage message) {
-      Member target = Endpoint.getMember(endpoint);
-      int term = message.getTerm();
-      switch (message) {
-        case AppendEntriesSuccessResponse reply ->
-            acknowledger.onAccepted(
-                target, term, reply.getFlowControlSequenceNumber(), reply.getLastLogIndex());
-        case AppendEntriesFailureResponse reply ->
-            acknowledger.sendRejection(
-                target,
-                term,
-                reply.getFlowControlSequenceNumber(),
-                reply.getExpectedNextIndex() - 1);
-        case PreVoteRequest request ->
-            elections.sendRequest(
-                target,
-                new VoteRequest(
-                    term, true, true, request.getLastLogTerm(), request.getLastLogIndex()));
-        case io.microraft.model.message.VoteRequest request ->
-            elections.sendRequest(
-                target,
-                new VoteRequest(
-                    term,
-                    false,
-                    request.isSticky(),
-                    request.getLastLogTerm(),
-                    request.getLastLogIndex()));
-        case PreVoteResponse reply -> elections.sendReply(target, term, true, reply.isGranted());
-        case VoteResponse reply -> elections.sendReply(target, term, false, reply.isGranted());
-        case TriggerLeaderElectionRequest request ->
-            network.sendMessage(
-                target, new TimeoutNow(term, request.getLastLogTerm(), request.getLastLogIndex()));
-        // A FollowerStream sends the entries. The library's position stays at the end of its log,
-        // whose start it mishandles in the first snapshot after a restart.
-        default ->
-            state
-                .leaderState()
-                .getFollowerState(endpoint)
-                .nextIndex(state.log().lastLogOrSnapshotIndex() + 1);
-      }
-    }
-
-    @Override
-    public boolean isReachable(RaftEndpoint endpoint) {
-      return network.ensureConnection(Endpoint.getMember(endpoint));
-    }
   }
 }

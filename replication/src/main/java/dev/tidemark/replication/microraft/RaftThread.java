@@ -82,7 +82,8 @@ final class RaftThread {
 
   void fail(Throwable cause) {
     if (!stopped.getAndSet(true)) {
-      failureListener.accept(cause);
+      // The listener may close the log, which waits for the thread that failed.
+      Thread.ofPlatform().name("tidemark-log-failure").start(() -> failureListener.accept(cause));
     }
   }
 

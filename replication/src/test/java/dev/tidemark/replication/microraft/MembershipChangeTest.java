@@ -36,6 +36,15 @@ class MembershipChangeTest {
         .hasMessageContaining("not distinct");
   }
 
+  @Test
+  void refusesRemovalThatLeavesNoMajority() {
+    MembershipChange change =
+        new MembershipChange(
+            List.of(LEADER, VOTER, createMember(2, true)), CURRENT, 0, new CompletableFuture<>());
+    change.checkQuorum(id -> id != 2);
+    assertThatThrownBy(() -> change.checkQuorum(id -> id != 1)).hasMessageContaining("1 of the 2");
+  }
+
   private static MembershipChange createChange(List<Member> target) {
     return new MembershipChange(CURRENT, target, LEADER.id(), new CompletableFuture<>());
   }

@@ -6,6 +6,8 @@ import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.store.StateFile.Standing;
 import java.io.IOException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -39,6 +41,7 @@ public final class DurableLog implements AutoCloseable {
   }
 
   private final LogSettings settings;
+  private final FileStore fileStore;
   private final DiskMarker marker;
   private final StateFile stateFile;
   private final SegmentFiles files;
@@ -52,6 +55,7 @@ public final class DurableLog implements AutoCloseable {
       throws IOException {
     this.settings = settings;
     DurableFiles.createDirectories(settings.directory());
+    fileStore = Files.getFileStore(settings.directory());
     marker = new DiskMarker(markerDirectory, settings);
     stateFile = new StateFile(settings, marker);
     int segmentBytes =
@@ -306,6 +310,10 @@ public final class DurableLog implements AutoCloseable {
   /** Frees the files of the entries through {@code index}, except for {@code retainedBytes}. */
   public void purgeThrough(long index, long retainedBytes) {
     files.purgeThrough(index, retainedBytes);
+  }
+
+  public long getUsableBytes() throws IOException {
+    return fileStore.getUsableSpace();
   }
 
   public long countObsoleteBytes(long index) {
