@@ -184,8 +184,9 @@ public final class Benchmark {
     Files.write(
         partDirectory.resolve(PartResult.FILE_NAME),
         Json.encode(new PartResult(PartResult.FORMAT_VERSION, partIndex, partCount, measurements)));
+    // A read-back after the population would not be final once its record joins those of the parts.
     CheckResult check =
-        isPartial() || !driver.hasTransactionIds()
+        populateOnly || isPartial() || !driver.hasTransactionIds()
             ? null
             : Verification.verify(driver, dataset, partDirectory, log);
     return BenchmarkReport.of(measurements, check);
