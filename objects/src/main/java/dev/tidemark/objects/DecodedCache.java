@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
  * kept, so a frequently changed object does not displace others.
  */
 final class DecodedCache {
-  /** An estimate of heap use: a fixed overhead, and twice the encoded size. */
-  private static final int ENTRY_OVERHEAD_BYTES = 200;
+  // Heap use is estimated as the encoded size plus these overheads.
+  private static final int ENTRY_OVERHEAD_BYTES = 400;
+  private static final int VALUE_OVERHEAD_BYTES = 64;
 
   private record Entry(long generation, long startTid, Decoded decoded, int weightBytes) {}
 
@@ -42,11 +43,13 @@ final class DecodedCache {
       latestGeneration = generation;
       entries.invalidateAll();
     }
+    long weightBytes =
+        ENTRY_OVERHEAD_BYTES + encodedBytes + (long) VALUE_OVERHEAD_BYTES * decoded.valueCount();
     entries
         .asMap()
         .merge(
             oid,
-            new Entry(generation, startTid, decoded, ENTRY_OVERHEAD_BYTES + 2 * encodedBytes),
+            new Entry(generation, startTid, decoded, Math.clamp(weightBytes, 0, Integer.MAX_VALUE)),
             (present, added) ->
                 present.generation() == generation && present.startTid() > startTid
                     ? present

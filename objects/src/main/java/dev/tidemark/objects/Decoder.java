@@ -17,6 +17,7 @@ final class Decoder {
   final CBORParser parser;
   private final List<UnknownFields> unknownFields = new ArrayList<>();
   private boolean immutable = true;
+  private int valueCount;
 
   private Decoder(CBORParser parser) {
     this.parser = parser;
@@ -28,13 +29,15 @@ final class Decoder {
       parser.nextToken();
       Decoder decoder = new Decoder(parser);
       Object value = reader.apply(decoder);
-      return new Decoded(value, List.copyOf(decoder.unknownFields), decoder.immutable);
+      return new Decoded(
+          value, List.copyOf(decoder.unknownFields), decoder.immutable, decoder.valueCount);
     } catch (JacksonException e) {
       throw new SchemaException(e.getOriginalMessage(), e);
     }
   }
 
   @Nullable Object readNullable(ValueCodec codec) {
+    valueCount++;
     return parser.hasToken(JsonToken.VALUE_NULL) ? codec.getEmptyValue() : codec.read(this);
   }
 
@@ -88,6 +91,7 @@ final class Decoder {
     Decoded decoded = decode(cbor.array, nested -> Optional.ofNullable(nested.readNullable(codec)));
     unknownFields.addAll(decoded.unknownFields());
     immutable &= decoded.immutable();
+    valueCount += decoded.valueCount();
     return ((Optional<?>) decoded.value()).orElse(null);
   }
 

@@ -61,6 +61,11 @@ final class Encoder {
   void writeReference(long oid) {
     generator.writeTag(Cbor.REFERENCE_TAG);
     generator.writeNumber(oid);
+    listReference(oid);
+  }
+
+  /** Adds a reference to the envelope's list. */
+  void listReference(long oid) {
     referencedOids.add(oid);
   }
 

@@ -222,7 +222,7 @@ public final class ObjectTransaction extends ObjectSnapshot {
   }
 
   private void putDirtyNode(long oid, TreeNode node, boolean created) {
-    dirtyNodes.put(oid, new DirtyNode(new Decoded(node, List.of(), true), created));
+    dirtyNodes.put(oid, new DirtyNode(new Decoded(node, List.of(), true, 0), created));
     scheduleFlush();
   }
 

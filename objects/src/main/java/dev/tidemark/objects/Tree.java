@@ -41,21 +41,13 @@ record Tree(long rootOid, int maxNodeBytes) {
     return (TreeNode) snapshot.getDecoded(oid).value();
   }
 
-  /** Loads the children in {@code [start, end)} in one round trip. */
-  static List<TreeNode> getChildren(ObjectSnapshot snapshot, TreeNode parent, int start, int end) {
-    return snapshot.getAll(
-        Arrays.stream(parent.entries(), start, end)
-            .map(entry -> new Ref<TreeNode>(entry.getChildOid()))
-            .toList());
-  }
-
   @Nullable TreeEntry findEntry(ObjectSnapshot snapshot, byte[] key) {
     TreeNode node = getNode(snapshot, rootOid);
     while (!node.isLeaf()) {
-      node = getNode(snapshot, node.entries()[node.findChildIndex(key)].getChildOid());
+      node = getNode(snapshot, node.getChildOid(node.findChildIndex(key)));
     }
     int index = node.search(key);
-    return index >= 0 ? node.entries()[index] : null;
+    return index >= 0 ? node.getEntry(index) : null;
   }
 
   /** Loads the paths to {@code keys} with one round trip per level. */
@@ -66,7 +58,7 @@ record Tree(long rootOid, int maxNodeBytes) {
       List<Ref<TreeNode>> children = new ArrayList<>(keys.size());
       for (int index = 0; index < keys.size(); index++) {
         TreeNode node = nodes.get(index);
-        children.add(new Ref<>(node.entries()[node.findChildIndex(keys.get(index))].getChildOid()));
+        children.add(new Ref<>(node.getChildOid(node.findChildIndex(keys.get(index)))));
       }
       List<Ref<TreeNode>> distinctChildren = children.stream().distinct().toList();
       Iterator<TreeNode> loaded = snapshot.getAll(distinctChildren).iterator();
@@ -92,12 +84,12 @@ record Tree(long rootOid, int maxNodeBytes) {
     Step step = new Step(null, -1, rootOid, node);
     while (!node.isLeaf()) {
       int index = node.findChildIndex(key);
-      long oid = node.entries()[index].getChildOid();
+      long oid = node.getChildOid(index);
       node = getNode(transaction, oid);
       step = new Step(step, index, oid, node);
     }
     int index = node.search(key);
-    TreeEntry previous = index >= 0 ? node.entries()[index] : null;
+    TreeEntry previous = index >= 0 ? node.getEntry(index) : null;
     TreeEntry replacement = change.apply(previous);
     if (replacement != null) {
       checkEntry(replacement);
@@ -105,9 +97,9 @@ record Tree(long rootOid, int maxNodeBytes) {
       storeNode(
           transaction,
           step,
-          node.replaceEntries(start, index >= 0 ? start + 1 : start, replacement));
+          node.replaceEntries(start, index >= 0 ? start + 1 : start, List.of(replacement)));
     } else if (previous != null) {
-      storeNode(transaction, step, node.replaceEntries(index, index + 1));
+      storeNode(transaction, step, node.replaceEntries(index, index + 1, List.of()));
     }
     return previous;
   }
@@ -149,48 +141,50 @@ record Tree(long rootOid, int maxNodeBytes) {
       storeRoot(transaction, node);
       return;
     }
-    TreeEntry[] siblings = parent.node().entries();
+    TreeNode siblings = parent.node();
     boolean underfull =
-        node.sizeBytes() < maxNodeBytes / 4 && node.sizeBytes() < step.node().sizeBytes();
+        node.getSizeBytes() < maxNodeBytes / 4 && node.getSizeBytes() < step.node().getSizeBytes();
     int start = step.childIndex();
     int end = start + 1;
     TreeNode combined = node;
-    if (underfull && end < siblings.length) {
-      combined = node.mergeWith(getNode(transaction, siblings[end++].getChildOid()));
+    if (underfull && end < siblings.getEntryCount()) {
+      combined = node.mergeWith(getNode(transaction, siblings.getChildOid(end++)));
     } else if (underfull && start > 0) {
-      combined = getNode(transaction, siblings[--start].getChildOid()).mergeWith(node);
-    } else if (node.sizeBytes() <= maxNodeBytes) {
+      combined = getNode(transaction, siblings.getChildOid(--start)).mergeWith(node);
+    } else if (node.getSizeBytes() <= maxNodeBytes) {
       transaction.setNode(step.oid(), node);
       return;
     }
     List<TreeNode> parts = combined.splitIfAbove(maxNodeBytes);
-    TreeEntry[] children = new TreeEntry[parts.size()];
-    for (int index = 0; index < children.length; index++) {
-      TreeNode part = parts.get(index);
-      if (start + index < end) {
-        children[index] = TreeEntry.ofChild(part.lowKey(), siblings[start + index].getChildOid());
-        transaction.setNode(children[index].getChildOid(), part);
+    List<TreeEntry> children = new ArrayList<>(parts.size());
+    for (TreeNode part : parts) {
+      int index = start + children.size();
+      long oid;
+      if (index < end) {
+        oid = siblings.getChildOid(index);
+        transaction.setNode(oid, part);
       } else {
-        children[index] = TreeEntry.ofChild(part.lowKey(), transaction.createNode(part));
+        oid = transaction.createNode(part);
       }
+      children.add(TreeEntry.ofChild(part.lowKey(), oid));
     }
-    if (start + children.length < end) {
-      transaction.deleteNode(siblings[end - 1].getChildOid());
+    if (start + children.size() < end) {
+      transaction.deleteNode(siblings.getChildOid(end - 1));
     }
     storeNode(transaction, parent, parent.node().replaceEntries(start, end, children));
   }
 
   private void storeRoot(ObjectTransaction transaction, TreeNode node) {
     TreeNode root = node;
-    if (root.sizeBytes() > maxNodeBytes) {
-      TreeEntry[] children =
+    if (root.getSizeBytes() > maxNodeBytes) {
+      List<TreeEntry> children =
           root.splitIfAbove(maxNodeBytes).stream()
               .map(part -> TreeEntry.ofChild(part.lowKey(), transaction.createNode(part)))
-              .toArray(TreeEntry[]::new);
+              .toList();
       root = TreeNode.of(root.level() + 1, TreeNode.MIN_KEY, null, children);
     }
-    while (!root.isLeaf() && root.entries().length == 1) {
-      long childOid = root.entries()[0].getChildOid();
+    while (!root.isLeaf() && root.getEntryCount() == 1) {
+      long childOid = root.getChildOid(0);
       root = getNode(transaction, childOid);
       transaction.deleteNode(childOid);
     }
@@ -198,13 +192,16 @@ record Tree(long rootOid, int maxNodeBytes) {
   }
 
   private static void deleteDescendants(ObjectTransaction transaction, TreeNode node) {
+    if (node.isLeaf()) {
+      return;
+    }
+    long[] childOids = node.getChildOids(0, node.getEntryCount());
     if (node.level() > 1) {
-      getChildren(transaction, node, 0, node.entries().length)
+      transaction
+          .getAll(Arrays.stream(childOids).mapToObj(Ref<TreeNode>::new).toList())
           .forEach(child -> deleteDescendants(transaction, child));
     }
-    if (!node.isLeaf()) {
-      Arrays.stream(node.entries()).forEach(entry -> transaction.deleteNode(entry.getChildOid()));
-    }
+    Arrays.stream(childOids).forEach(transaction::deleteNode);
   }
 
   private static void checkNodeBytes(int maxNodeBytes) {

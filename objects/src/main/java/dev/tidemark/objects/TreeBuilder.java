@@ -27,7 +27,7 @@ final class TreeBuilder {
 
   static void build(ObjectTransaction transaction, Tree tree, Iterator<TreeEntry> entries) {
     TreeNode root = Tree.getNode(transaction, tree.rootOid());
-    if (root.entries().length > 0) {
+    if (root.getEntryCount() > 0) {
       throw new IllegalStateException("A bulk build requires an empty collection");
     }
     TreeBuilder builder = new TreeBuilder(transaction, tree);
@@ -78,6 +78,6 @@ final class TreeBuilder {
 
   private TreeNode createNode(int level, byte @Nullable [] highKey) {
     OpenNode node = levels.get(level);
-    return TreeNode.of(level, node.lowKey, highKey, node.entries.toArray(TreeEntry[]::new));
+    return TreeNode.of(level, node.lowKey, highKey, node.entries);
   }
 }

@@ -34,33 +34,33 @@ final class TreeChecker {
 
   private void checkNode(long oid, TreeNode node) {
     nodeCount++;
-    TreeEntry[] entries = node.entries();
-    checkCondition(node.sizeBytes() <= tree.maxNodeBytes(), oid, "its entries exceed maxNodeBytes");
-    for (int index = 0; index < entries.length; index++) {
-      byte[] key = entries[index].key();
+    int count = node.getEntryCount();
+    checkCondition(
+        node.getSizeBytes() <= tree.maxNodeBytes(), oid, "its entries exceed maxNodeBytes");
+    for (int index = 0; index < count; index++) {
+      byte[] key = node.getKey(index);
       checkCondition(
           Arrays.compareUnsigned(node.lowKey(), key) <= 0
               && (node.highKey() == null || Arrays.compareUnsigned(key, node.highKey()) < 0),
           oid,
           "a key is outside its range");
       checkCondition(
-          index == 0 || Arrays.compareUnsigned(entries[index - 1].key(), key) < 0,
+          index == 0 || Arrays.compareUnsigned(node.getKey(index - 1), key) < 0,
           oid,
           "its keys are not strictly ascending");
     }
     if (node.isLeaf()) {
-      entryCount += entries.length;
-      entryBytes += node.sizeBytes();
+      entryCount += count;
+      entryBytes += node.getSizeBytes();
       return;
     }
     checkCondition(
-        entries.length > 0 && Arrays.equals(entries[0].key(), node.lowKey()),
+        count > 0 && Arrays.equals(node.getKey(0), node.lowKey()),
         oid,
         "its children do not cover its range");
-    @Nullable Decoded[] children =
-        snapshot.findAllDecoded(Arrays.stream(entries).mapToLong(TreeEntry::getChildOid).toArray());
-    for (int index = 0; index < entries.length; index++) {
-      long childOid = entries[index].getChildOid();
+    @Nullable Decoded[] children = snapshot.findAllDecoded(node.getChildOids(0, count));
+    for (int index = 0; index < count; index++) {
+      long childOid = node.getChildOid(index);
       Decoded decoded = children[index];
       if (decoded == null || !(decoded.value() instanceof TreeNode child)) {
         throw createException(childOid, "it is linked, but is absent or not a tree node");
@@ -68,7 +68,7 @@ final class TreeChecker {
       checkCondition(
           child.level() == node.level() - 1, childOid, "its level is not one below its parent's");
       checkCondition(
-          Arrays.equals(child.lowKey(), entries[index].key())
+          Arrays.equals(child.lowKey(), node.getKey(index))
               && Arrays.equals(child.highKey(), node.getChildHighKey(index)),
           childOid,
           "its range differs from the one in its parent");

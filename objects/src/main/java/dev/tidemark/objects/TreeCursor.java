@@ -23,7 +23,7 @@ final class TreeCursor extends Spliterators.AbstractSpliterator<TreeEntry> {
   private byte @Nullable [] highKey;
   private boolean lastLeaf;
 
-  private TreeEntry[] entries = {};
+  private TreeNode leaf = TreeNode.EMPTY;
   private int start;
   private int end;
   private int readLeafCount;
@@ -52,7 +52,7 @@ final class TreeCursor extends Spliterators.AbstractSpliterator<TreeEntry> {
       }
       readLeaf();
     }
-    action.accept(descending ? entries[--end] : entries[start++]);
+    action.accept(leaf.getEntry(descending ? --end : start++));
     return true;
   }
 
@@ -70,10 +70,10 @@ final class TreeCursor extends Spliterators.AbstractSpliterator<TreeEntry> {
       if (node.level() == 1 && prefetchedLeafCount-- <= 0) {
         prefetchLeaves(node, first, last);
       }
-      node = Tree.getNode(snapshot, node.entries()[descending ? last : first].getChildOid());
+      node = Tree.getNode(snapshot, node.getChildOid(descending ? last : first));
     }
     readLeafCount++;
-    entries = node.entries();
+    leaf = node;
     start = node.countBelow(lowKey);
     end = node.countBelow(highKey);
     byte[] leafHighKey = node.highKey();
@@ -90,12 +90,7 @@ final class TreeCursor extends Spliterators.AbstractSpliterator<TreeEntry> {
     prefetchedLeafCount = count - 1;
     if (count > 1) {
       int from = descending ? last + 1 - count : first;
-      snapshot
-          .unwrap()
-          .prefetch(
-              Arrays.stream(parent.entries(), from, from + count)
-                  .mapToLong(TreeEntry::getChildOid)
-                  .toArray());
+      snapshot.unwrap().prefetch(parent.getChildOids(from, from + count));
     }
   }
 

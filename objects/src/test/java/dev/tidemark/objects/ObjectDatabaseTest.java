@@ -104,7 +104,7 @@ class ObjectDatabaseTest {
   @Test
   void decodedCacheSeparatesGenerations() {
     DecodedCache cache = new DecodedCache(1 << 20);
-    Decoded decoded = new Decoded("before the restore", List.of(), true);
+    Decoded decoded = new Decoded("before the restore", List.of(), true, 0);
     cache.put(1, 7, 100, decoded, 10);
     assertThat(cache.find(1, 7, 100)).isSameAs(decoded);
     assertThat(cache.find(2, 7, 100)).isNull();

@@ -147,9 +147,9 @@ class PersistentSortedMapTest {
   void structureCheckNamesANodeWithTheWrongRange() {
     try (ObjectTransaction tx = database.begin()) {
       IntStream.range(0, 50).forEach(index -> map.put(tx, new Key("a", index), "v"));
-      long leafOid = Tree.getNode(tx, map.tree.rootOid()).entries()[0].getChildOid();
+      long leafOid = Tree.getNode(tx, map.tree.rootOid()).getChildOid(0);
       TreeNode leaf = Tree.getNode(tx, leafOid);
-      tx.setNode(leafOid, TreeNode.of(0, leaf.lowKey(), null, leaf.entries()));
+      tx.setNode(leafOid, TreeNode.of(0, leaf.lowKey(), null, leaf.data()));
       assertThatThrownBy(() -> map.checkStructure(tx))
           .hasMessageContainingAll("Node " + leafOid, "range differs");
       tx.deleteNode(leafOid);

@@ -10,6 +10,7 @@ import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.AllocateOids;
 import dev.tidemark.protocol.Message.Changes;
 import dev.tidemark.protocol.Message.Conflict;
+import dev.tidemark.protocol.Message.Done;
 import dev.tidemark.protocol.Message.Finish;
 import dev.tidemark.protocol.Message.Goodbye;
 import dev.tidemark.protocol.Message.KeepAlive;
@@ -138,6 +139,28 @@ class ServerCoreTest {
     Vote vote = first.createVote(true, 7, NO_CHECKS, write(1, Write.BLIND), write(2, Write.BLIND));
     assertThat(first.call(vote)).isInstanceOf(Saved.class);
     assertThat(second.getReply(waiter)).isInstanceOf(Conflict.class);
+  }
+
+  @Test
+  void queuedReservationDelaysNoWriterOfItsOtherObjects() {
+    first.call(new Reserve(7, new long[] {1}));
+    long queued = second.submit(new Reserve(8, new long[] {1, 2}));
+    first.commit(write(2, Write.BLIND));
+    assertThat(second.getReply(queued)).isNull();
+    first.call(new Reserve(7, new long[0]));
+    assertThat(second.getReply(queued)).isInstanceOf(Done.class);
+  }
+
+  @Test
+  void overlappingSmallReservationsCannotStarveALargeOne() {
+    first.call(new Reserve(1, new long[] {1}));
+    long large = second.submit(new Reserve(100, new long[] {1, 2}));
+    // Each small reservation is requested before the previous one ends, on the other object.
+    for (long id = 2; id <= 7; id++) {
+      first.submit(new Reserve(id, new long[] {2 - id % 2}));
+      first.call(new Reserve(id - 1, new long[0]));
+    }
+    assertThat(second.getReply(large)).isInstanceOf(Done.class);
   }
 
   @Test

@@ -30,6 +30,9 @@ public record Catalog(
   private static final int SECTION_LINK_COUNT = 5;
   private static final int AUTHOR_LINK_COUNT = 3;
 
+  /** A re-index rewrites a leaf per word. Smaller leaves mean fewer bytes and fewer conflicts. */
+  private static final int WORD_NODE_BYTES = 2048;
+
   /** Orders the articles of each section or author by date. */
   public record GroupKey(String group, Instant publishedAt, Ref<Article> article) {
     static GroupKey ofSection(Ref<Article> reference, Article article) {
@@ -56,7 +59,7 @@ public record Catalog(
         PersistentSortedSet.create(tx, GroupKey.class),
         PersistentSortedSet.create(tx, GroupKey.class),
         PersistentSortedSet.create(tx, DateKey.class),
-        PersistentSortedSet.create(tx, WordKey.class),
+        PersistentSortedSet.create(tx, WordKey.class, WORD_NODE_BYTES),
         PersistentCounter.create(tx));
   }
 

@@ -5,9 +5,13 @@ import dev.tidemark.protocol.Message.PrimaryReply;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.Reserve;
 import dev.tidemark.protocol.transport.Scheduler;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -16,18 +20,38 @@ import org.jspecify.annotations.Nullable;
 /**
  * Locks that a client holds before it reads, so that its large transaction cannot lose again. They
  * affect progress only: the vote is validated like any other. The commit scheduler owns it.
+ *
+ * <p>A request in the lock table delays every later one that shares an object with it. A queue of
+ * reservations for one contended object would therefore stall the writers of all their other
+ * objects. So a reservation is admitted to the table only when no admitted one overlaps it. Later
+ * reservations can overtake it meanwhile, but at most {@link #MAX_OVERTAKES} times, so none starves
+ * (journal/reservations.md).
  */
 final class Reservations {
+  private static final int MAX_OVERTAKES = 4;
+
   private final class Reservation {
     final long id;
-    final LockTable.Request locks;
-    @Nullable Consumer<PrimaryReply> reply;
+    final long arrivalIndex = arrivalCount++;
+    final long[] oids;
 
-    Reservation(Reserve request, long ticket, Consumer<PrimaryReply> reply) {
+    /** The reservations that wait outside the lock table for this one to end. */
+    final List<Reservation> waiters = new ArrayList<>();
+
+    /** Null until it is admitted. */
+    LockTable.@Nullable Request locks;
+
+    @Nullable Consumer<PrimaryReply> reply;
+    int overtakeCount;
+
+    Reservation(Reserve request, Consumer<PrimaryReply> reply) {
       this.id = request.reservationId();
       this.reply = reply;
-      long[] oids = Arrays.stream(request.oids()).sorted().distinct().toArray();
-      this.locks = new LockTable.Request(ticket, oids, new long[0], this::onGranted);
+      this.oids = Arrays.stream(request.oids()).sorted().distinct().toArray();
+    }
+
+    boolean isPending() {
+      return equals(reservations.get(id));
     }
 
     private void onGranted() {
@@ -35,8 +59,8 @@ final class Reservations {
       scheduler.schedule(
           timeoutNanos,
           () -> {
-            if (reservations.remove(id, this)) {
-              lockTable.release(locks);
+            if (isPending()) {
+              release(id);
             }
           });
     }
@@ -50,10 +74,15 @@ final class Reservations {
   }
 
   private final Map<Long, Reservation> reservations = new LinkedHashMap<>();
+
+  /** The latest admitted reservation of each object. */
+  private final Long2ObjectOpenHashMap<Reservation> admittedByOid = new Long2ObjectOpenHashMap<>();
+
   private final LockTable lockTable;
   private final Scheduler scheduler;
   private final long timeoutNanos;
   private final LongSupplier lastTid;
+  private long arrivalCount;
 
   Reservations(LockTable lockTable, Scheduler scheduler, Duration timeout, LongSupplier lastTid) {
     this.lockTable = lockTable;
@@ -64,31 +93,77 @@ final class Reservations {
 
   /** A replacement queues behind the waiters, so that renewing cannot starve them. */
   void reserve(Reserve request, Consumer<PrimaryReply> reply) {
-    LockTable.Request previous = take(request.reservationId());
-    if (previous != null) {
-      lockTable.release(previous);
-    }
+    release(request.reservationId());
     if (request.oids().length == 0) {
       reply.accept(new Done(0));
       return;
     }
-    Reservation reservation = new Reservation(request, lockTable.issueTicket(), reply);
+    Reservation reservation = new Reservation(request, reply);
     reservations.put(reservation.id, reservation);
-    lockTable.acquire(reservation.locks);
+    admitOrQueue(reservation);
   }
 
-  /** Ends a reservation and hands its lock request to the caller; returns null if it expired. */
+  /**
+   * Ends a reservation and hands its lock request to the caller, who must replace or release it.
+   * Returns null if it expired or was not admitted yet.
+   */
   LockTable.@Nullable Request take(long reservationId) {
     Reservation reservation = reservations.remove(reservationId);
     if (reservation == null) {
       return null;
     }
     reservation.answer(new Done(0));
+    for (long oid : reservation.oids) {
+      admittedByOid.remove(oid, reservation);
+    }
+    reservation.waiters.sort(Comparator.comparingLong(waiter -> waiter.arrivalIndex));
+    for (Reservation waiter : reservation.waiters) {
+      if (waiter.isPending()) {
+        admitOrQueue(waiter);
+      }
+    }
+    reservation.waiters.clear();
     return reservation.locks;
   }
 
   void close(Refused refusal) {
     reservations.values().forEach(reservation -> reservation.answer(refusal));
     reservations.clear();
+    admittedByOid.clear();
+  }
+
+  private void release(long reservationId) {
+    LockTable.Request locks = take(reservationId);
+    if (locks != null) {
+      lockTable.release(locks);
+    }
+  }
+
+  private void admitOrQueue(Reservation reservation) {
+    Reservation blocker = findBlocker(reservation);
+    if (blocker != null
+        && (blocker.arrivalIndex < reservation.arrivalIndex
+            || ++reservation.overtakeCount < MAX_OVERTAKES)) {
+      blocker.waiters.add(reservation);
+      return;
+    }
+    for (long oid : reservation.oids) {
+      admittedByOid.put(oid, reservation);
+    }
+    LockTable.Request locks =
+        new LockTable.Request(
+            lockTable.issueTicket(), reservation.oids, new long[0], reservation::onGranted);
+    reservation.locks = locks;
+    lockTable.acquire(locks);
+  }
+
+  private @Nullable Reservation findBlocker(Reservation reservation) {
+    for (long oid : reservation.oids) {
+      Reservation admitted = admittedByOid.get(oid);
+      if (admitted != null) {
+        return admitted;
+      }
+    }
+    return null;
   }
 }
