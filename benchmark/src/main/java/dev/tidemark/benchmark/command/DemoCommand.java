@@ -1,4 +1,8 @@
 package dev.tidemark.benchmark.command;
+import dev.tidemark.benchmark.catalog.CatalogVerdict;
+import dev.tidemark.benchmark.catalog.CatalogWorkload;
+import dev.tidemark.benchmark.catalog.CatalogOptions;
+import dev.tidemark.client.TidemarkClient;
 
 import dev.tidemark.benchmark.driver.Driver;
 import dev.tidemark.benchmark.load.Fleet;
@@ -29,12 +33,12 @@ import picocli.CommandLine.Spec;
 /** {@code tidemark demo}. */
 @Command(
     name = "demo",
-    description = "Start three servers, run checked clients, kill the primary, and clean up.")
+    description = "Start three servers, run the example publisher, kill the primary, and check the catalog.")
 // Picocli sets the fields.
 @SuppressWarnings("NullAway.Init")
 public final class DemoCommand implements Callable<Integer> {
   /** The figures before and during the failover, and the verdict on both. */
-  public record DemoReport(StepReport steady, StepReport failover, CheckResult check) {
+  public record DemoReport(StepReport steady, StepReport failover, CatalogVerdict check) {
     String formatText() {
       return "With three servers:\n%s\nWith the primary killed:\n%s\nChecker: %s"
           .formatted(steady.formatFigures(), failover.formatFigures(), check.formatVerdict());
@@ -42,7 +46,7 @@ public final class DemoCommand implements Callable<Integer> {
   }
 
   private static final int SERVER_COUNT = 3;
-  private static final int OBJECT_COUNT = 20_000;
+  private static final int ARTICLE_COUNT = 5000;
   private static final int CLIENT_COUNT = 20;
   private static final int MAX_IN_FLIGHT = 5000;
   private static final double SCALE_PER_CORE = 0.02;
@@ -67,31 +71,17 @@ public final class DemoCommand implements Callable<Integer> {
       log.accept("starting " + SERVER_COUNT + " servers");
       LocalCluster cluster = work.startCluster(builder -> builder.serverCount(SERVER_COUNT));
       Driver driver = Drivers.createForCluster(cluster, work.resolve("caches"));
-      Dataset dataset;
-      Measurement steady;
-      Measurement failover;
-      try (HistoryRecorder recorder = new HistoryRecorder(work.resolve("record"), false)) {
-        dataset = Population.populate(driver, recorder, OBJECT_COUNT, 1, log);
-        Workload workload =
-            new VandelWorkload(dataset, SEED, VandelWorkload.READ_SKEW, VandelWorkload.WRITE_SKEW);
-        try (Fleet fleet =
-            new Fleet(
-                driver, recorder, dataset, "client", 0, CLIENT_COUNT, Fleet.MIN_CACHE_BYTES)) {
-          fleet.warmCaches(workload, SEED, log);
-          LoadGenerator generator =
-              new LoadGenerator(driver, fleet, workload, CLIENT_COUNT, MAX_IN_FLIGHT, SEED);
-          generator.run(scale, duration, line -> log.accept("warm-up " + line));
-          steady = generator.run(scale, duration, log);
-          CompletableFuture<Void> kill =
-              CompletableFuture.runAsync(
-                  () -> killPrimary(cluster, log),
-                  CompletableFuture.delayedExecutor(
-                      duration.toMillis() / 4, TimeUnit.MILLISECONDS));
-          failover = generator.run(scale, duration, log);
-          kill.join();
-        }
-      }
-      CheckResult check = Verification.verify(driver, dataset, work.resolve("record"), log);
+Measurement steady; Measurement failover; CatalogVerdict check;
+try (CatalogWorkload workload = new CatalogOptions().withArticleCount(ARTICLE_COUNT).createWorkload(_ -> TidemarkClient.builder().servers(cluster.getServers()), work.resolve("caches"), CLIENT_COUNT, SEED, log)) {
+LoadGenerator generator = new LoadGenerator(driver, workload, CLIENT_COUNT, MAX_IN_FLIGHT, SEED);
+generator.run(scale / 2, duration, line -> log.accept("warm-up " + line));
+steady = generator.run(scale, duration, log);
+CompletableFuture<Void> kill = CompletableFuture.runAsync(() -> killPrimary(cluster, log), CompletableFuture.delayedExecutor(duration.toMillis() / 4, TimeUnit.MILLISECONDS));
+failover = generator.run(scale, duration, log);
+kill.join();
+log.accept("checking the catalog");
+check = workload.verifyCatalog();
+}
       DemoReport report = new DemoReport(StepReport.of(steady), StepReport.of(failover), check);
       output.printResult(report, report::formatText);
       if (!check.isClean()) {

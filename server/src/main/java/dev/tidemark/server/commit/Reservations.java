@@ -1,4 +1,5 @@
 package dev.tidemark.server.commit;
+import dev.tidemark.protocol.ErrorCode;
 
 import dev.tidemark.protocol.Message.Done;
 import dev.tidemark.protocol.Message.PrimaryReply;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class Reservations {
   private static final int MAX_OVERTAKES = 4;
 
+/** A queue behind this many expiries is refused, since it may consist of clients that are gone. */
+private static final int MAX_AWAITED_EXPIRIES = 2;
+
   private final class Reservation {
     final long id;
     final long arrivalIndex = arrivalCount++;
@@ -43,6 +47,7 @@ final class Reservations {
 
     @Nullable Consumer<PrimaryReply> reply;
     int overtakeCount;
+int awaitedExpiryCount;
 
     Reservation(Reserve request, Consumer<PrimaryReply> reply) {
       this.id = request.reservationId();
@@ -59,11 +64,16 @@ final class Reservations {
       scheduler.schedule(
           timeoutNanos,
           () -> {
-            if (isPending()) {
-              release(id);
-            }
-          });
-    }
+            if (isPending()) { expire(); } }); }
+
+private void expire() {
+for (Reservation waiter : waiters) {
+if (waiter.isPending() && ++waiter.awaitedExpiryCount >= MAX_AWAITED_EXPIRIES) {
+reservations.remove(waiter.id);
+waiter.answer(new Refused(ErrorCode.OVERLOADED, "The reservation waited for " + MAX_AWAITED_EXPIRIES + " others that expired"));
+} }
+release(id);
+}
 
     void answer(PrimaryReply answer) {
       if (reply != null) {
