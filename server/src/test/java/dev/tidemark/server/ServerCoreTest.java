@@ -164,15 +164,18 @@ class ServerCoreTest {
   }
 
   @Test
-void queueOfAbandonedReservationsEndsAfterTwoTimeouts() {
-long last = 0;
-for (long id = 1; id <= 20; id++) { last = second.submit(new Reserve(id, new long[] {1})); }
-runFor(ServerSettings.DEFAULTS.reservationTimeout().multipliedBy(2).plusMillis(10));
-assertRefused(second.getReply(last), ErrorCode.OVERLOADED);
-first.commit(write(1, Write.BLIND));
-}
+  void queueOfAbandonedReservationsEndsAfterTwoTimeouts() {
+    long last = 0;
+    for (long id = 1; id <= 20; id++) {
+      last = second.submit(new Reserve(id, new long[] {1}));
+    }
+    runFor(ServerSettings.DEFAULTS.reservationTimeout().multipliedBy(2).plusMillis(10));
+    assertRefused(second.getReply(last), ErrorCode.OVERLOADED);
+    first.commit(write(1, Write.BLIND));
+  }
 
-@Test void commitThatArrivesAfterItsFenceIsNotSaved() {
+  @Test
+  void commitThatArrivesAfterItsFenceIsNotSaved() {
     Vote delayed = first.createCommit(write(1, Write.CREATE));
     assertRefused(second.call(new QueryOutcome(delayed.commitId())), ErrorCode.NOT_SAVED);
     assertRefused(first.call(delayed), ErrorCode.NOT_SAVED);

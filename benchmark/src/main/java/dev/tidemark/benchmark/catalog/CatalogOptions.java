@@ -1,6 +1,7 @@
 package dev.tidemark.benchmark.catalog;
 
 import dev.tidemark.benchmark.command.Options;
+import dev.tidemark.benchmark.torture.Retries;
 import dev.tidemark.client.TidemarkClientBuilder;
 import java.nio.file.Path;
 import java.util.function.Consumer;
@@ -46,13 +47,15 @@ public final class CatalogOptions {
       Consumer<String> log) {
     return new CatalogWorkload(
         name ->
-            builders
-                .apply(name)
-                .name(name)
-                .cacheDirectory(cacheDirectory.resolve(name))
-                .cacheSizeBytes(CACHE_BYTES)
-                .reservations(!noReservations)
-                .connect(),
+            Retries.repeatWhileUnavailable(
+                () ->
+                    builders
+                        .apply(name)
+                        .name(name)
+                        .cacheDirectory(cacheDirectory.resolve(name))
+                        .cacheSizeBytes(CACHE_BYTES)
+                        .reservations(!noReservations)
+                        .connect()),
         clientCount,
         articleCount,
         seed,

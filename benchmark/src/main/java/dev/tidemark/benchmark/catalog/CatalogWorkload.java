@@ -1,6 +1,7 @@
 package dev.tidemark.benchmark.catalog;
 
 import dev.tidemark.benchmark.driver.DriverClient;
+import dev.tidemark.benchmark.load.FaultableClients;
 import dev.tidemark.benchmark.load.LoadTarget;
 import dev.tidemark.benchmark.load.ParallelTasks;
 import dev.tidemark.benchmark.workload.Ranking;
@@ -39,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * indexes. An edit replaces one word of a title, a publication appends to the date index, and a
  * re-index replaces a body and its keywords. Thread-safe.
  */
-public final class CatalogWorkload implements LoadTarget, AutoCloseable {
+public final class CatalogWorkload implements LoadTarget, FaultableClients, AutoCloseable {
   /** The word index of this many articles still fits in one commit. */
   public static final int MAX_ARTICLES = 40_000;
 
@@ -92,9 +93,20 @@ public final class CatalogWorkload implements LoadTarget, AutoCloseable {
     }
   }
 
-  /** Opens a new instance on the cache of the slot's closed instance. */
+  @Override
+  public String getClientName(int slot) {
+    return "client-" + slot;
+  }
+
+  @Override
+  public void closeClient(int slot) {
+    checkNoCacheFault(slot);
+    getClient(slot).close();
+  }
+
+  @Override
   public void connectClient(int slot) {
-    TidemarkClient client = connector.apply("client-" + slot);
+    TidemarkClient client = connector.apply(getClientName(slot));
     databases.set(slot, ObjectDatabase.open(client, DECODED_CACHE_BYTES, Catalog.class));
   }
 
@@ -156,10 +168,7 @@ public final class CatalogWorkload implements LoadTarget, AutoCloseable {
 
   /** Checks the whole catalog through an empty cache. Nothing may be writing to it. */
   public CatalogVerdict verifyCatalog() {
-    long faultCount = sumCacheCounts().faultCount();
-    if (faultCount > 0) {
-      ledger.recordViolation("a server disproved " + faultCount + " cached versions");
-    }
+    IntStream.range(0, getSize()).forEach(this::checkNoCacheFault);
     try (TidemarkClient client = connector.apply("checker")) {
       ledger.resolveOutcomes(client);
       try (ObjectSnapshot snapshot =
@@ -260,15 +269,25 @@ public final class CatalogWorkload implements LoadTarget, AutoCloseable {
     return Objects.requireNonNull(result.get());
   }
 
-  /** Faults may cause timeouts. Any other failure is a wrong answer. */
+  /** Faults may cause timeouts and close clients. Any other failure is a wrong answer. */
   private RuntimeException classifyFailure(int slot, String slug, RuntimeException failure) {
     switch (failure) {
       case CommitOutcomeUnknownException unknown ->
           ledger.recordUnknown(slug, unknown.getCommitId());
       case UnavailableException _, ConflictException _, SnapshotTooOldException _ -> {}
+      case IllegalStateException closed
+          when "The client is closed".equals(closed.getMessage()) -> {}
       default -> ledger.recordViolation("client " + slot + ", " + slug + ": " + failure);
     }
     return new DriverClient.NotSavedException(failure);
+  }
+
+  private void checkNoCacheFault(int slot) {
+    long faultCount = getClient(slot).getStatistics().cacheFaultCount();
+    if (faultCount > 0) {
+      ledger.recordViolation(
+          "client " + slot + ": a server disproved " + faultCount + " cached versions");
+    }
   }
 
   private ObjectDatabase getDatabase(int slot) {

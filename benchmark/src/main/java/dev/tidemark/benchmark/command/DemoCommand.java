@@ -1,23 +1,15 @@
 package dev.tidemark.benchmark.command;
+
+import dev.tidemark.benchmark.catalog.CatalogOptions;
 import dev.tidemark.benchmark.catalog.CatalogVerdict;
 import dev.tidemark.benchmark.catalog.CatalogWorkload;
-import dev.tidemark.benchmark.catalog.CatalogOptions;
-import dev.tidemark.client.TidemarkClient;
-
 import dev.tidemark.benchmark.driver.Driver;
-import dev.tidemark.benchmark.load.Fleet;
 import dev.tidemark.benchmark.load.LoadGenerator;
 import dev.tidemark.benchmark.load.Measurement;
-import dev.tidemark.benchmark.load.Population;
-import dev.tidemark.benchmark.load.Verification;
 import dev.tidemark.benchmark.report.StepReport;
-import dev.tidemark.benchmark.workload.Dataset;
-import dev.tidemark.benchmark.workload.VandelWorkload;
-import dev.tidemark.benchmark.workload.Workload;
+import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.server.command.OutputOptions;
 import dev.tidemark.testkit.LocalCluster;
-import dev.tidemark.testkit.checker.CheckResult;
-import dev.tidemark.testkit.checker.HistoryRecorder;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -33,7 +25,8 @@ import picocli.CommandLine.Spec;
 /** {@code tidemark demo}. */
 @Command(
     name = "demo",
-    description = "Start three servers, run the example publisher, kill the primary, and check the catalog.")
+    description =
+        "Start three servers, run the example publisher, kill the primary, and check the catalog.")
 // Picocli sets the fields.
 @SuppressWarnings("NullAway.Init")
 public final class DemoCommand implements Callable<Integer> {
@@ -71,17 +64,31 @@ public final class DemoCommand implements Callable<Integer> {
       log.accept("starting " + SERVER_COUNT + " servers");
       LocalCluster cluster = work.startCluster(builder -> builder.serverCount(SERVER_COUNT));
       Driver driver = Drivers.createForCluster(cluster, work.resolve("caches"));
-Measurement steady; Measurement failover; CatalogVerdict check;
-try (CatalogWorkload workload = new CatalogOptions().withArticleCount(ARTICLE_COUNT).createWorkload(_ -> TidemarkClient.builder().servers(cluster.getServers()), work.resolve("caches"), CLIENT_COUNT, SEED, log)) {
-LoadGenerator generator = new LoadGenerator(driver, workload, CLIENT_COUNT, MAX_IN_FLIGHT, SEED);
-generator.run(scale / 2, duration, line -> log.accept("warm-up " + line));
-steady = generator.run(scale, duration, log);
-CompletableFuture<Void> kill = CompletableFuture.runAsync(() -> killPrimary(cluster, log), CompletableFuture.delayedExecutor(duration.toMillis() / 4, TimeUnit.MILLISECONDS));
-failover = generator.run(scale, duration, log);
-kill.join();
-log.accept("checking the catalog");
-check = workload.verifyCatalog();
-}
+      Measurement steady;
+      Measurement failover;
+      CatalogVerdict check;
+      try (CatalogWorkload workload =
+          new CatalogOptions()
+              .withArticleCount(ARTICLE_COUNT)
+              .createWorkload(
+                  _ -> TidemarkClient.builder().servers(cluster.getServers()),
+                  work.resolve("caches"),
+                  CLIENT_COUNT,
+                  SEED,
+                  log)) {
+        LoadGenerator generator =
+            new LoadGenerator(driver, workload, CLIENT_COUNT, MAX_IN_FLIGHT, SEED);
+        generator.run(scale / 2, duration, line -> log.accept("warm-up " + line));
+        steady = generator.run(scale, duration, log);
+        CompletableFuture<Void> kill =
+            CompletableFuture.runAsync(
+                () -> killPrimary(cluster, log),
+                CompletableFuture.delayedExecutor(duration.toMillis() / 4, TimeUnit.MILLISECONDS));
+        failover = generator.run(scale, duration, log);
+        kill.join();
+        log.accept("checking the catalog");
+        check = workload.verifyCatalog();
+      }
       DemoReport report = new DemoReport(StepReport.of(steady), StepReport.of(failover), check);
       output.printResult(report, report::formatText);
       if (!check.isClean()) {

@@ -17,7 +17,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** This process's clients. Thread-safe. */
-public final class Fleet implements AutoCloseable {
+public final class Fleet implements FaultableClients, AutoCloseable {
   public static final long MIN_CACHE_BYTES = 4 << 20;
   private static final int CONCURRENCY = 64;
   private static final int WARMING_BATCH_SIZE = 500;
@@ -54,6 +54,7 @@ public final class Fleet implements AutoCloseable {
     }
   }
 
+  @Override
   public int getSize() {
     return clients.length();
   }
@@ -63,8 +64,19 @@ public final class Fleet implements AutoCloseable {
     return firstIndex + slot;
   }
 
+  @Override
   public String getClientName(int slot) {
     return namePrefix + "-" + getClientIndex(slot);
+  }
+
+  @Override
+  public void closeClient(int slot) {
+    getClient(slot).close();
+  }
+
+  @Override
+  public void recordDisconnection(int slot, long startNanos, long endNanos) {
+    getClient(slot).recordDisconnection(startNanos, endNanos);
   }
 
   /** Returns the client's latest instance, which is closed during a restart. */
@@ -73,6 +85,7 @@ public final class Fleet implements AutoCloseable {
   }
 
   /** Opens a new instance, with a new history, on the cache of the slot's closed instance. */
+  @Override
   public void connectClient(int slot) {
     String name = getClientName(slot);
     DriverClient client = driver.connect(name, cacheBytes);

@@ -1,7 +1,7 @@
 package dev.tidemark.benchmark.torture;
 
 import dev.tidemark.benchmark.command.FileTrees;
-import dev.tidemark.benchmark.load.Fleet;
+import dev.tidemark.benchmark.load.FaultableClients;
 import dev.tidemark.benchmark.torture.Nemesis.Fault;
 import dev.tidemark.benchmark.torture.ProxyNetwork.Direction;
 import java.nio.file.Files;
@@ -15,18 +15,19 @@ import java.util.stream.Stream;
 final class ClientFaults {
   private final ProxiedCluster cluster;
   private final ProxyNetwork network;
-  private final Fleet fleet;
+  private final FaultableClients clients;
   private final Path cacheDirectory;
 
-  private ClientFaults(ProxiedCluster cluster, Fleet fleet, Path cacheDirectory) {
+  private ClientFaults(ProxiedCluster cluster, FaultableClients clients, Path cacheDirectory) {
     this.cluster = cluster;
-    this.fleet = fleet;
+    this.clients = clients;
     this.cacheDirectory = cacheDirectory;
     network = cluster.getNetwork();
   }
 
-  static List<Fault> createGroup(ProxiedCluster cluster, Fleet fleet, Path cacheDirectory) {
-    ClientFaults faults = new ClientFaults(cluster, fleet, cacheDirectory);
+  static List<Fault> createGroup(
+      ProxiedCluster cluster, FaultableClients clients, Path cacheDirectory) {
+    ClientFaults faults = new ClientFaults(cluster, clients, cacheDirectory);
     return List.of(
         new Fault("disconnect-clients", faults::disconnectSome),
         new Fault("lose-acknowledgments", faults::loseAcknowledgments),
@@ -46,7 +47,7 @@ final class ClientFaults {
       long startNanos = System.nanoTime();
       choices.sleepMillis(3500, 7000);
       long endNanos = System.nanoTime();
-      slots.forEach(slot -> fleet.getClient(slot).recordDisconnection(startNanos, endNanos));
+      slots.forEach(slot -> clients.recordDisconnection(slot, startNanos, endNanos));
     }
   }
 
@@ -89,9 +90,9 @@ final class ClientFaults {
     List<Integer> slots = pickSlots(choices);
     choices.log().accept("clients " + slots);
     for (int slot : slots) {
-      fleet.getClient(slot).close();
-      Path cache = cacheDirectory.resolve(fleet.getClientName(slot));
-      Path copy = cacheDirectory.resolve(fleet.getClientName(slot) + ".copy");
+      clients.closeClient(slot);
+      Path cache = cacheDirectory.resolve(clients.getClientName(slot));
+      Path copy = cacheDirectory.resolve(clients.getClientName(slot) + ".copy");
       if (choices.random().nextInt(3) == 0 && Files.exists(copy)) {
         FileTrees.copy(copy, cache);
       } else {
@@ -99,11 +100,11 @@ final class ClientFaults {
       }
     }
     choices.sleepMillis(0, 2000);
-    slots.forEach(fleet::connectClient);
+    slots.forEach(clients::connectClient);
   }
 
   private List<Integer> pickSlots(Choices choices) {
-    List<Integer> slots = choices.shuffle(IntStream.range(0, fleet.getSize()).boxed().toList());
+    List<Integer> slots = choices.shuffle(IntStream.range(0, clients.getSize()).boxed().toList());
     return slots.subList(0, choices.random().nextInt(Math.ceilDiv(slots.size(), 2)) + 1);
   }
 
@@ -112,7 +113,7 @@ final class ClientFaults {
     for (int slot : slots) {
       for (int server : cluster.getServerIndexes()) {
         directions.add(
-            new Direction(fleet.getClientName(slot), ProxiedCluster.getServerName(server)));
+            new Direction(clients.getClientName(slot), ProxiedCluster.getServerName(server)));
       }
     }
     return directions;

@@ -7,14 +7,14 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 
 /** Repeats the steps around a load that need a reachable cluster. */
-final class Retries {
+public final class Retries {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final Duration DELAY = Duration.ofMillis(100);
 
   private Retries() {}
 
   /** Returns the first result of {@code step}; after two minutes it rethrows the last failure. */
-  static <T> T repeatWhileUnavailable(Supplier<T> step) {
+  public static <T> T repeatWhileUnavailable(Supplier<T> step) {
     long startNanos = System.nanoTime();
     while (true) {
       try {

@@ -44,7 +44,12 @@ import picocli.CommandLine.Spec;
     name = "torture",
     description = "Run checked load on a local cluster while processes, links and disks fail.",
     sortOptions = false,
-    subcommands = {RecordCommand.class, ReadBackCommand.class, CheckCommand.class})
+    subcommands = {
+      CatalogTortureCommand.class,
+      RecordCommand.class,
+      ReadBackCommand.class,
+      CheckCommand.class
+    })
 // Picocli sets the fields.
 @SuppressWarnings("NullAway.Init")
 public final class TortureCommand implements Callable<Integer> {

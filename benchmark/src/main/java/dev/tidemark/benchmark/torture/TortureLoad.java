@@ -12,6 +12,7 @@ import dev.tidemark.benchmark.workload.Dataset;
 import dev.tidemark.benchmark.workload.VandelWorkload;
 import dev.tidemark.benchmark.workload.Workload;
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.client.TidemarkClientBuilder;
 import dev.tidemark.testkit.checker.HistoryRecorder;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -80,26 +81,25 @@ final class TortureLoad {
   static Driver createDriver(Function<String, String> serversByClient, Path cacheDirectory) {
     Driver driver =
         new TidemarkDriver(
-            name -> {
-              var builder =
-                  TidemarkClient.builder()
-                      .servers(serversByClient.apply(name))
-                      .discoverServers(false)
-                      .cacheCheckpointInterval(Duration.ofSeconds(2))
-                      .cacheAuditInterval(Duration.ofSeconds(1));
-              boolean shortTimeouts =
-                  !name.matches("(loader|read-back).*") && name.matches(".*[02468]");
-              return shortTimeouts
-                  ? builder
-                      .unavailableTimeout(SHORT_TIMEOUT)
-                      .commitTimeout(SHORT_TIMEOUT)
-                      .retryTimeout(SHORT_TIMEOUT)
-                  : builder;
-            },
-            cacheDirectory,
-            List::of);
+            name -> createBuilder(name, serversByClient.apply(name)), cacheDirectory, List::of);
     return (name, cacheBytes) ->
         Retries.repeatWhileUnavailable(() -> driver.connect(name, cacheBytes));
+  }
+
+  static TidemarkClientBuilder createBuilder(String name, String servers) {
+    var builder =
+        TidemarkClient.builder()
+            .servers(servers)
+            .discoverServers(false)
+            .cacheCheckpointInterval(Duration.ofSeconds(2))
+            .cacheAuditInterval(Duration.ofSeconds(1));
+    boolean shortTimeouts = !name.matches("(loader|read-back).*") && name.matches(".*[02468]");
+    return shortTimeouts
+        ? builder
+            .unavailableTimeout(SHORT_TIMEOUT)
+            .commitTimeout(SHORT_TIMEOUT)
+            .retryTimeout(SHORT_TIMEOUT)
+        : builder;
   }
 
   Dataset populate(Driver driver, HistoryRecorder recorder, Consumer<String> log) {

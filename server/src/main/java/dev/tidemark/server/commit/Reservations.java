@@ -1,6 +1,6 @@
 package dev.tidemark.server.commit;
-import dev.tidemark.protocol.ErrorCode;
 
+import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message.Done;
 import dev.tidemark.protocol.Message.PrimaryReply;
 import dev.tidemark.protocol.Message.Refused;
@@ -31,8 +31,10 @@ import org.jspecify.annotations.Nullable;
 final class Reservations {
   private static final int MAX_OVERTAKES = 4;
 
-/** A queue behind this many expiries is refused, since it may consist of clients that are gone. */
-private static final int MAX_AWAITED_EXPIRIES = 2;
+  /**
+   * A queue behind this many expiries is refused, since it may consist of clients that are gone.
+   */
+  private static final int MAX_AWAITED_EXPIRIES = 2;
 
   private final class Reservation {
     final long id;
@@ -47,7 +49,7 @@ private static final int MAX_AWAITED_EXPIRIES = 2;
 
     @Nullable Consumer<PrimaryReply> reply;
     int overtakeCount;
-int awaitedExpiryCount;
+    int awaitedExpiryCount;
 
     Reservation(Reserve request, Consumer<PrimaryReply> reply) {
       this.id = request.reservationId();
@@ -64,16 +66,24 @@ int awaitedExpiryCount;
       scheduler.schedule(
           timeoutNanos,
           () -> {
-            if (isPending()) { expire(); } }); }
+            if (isPending()) {
+              expire();
+            }
+          });
+    }
 
-private void expire() {
-for (Reservation waiter : waiters) {
-if (waiter.isPending() && ++waiter.awaitedExpiryCount >= MAX_AWAITED_EXPIRIES) {
-reservations.remove(waiter.id);
-waiter.answer(new Refused(ErrorCode.OVERLOADED, "The reservation waited for " + MAX_AWAITED_EXPIRIES + " others that expired"));
-} }
-release(id);
-}
+    private void expire() {
+      for (Reservation waiter : waiters) {
+        if (waiter.isPending() && ++waiter.awaitedExpiryCount >= MAX_AWAITED_EXPIRIES) {
+          reservations.remove(waiter.id);
+          waiter.answer(
+              new Refused(
+                  ErrorCode.OVERLOADED,
+                  "The reservation waited for " + MAX_AWAITED_EXPIRIES + " others that expired"));
+        }
+      }
+      release(id);
+    }
 
     void answer(PrimaryReply answer) {
       if (reply != null) {
