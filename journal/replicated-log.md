@@ -1,5 +1,66 @@
 # The replicated log
 
+## The choice
+
+The log is the only write-ahead log, so its latency is in every commit and every lease renewal. The
+floor is a round trip and an fsync, about 0.4 ms here. The first server ran on Apache Ratis 3.3.1,
+because it is complete and well kept. We then built MicroRaft with our own files and transport behind
+the same interface and contract test, and measured both.
+
+`ReplicatedLogBenchmark` runs three JVMs on 12 cores and one virtual disk. The leader proposes commits
+of 6 KB at Poisson times, coalesced into entries of at most 252 KB with four in flight. Latency runs
+from the intended start to the leader's apply. The machine and its disk were shared with builds and
+other measurements, which is the likely cause of the bad third pair. Three alternating runs at commit
+`69da92a`; p50 / p99 in ms.
+
+| | MicroRaft | Ratis |
+|---|---|---|
+| 1 outstanding | 0.44 / 0.74, 0.66 / 1.2, 0.39 / 0.60 | 1.8 / 3.5, 2.2 / 3.6, 2.4 / 4.9 |
+| 1,200/s | 0.60 / 1.1, 0.72 / 1.6, 0.70 / 72 | 2.5 / 5.7, 3.4 / 21, 3.4 / 23 |
+| 12,000/s | 0.92 / 4.3, 0.59 / 1.0, 2.2 / 19 | 3.8 / 29, 3.4 / 28, 48 / 210 |
+| Peak, commits/s | 53,000, 79,000, 41,000 | 17,000, 38,000, 9,300 |
+| To a follower's apply at 1,200/s, p50 | 0.66 to 0.80 | 4.8 to 6.5 |
+| Cores at 1,200/s, leader / follower | 0.36 to 0.41 / 0.24 to 0.30 | 0.9 to 1.2 / 0.45 to 1.0 |
+| Cores at 12,000/s, leader / follower | 0.9 to 1.2 / 0.5 to 0.7 | 1.3 to 1.8 / 0.7 to 1.2 |
+
+The follower row matters as much as the leader's: two thirds of the clients commit through a standby,
+which answers only after its own apply. MicroRaft is the log. Ratis wins for nobody, so it moved to
+`experiments/ratis-log` without ever getting the rejoin rule. It last ran at commit `fc07ae3`.
+
+## Apache Ratis
+
+### What a correct log needed
+
+- Ratis syncs file contents but no directory. `DataApi.flush` runs before each acknowledgment, so the
+  directory was synced there when its modification time had changed, and around each vote.
+- Followers learn the commit index from the next entry or heartbeat, or from an extra log entry. A
+  subclass of the appender sent a heartbeat at once.
+- `RaftServer.submitClientRequestAsync` passes each request to another thread and waits for it.
+  Calling the division avoids that.
+- The contract test found a stall: a follower that stops after our copy is durable, but before Ratis
+  has purged its old entries, never catches up. The start had to repeat that purge.
+- Remote exceptions arrive as Java serialization, which a serial filter rejected.
+
+### Attempts to make it fast
+
+One run each, in the same hour and on the same shared machine, so differences below twofold mean
+little. Leader p50 / p99 in ms.
+
+| Variant | 1 outstanding | 1,200/s | Cores | 12,000/s | Peak/s |
+|---|---|---|---|---|---|
+| gRPC, as above | 2.5 / 5.9 | 3.9 / 8.9 | 1.5 | 6.1 / 125 | 21,000 |
+| gRPC, `appender.wait-time.min` 0 instead of 1 ms | 1.1 / 2.3 | 1.6 / 21 | 1.6 | 56 / 443 | 17,000 |
+| gRPC, log on tmpfs | 1.8 / 2.5 | 2.3 / 3.7 | 0.76 | 2.9 / 12 | 18,000 |
+| Blocking sockets (`SocketRpc`) | 0.87 / 1.8 | 1.9 / 8.0 | 0.82 | 31 / 1,054 | 17,000 |
+| Blocking sockets, log on tmpfs | 0.96 / 1.9 | 0.96 / 13 | 0.79 | 9.2 / 226 | 13,000 |
+
+- Reused segments and keeping object bytes out of its log were not built. The tmpfs rows stand in for
+  the first, since no change to the files can beat a free fsync. The second was not measured.
+- The socket transport had an unfair advantage: it announced no commit index and had no TLS.
+- Even with no gRPC and no disk, Ratis was slower than MicroRaft with real fsync, at twice the CPU.
+- Wrong guess: we expected the fsync of growing segments to dominate. At low load the appender's 1 ms
+  pause and gRPC cost more. Removing the pause halved the median there and made 12,000/s worse.
+
 ## MicroRaft with our own files and transport
 
 ### What reading the library showed

@@ -14,21 +14,6 @@
       <groupId>dev.tidemark</groupId>
       <artifactId>tidemark-protocol</artifactId>
     </dependency>
-    <dependency>
-      <groupId>org.apache.ratis</groupId>
-      <artifactId>ratis-server</artifactId>
-      <version>3.3.1</version>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.ratis</groupId>
-      <artifactId>ratis-grpc</artifactId>
-      <version>3.3.1</version>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.ratis</groupId>
-      <artifactId>ratis-metrics-default</artifactId>
-      <version>3.3.0</version>
-    </dependency>
     <!-- Pinned: the driver uses public implementation classes. Reread them before an upgrade. -->
     <dependency>
       <groupId>io.microraft</groupId>

@@ -30,7 +30,6 @@ final class TestCluster {
         .setting("network.event_loops", "1")
         .setting("storage.min_free_space", "16MiB")
         .setting("storage.checkpoint_interval", "200ms")
-        .setting("replication.engine", "microraft")
         .setting("replication.retained_size", "256KiB");
   }
 

@@ -32,8 +32,6 @@ public final class Commands {
           "false",
           "showShortLogName",
           "true",
-          "log.org.apache.ratis",
-          "warn",
           "log.io.microraft",
           "error");
 

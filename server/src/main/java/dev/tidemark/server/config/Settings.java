@@ -79,8 +79,6 @@ public final class Settings {
           Setting.createDuration(
               "commit.reservation_timeout", CORE.reservationTimeout(), "1ms", "1m"));
 
-  public static final Setting<LogEngine> LOG_ENGINE =
-      register(Setting.createChoice("replication.engine", LogEngine.RATIS));
   public static final Setting<Duration> ELECTION_TIMEOUT =
       register(
           Setting.createDuration(

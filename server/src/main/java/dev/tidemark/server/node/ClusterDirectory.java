@@ -161,12 +161,11 @@ public record ClusterDirectory(Path path) {
     }
     ServerConfig validated =
         new ServerConfig(getConfigFile(member.id()), ConfigFile.create(values, members), settings);
-    // The engines are written out, so that a later version's defaults do not affect this cluster.
+    // The engine is written out, so that a later version's default does not affect this cluster.
     values.put(
         Settings.STORAGE_ENGINE.name(),
         Setting.formatChoice(validated.get(Settings.STORAGE_ENGINE)));
-    values.put(
-        Settings.LOG_ENGINE.name(), Setting.formatChoice(validated.get(Settings.LOG_ENGINE)));
+
     settings.forEach((name, value) -> values.put(name.strip(), value.strip()));
     return ConfigFile.create(values, members);
   }

@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  * One server's files, locked while this object is open.
  *
  * <pre>
- * identity.toml   format version, database, member and engines
+ * identity.toml   format version, database, member and storage engine
  * bootstrap       exists from init until a founding member's first start
  * log/            the replicated log
  * state/          objects/, changes/ and checkpoint; a store copy replaces it as a whole
@@ -170,7 +170,7 @@ public final class DataDirectory implements AutoCloseable {
     identity.put(Settings.MEMBER_ID.name(), config.get(Settings.MEMBER_ID).toString());
     identity.put(
         Settings.STORAGE_ENGINE.name(), Setting.formatChoice(config.get(Settings.STORAGE_ENGINE)));
-    identity.put(Settings.LOG_ENGINE.name(), Setting.formatChoice(config.get(Settings.LOG_ENGINE)));
+
     return identity;
   }
 }

@@ -7,6 +7,7 @@ import dev.tidemark.protocol.transport.ConnectionHandler;
 import dev.tidemark.protocol.transport.NettyTransport;
 import dev.tidemark.protocol.transport.Role;
 import dev.tidemark.replication.ReplicatedLog;
+import dev.tidemark.replication.microraft.MicroRaftLog;
 import dev.tidemark.server.DiskSpace;
 import dev.tidemark.server.ServerCore;
 import dev.tidemark.server.command.CommandException;
@@ -80,13 +81,9 @@ public final class TidemarkServer implements AutoCloseable {
       Resources replicaSlot = resources.add(new Resources());
       ReplicatedLog log =
           resources.add(
-              config
-                  .get(Settings.LOG_ENGINE)
-                  .openLog(
-                      config.createLogSettings(
-                          directory.getLogDirectory(),
-                          directory.isBootstrapPending(),
-                          credentials)));
+              new MicroRaftLog(
+                  config.createLogSettings(
+                      directory.getLogDirectory(), directory.isBootstrapPending(), credentials)));
       node =
           new NodeResources(
               config,
