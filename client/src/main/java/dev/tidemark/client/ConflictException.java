@@ -23,7 +23,7 @@ public final class ConflictException extends TidemarkException {
     return oids.clone();
   }
 
-  /** Returns, for each of {@link #getOids}, the TID of the commit that last changed it. */
+  /** Returns, for each of {@link #getOids}, the TID of the latest known commit that changed it. */
   public long[] getCurrentTids() {
     return currentTids.clone();
   }

@@ -1,5 +1,6 @@
 package dev.tidemark.client.core;
 
+import dev.tidemark.client.ConflictException;
 import dev.tidemark.client.UnavailableException;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.ErrorCode;
@@ -49,6 +50,11 @@ final class CommitOperation extends Operation<Long> implements Link.ReplyHandler
     }
     if (grant != null && grant.link() != link) {
       fail(new UnavailableException("The vote was lost with its connection; nothing was saved"));
+      return;
+    }
+    ConflictException conflict = grant == null ? request.findKnownConflict(session) : null;
+    if (conflict != null) {
+      fail(conflict);
       return;
     }
     CommitId commitId = grant == null ? session.createCommitId() : grant.commitId();

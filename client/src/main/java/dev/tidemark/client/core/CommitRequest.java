@@ -5,8 +5,11 @@ import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Message.Conflict;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Write;
+import it.unimi.dsi.fastutil.longs.Long2LongSortedMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a transaction asks the primary to validate and save.
@@ -23,6 +26,44 @@ record CommitRequest(
     String label,
     long reservationId,
     boolean cacheAdmission) {
+
+  /** A smaller vote costs about as much to send as to check. */
+  private static final int MIN_PRECHECKED_BYTES = 8 << 10;
+
+  /**
+   * Returns the conflict that the invalidations since the snapshot already prove, or null. It saves
+   * the upload of a large vote that would lose. A vote with a reservation is always sent, because
+   * it releases the reservation.
+   */
+  @Nullable ConflictException findKnownConflict(Session session) {
+    if (reservationId != 0 || session.watermark.getTid() == point.tid() || !isLarge()) {
+      return null;
+    }
+    LongOpenHashSet writtenOids = new LongOpenHashSet(writes.size());
+    for (Write write : writes) {
+      // An explicit read TID, which is below CREATE, may name a version after the snapshot.
+      if (write.readTid() >= Write.CREATE) {
+        writtenOids.add(write.oid());
+      }
+    }
+    Long2LongSortedMap changes =
+        session.watermark.recent.findChanges(point.tid(), writtenOids::contains);
+    if (changes.isEmpty()) {
+      return null;
+    }
+    session.counters.conflicts.increment();
+    return new ConflictException(
+        point.tid(), changes.keySet().toLongArray(), changes.values().toLongArray());
+  }
+
+  private boolean isLarge() {
+    long sizeBytes = 0;
+    for (int index = 0; index < writes.size() && sizeBytes < MIN_PRECHECKED_BYTES; index++) {
+      byte[] envelope = writes.get(index).envelope();
+      sizeBytes += Long.BYTES + (envelope == null ? 0 : envelope.length);
+    }
+    return sizeBytes >= MIN_PRECHECKED_BYTES;
+  }
 
   Vote toVote(CommitId commitId, boolean finish) {
     commitIdObserver.accept(commitId);

@@ -27,6 +27,7 @@ final class Watermark {
   /** Each application of a summary scans the cache index, so parts are merged up to this size. */
   private static final int MAX_MERGED_SUMMARY_BYTES = 4 << 20;
 
+  final RecentInvalidations recent = new RecentInvalidations();
   private final ObjectCache cache;
   private final SessionObserver observer;
   private final Counters counters;
@@ -83,6 +84,7 @@ final class Watermark {
     }
     epochId = applier.lastEpochId;
     tid = batch.lastTid();
+    recent.add(batch);
     counters.invalidatedOids.add(applier.oidCount);
     observer.onInvalidations(batch);
   }
@@ -119,6 +121,7 @@ final class Watermark {
     }
     generation.end(transactionFailure);
     cache.clear();
+    recent.clear();
     moveTo(position);
     generation = new Generation(generation.getNumber() + 1);
     observer.onReset(generation.getNumber(), tid);

@@ -131,6 +131,26 @@ class CommitTest extends ScriptedSession {
   }
 
   @Test
+  void largeVoteIsNotUploadedIfAnInvalidationProvesItsConflict() {
+    byte[] large = Envelope.encode(new byte[100_000], new long[0]);
+    invalidate(15, Y);
+    WritableSnapshot outdated = begin();
+    outdated.write(X, WritableSnapshot.AS_READ, large);
+    WritableSnapshot unaffected = begin();
+    unaffected.write(Y, WritableSnapshot.AS_READ, large);
+    unaffected.write(X, 30, large);
+    invalidate(20, X);
+    invalidate(30, X, 3);
+
+    assertThat(getFailure(outdated.commit()))
+        .isInstanceOf(ConflictException.class)
+        .hasMessageContaining("object 1 changed at TID 30; nothing");
+    server.expectNothing();
+    var _ = unaffected.commit();
+    server.expect(Vote.class);
+  }
+
+  @Test
   void staleCacheEntryFailsOneCommitRaisesTheAlarmAndIsDiscarded() {
     cacheVersion(X, 5);
     WritableSnapshot transaction = begin();
