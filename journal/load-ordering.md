@@ -67,3 +67,22 @@ restored server from the original.
   protocol violation and drops the connection; the outcome query then decides.
 - **A single configured address is not expanded** to the member list, and neither is one that the
   server does not list as its own. Both usually mean a proxy or a deliberate choice.
+
+## Do the client's tests notice a missing rule?
+
+Each rule was removed once, by a temporary edit, and the scripted tests were run. Every removal was
+caught.
+
+| Removed | Failing tests | For example |
+|---|---|---|
+| I3: noted invalidations close a late reply | 3 | `replyAfterItsInvalidationServesOnlyTheOldSnapshot` |
+| I4: ranges close before the watermark moves | 1 | `watermarkIsPublishedOnlyAfterEveryRangeOfTheBatchIsClosed` |
+| I5: the gap check | 1 | `omittedInvalidationStopsServingAndVerifiesAgain` |
+| I5: messages of an earlier connection are discarded | 1 | `replyFromAnEarlierConnectionIsDiscardedAndTheLoadIsRepeated` |
+| I6: a reply may not be ahead of the watermark | 1 | `acknowledgmentThatOvertakesItsInvalidationIsNotBelieved` |
+| I6: own writes are closed by later invalidations | 1 | `ownWriteOverwrittenBeforeItsAcknowledgmentIsCachedAsClosed` |
+| The lease expires | 3 | `pausedClientRefusesHitsBeforeAnyTimerHasRun` |
+| The lease runs from the ping's send time | 1 | `bufferedPongDoesNotReviveAPausedClient` |
+| A disconnection ends the lease | 4 | `disconnectedClientRefusesHitsBeginsAndCommits` |
+| The clamp before a handshake | 1 | `rangeAboveTheWatermarkIsNotTrustedInTheNextServersHistory` |
+| The epoch follows the watermark | 1 | `handshakePresentsTheEpochOfTheWatermark` |
