@@ -177,7 +177,7 @@ final class LogStructuredCache implements ObjectCache {
 
   @Override
   public void invalidate(long oid, long tid) {
-    index.getTable().invalidate(oid, tid);
+    index.invalidate(oid, tid);
   }
 
   @Override

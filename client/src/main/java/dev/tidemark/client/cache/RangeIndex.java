@@ -58,6 +58,11 @@ final class RangeIndex {
     table.put(entry);
   }
 
+  void invalidate(long oid, long tid) {
+    highestTid = Math.max(highestTid, tid - 1);
+    table.invalidate(oid, tid);
+  }
+
   void ensureCapacity(long entryCount) {
     if (entryCount <= entryCapacity) {
       return;
@@ -111,7 +116,7 @@ final class RangeIndex {
 
   private RangeTable allocateTable(long entryCount) {
     entryCapacity = (int) Math.min(Math.max(entryCount, MIN_ENTRY_CAPACITY), maxEntryCount);
-    return new RangeTable(entryCapacity + entryCapacity / 3 + 1);
+    return new RangeTable(new SlotMemory(entryCapacity + entryCapacity / 3 + 1));
   }
 
   private void replaceTable(RangeTable replacement) {

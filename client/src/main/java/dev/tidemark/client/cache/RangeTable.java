@@ -1,8 +1,6 @@
 package dev.tidemark.client.cache;
 
 import dev.tidemark.protocol.Version;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * 16 bits for each slot, in which every open entry sets two bits at its home slot.
  */
 final class RangeTable implements AutoCloseable {
-  private static final VarHandle LONGS = ValueLayout.JAVA_LONG.varHandle();
-  private static final long SLOT_BYTES = 32;
+
+  private static final long SLOT_BYTES = SlotMemory.SLOT_BYTES;
   private static final int START_OFFSET = 8;
   private static final int END_OFFSET = 16;
   private static final int LOCATION_OFFSET = 24;
@@ -37,17 +35,14 @@ final class RangeTable implements AutoCloseable {
   /** Bounds the probe sequence of an object that changes often. */
   private static final int MAX_VERSIONS_PER_OID = 4;
 
-  private final NativeMemory memory;
-  private final MemorySegment slots;
+  private final SlotMemory slots;
   private final char[] openFilter;
   private final int slotCount;
   private int entryCount;
 
-  RangeTable(int slotCount) {
-    this.slotCount = slotCount;
-    memory = new NativeMemory((slotCount + 1L) * SLOT_BYTES);
-    // An aligned slot lies within one CPU cache line.
-    slots = memory.getSegment().asSlice(-memory.getSegment().address() & (SLOT_BYTES - 1));
+  RangeTable(SlotMemory slots) {
+    this.slots = slots;
+    slotCount = slots.getSlotCount();
     openFilter = new char[slotCount];
   }
 
@@ -62,7 +57,7 @@ final class RangeTable implements AutoCloseable {
 
   @Nullable IndexEntry find(long oid, long snapshotTid) {
     for (int slot = getHomeSlot(oid); ; slot = getNextSlot(slot)) {
-      long key = (long) LONGS.getAcquire(slots, slot * SLOT_BYTES) & KEY_MASK;
+      long key = slots.getAcquire(slot * SLOT_BYTES) & KEY_MASK;
       if (key == 0) {
         return null;
       }
@@ -79,15 +74,15 @@ final class RangeTable implements AutoCloseable {
   @Nullable IndexEntry readSlot(int slot) {
     long offset = slot * SLOT_BYTES;
     for (int attempt = 0; attempt < MAX_READ_ATTEMPTS; attempt++) {
-      long header = (long) LONGS.getAcquire(slots, offset);
+      long header = slots.getAcquire(offset);
       if ((header & KEY_MASK) == 0) {
         return null;
       }
-      long startTid = slots.get(ValueLayout.JAVA_LONG, offset + START_OFFSET);
-      long endTid = slots.get(ValueLayout.JAVA_LONG, offset + END_OFFSET);
-      long location = slots.get(ValueLayout.JAVA_LONG, offset + LOCATION_OFFSET);
+      long startTid = slots.getPlain(offset + START_OFFSET);
+      long endTid = slots.getPlain(offset + END_OFFSET);
+      long location = slots.getPlain(offset + LOCATION_OFFSET);
       VarHandle.acquireFence();
-      if ((header & SEQUENCE_UNIT) == 0 && header == (long) LONGS.getOpaque(slots, offset)) {
+      if ((header & SEQUENCE_UNIT) == 0 && header == slots.getAcquire(offset)) {
         return new IndexEntry((header & KEY_MASK) - 1, startTid, endTid, location);
       }
       Thread.onSpinWait();
@@ -207,18 +202,18 @@ final class RangeTable implements AutoCloseable {
 
   @Override
   public void close() {
-    memory.close();
+    slots.close();
   }
 
   private void writeSlot(int slot, long oid, long startTid, long endTid, long location) {
     long offset = slot * SLOT_BYTES;
-    long header = slots.get(ValueLayout.JAVA_LONG, offset);
-    LONGS.setOpaque(slots, offset, header + SEQUENCE_UNIT);
+    long header = slots.getPlain(offset);
+    slots.setRelease(offset, header + SEQUENCE_UNIT);
     VarHandle.storeStoreFence();
-    slots.set(ValueLayout.JAVA_LONG, offset + START_OFFSET, startTid);
-    slots.set(ValueLayout.JAVA_LONG, offset + END_OFFSET, endTid);
-    slots.set(ValueLayout.JAVA_LONG, offset + LOCATION_OFFSET, location);
-    LONGS.setRelease(slots, offset, ((header & ~KEY_MASK) + 2 * SEQUENCE_UNIT) | (oid + 1));
+    slots.setPlain(offset + START_OFFSET, startTid);
+    slots.setPlain(offset + END_OFFSET, endTid);
+    slots.setPlain(offset + LOCATION_OFFSET, location);
+    slots.setRelease(offset, ((header & ~KEY_MASK) + 2 * SEQUENCE_UNIT) | (oid + 1));
   }
 
   /** Returns -1 for an empty slot. */
@@ -227,7 +222,7 @@ final class RangeTable implements AutoCloseable {
   }
 
   private long getField(int slot, int fieldOffset) {
-    return slots.get(ValueLayout.JAVA_LONG, slot * SLOT_BYTES + fieldOffset);
+    return slots.getPlain(slot * SLOT_BYTES + fieldOffset);
   }
 
   private int getNextSlot(int slot) {

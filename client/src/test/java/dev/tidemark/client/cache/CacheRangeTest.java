@@ -106,6 +106,15 @@ class CacheRangeTest {
   }
 
   @Test
+  void clampUndoesWhatAHalfAppliedBatchClaimed() {
+    cache.install(createOpenVersion(1, 3, 10));
+    cache.invalidate(1, 9);
+    cache.clampTo(5);
+
+    assertThat(cache.get(1, 5).endTid()).isEqualTo(6);
+  }
+
+  @Test
   void checkpointOmitsChangesThatFollowItsPosition() {
     cache.install(createOpenVersion(1, 3, 10));
     cache.install(createOpenVersion(3, 5, 10));

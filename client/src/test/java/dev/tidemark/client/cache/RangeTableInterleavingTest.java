@@ -20,7 +20,7 @@ class RangeTableInterleavingTest {
     Lincheck.runConcurrentTest(
         INVOCATION_COUNT,
         () -> {
-          RangeTable table = new RangeTable(SLOT_COUNT);
+          RangeTable table = new RangeTable(new ObservedMemory());
           table.put(createEntry(1));
           int slot = table.findSlot(1, 2);
           Thread writer =
@@ -43,7 +43,7 @@ class RangeTableInterleavingTest {
     Lincheck.runConcurrentTest(
         INVOCATION_COUNT,
         () -> {
-          RangeTable table = new RangeTable(SLOT_COUNT);
+          RangeTable table = new RangeTable(new ObservedMemory());
           AtomicLong watermark = new AtomicLong(10);
           table.put(createEntry(1));
           table.put(new IndexEntry(1, 1, 2, 0));
@@ -65,6 +65,39 @@ class RangeTableInterleavingTest {
             throw new AssertionError("Read " + entry + " at snapshot " + snapshotTid);
           }
         });
+  }
+
+  /** Lincheck may switch threads at an access to a shared field, so each access makes one. */
+  private static final class ObservedMemory extends SlotMemory {
+    private final AtomicLong accessCount = new AtomicLong();
+
+    ObservedMemory() {
+      super(SLOT_COUNT);
+    }
+
+    @Override
+    long getPlain(long offset) {
+      accessCount.incrementAndGet();
+      return super.getPlain(offset);
+    }
+
+    @Override
+    long getAcquire(long offset) {
+      accessCount.incrementAndGet();
+      return super.getAcquire(offset);
+    }
+
+    @Override
+    void setPlain(long offset, long value) {
+      accessCount.incrementAndGet();
+      super.setPlain(offset, value);
+    }
+
+    @Override
+    void setRelease(long offset, long value) {
+      accessCount.incrementAndGet();
+      super.setRelease(offset, value);
+    }
   }
 
   private static void joinThread(Thread thread) {
