@@ -34,6 +34,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogStructuredCache implements ObjectCache {
   private static final int SAMPLE_ATTEMPTS_PER_ENTRY = 8;
+  private static final int MAX_QUEUED_CHECKPOINTS = 2;
+
+  /** A churning cache writes its size at most once in this many checkpoint calls, on average. */
+  private static final int CHECKPOINTS_PER_REWRITE = 8;
 
   private final @Nullable CacheFiles files;
   private final LogLayout layout;
@@ -46,6 +50,8 @@ final class LogStructuredCache implements ObjectCache {
   private final AtomicLong damagedRecordCount = new AtomicLong();
   private final AtomicInteger queuedCheckpointCount = new AtomicInteger();
   private final AtomicBoolean closed = new AtomicBoolean();
+  private long writeBudgetBytes;
+  private @Nullable HistoryPosition deferredPosition;
 
   /** Recovers from {@code files}, if there are any. Waits for the disk. */
   LogStructuredCache(
@@ -86,6 +92,8 @@ final class LogStructuredCache implements ObjectCache {
             background,
             states.getLast().withNewSalt(random.nextLong()));
     store = new RecordStore(mainLog, probationLog, index, sketch, background);
+    // Random, so that clients which start together do not write together.
+    writeBudgetBytes = random.nextLong(capacityBytes);
   }
 
   private static @Nullable Checkpoint readCheckpoint(
@@ -202,6 +210,7 @@ final class LogStructuredCache implements ObjectCache {
   public void clear() {
     index.clear();
     store.clear();
+    deferredPosition = null;
     if (files != null) {
       background.submit(
           () -> background.tryDiskOperation("delete its checkpoint", files::deleteCheckpoint));
@@ -230,10 +239,23 @@ final class LogStructuredCache implements ObjectCache {
 
   @Override
   public CompletableFuture<Boolean> checkpoint(HistoryPosition position) {
-    // Two, so that the last checkpoint before close() can queue behind a periodic one.
-    if (files == null || closed.get() || queuedCheckpointCount.get() >= 2) {
+    if (files == null || closed.get()) {
       return CompletableFuture.completedFuture(false);
     }
+    long totalBytes = layout.getTotalBytes();
+    writeBudgetBytes =
+        Math.min(totalBytes, writeBudgetBytes + Math.ceilDiv(totalBytes, CHECKPOINTS_PER_REWRITE));
+    if (store.getChurnedBytes() > writeBudgetBytes
+        || queuedCheckpointCount.get() >= MAX_QUEUED_CHECKPOINTS) {
+      deferredPosition = position;
+      return CompletableFuture.completedFuture(false);
+    }
+    writeBudgetBytes -= store.getChurnedBytes();
+    return queueCheckpoint(files, position);
+  }
+
+  private CompletableFuture<Boolean> queueCheckpoint(CacheFiles target, HistoryPosition position) {
+    deferredPosition = null;
     queuedCheckpointCount.incrementAndGet();
     RangeTable table = index.getTable();
     Checkpoint checkpoint =
@@ -243,7 +265,7 @@ final class LogStructuredCache implements ObjectCache {
           try {
             return background.tryDiskOperation(
                 "write its checkpoint",
-                () -> files.replaceCheckpoint(output -> checkpoint.write(output, table, sketch)));
+                () -> target.replaceCheckpoint(output -> checkpoint.write(output, table, sketch)));
           } finally {
             queuedCheckpointCount.decrementAndGet();
           }
@@ -266,6 +288,9 @@ final class LogStructuredCache implements ObjectCache {
   public void close() {
     if (closed.getAndSet(true)) {
       return;
+    }
+    if (files != null && deferredPosition != null) {
+      var _ = queueCheckpoint(files, deferredPosition);
     }
     index.clear();
     background.runPendingTasks();

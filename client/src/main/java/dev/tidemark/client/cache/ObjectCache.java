@@ -72,7 +72,8 @@ public interface ObjectCache extends AutoCloseable {
 
   /**
    * Stores the index in the background. Every invalidation up to {@code position} must have been
-   * applied. The result, completed on a background thread, tells whether it was stored.
+   * applied. The result, completed on a background thread, tells whether it was stored. The cache
+   * may defer a costly checkpoint to a later call or to {@link #close}.
    */
   CompletableFuture<Boolean> checkpoint(HistoryPosition position);
 

@@ -90,6 +90,11 @@ final class RecordLog implements AutoCloseable {
     return headAddress - tailAddress;
   }
 
+  /** Returns how much a {@link #requestFlush} would write. */
+  long getUnflushedBytes() {
+    return Math.min(headAddress - flushRequestedAddress, bufferBytes);
+  }
+
   long getTailAddress() {
     return tailAddress;
   }

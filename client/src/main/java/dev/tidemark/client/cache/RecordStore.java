@@ -53,6 +53,13 @@ final class RecordStore implements AutoCloseable {
     return mainLog.getUsedBytes() + probationLog.getUsedBytes();
   }
 
+  /** Returns what a checkpoint would write of a cache that is all in memory and evicting, or 0. */
+  long getChurnedBytes() {
+    return mainLog.isFullyBuffered() && evictionCount > 0
+        ? mainLog.getUnflushedBytes() + probationLog.getUnflushedBytes()
+        : 0;
+  }
+
   long getEvictionCount() {
     return evictionCount;
   }

@@ -99,6 +99,29 @@ class CacheEvictionTest {
   }
 
   @Test
+  void churningCacheDefersMostCheckpointsButStoresTheLastAtClose() {
+    MemoryCacheFiles files = new MemoryCacheFiles();
+    CacheLimits limits = CacheLimits.ofCapacity(64 << 10);
+    int storedCount = 0;
+    try (ObjectCache cache = openSynchronousCache(files, limits)) {
+      for (long tid = 1; tid <= 80; tid++) {
+        for (int pass = 0; pass < 3; pass++) {
+          readThrough(cache, 200 * tid, 200 * tid + 200);
+        }
+        for (long oid = 200 * tid; oid < 200 * tid + 200; oid++) {
+          cache.invalidate(oid, tid + 1);
+        }
+        storedCount += cache.checkpoint(TestVersions.createPosition(tid + 1)).join() ? 1 : 0;
+      }
+    }
+
+    assertThat(storedCount).isBetween(10, 20);
+    try (ObjectCache cache = openSynchronousCache(files, limits)) {
+      assertThat(cache.getRecoveredPosition().tid()).isEqualTo(81);
+    }
+  }
+
+  @Test
   void fullIndexKeepsTheMostUsedAbsences() {
     try (ObjectCache cache =
         ObjectCaches.openInMemory(CacheLimits.ofCapacity(CAPACITY_BYTES).withMaxEntryCount(1000))) {
