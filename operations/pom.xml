@@ -19,6 +19,10 @@
       <artifactId>tidemark-server</artifactId>
     </dependency>
     <dependency>
+      <groupId>tools.jackson.dataformat</groupId>
+      <artifactId>jackson-dataformat-cbor</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.tidemark</groupId>
       <artifactId>tidemark-testkit</artifactId>
       <scope>test</scope>

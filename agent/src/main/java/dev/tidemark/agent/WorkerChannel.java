@@ -19,8 +19,7 @@ final class WorkerChannel {
     UNAVAILABLE,
     SNAPSHOT_TOO_OLD,
     OUTCOME_UNKNOWN,
-    ERROR,
-    NEW_COMMIT_ID
+    ERROR
   }
 
   private static final int COMMIT_ID_BYTES = 24;

@@ -47,7 +47,6 @@ final class WorkerSession implements AutoCloseable {
   private @Nullable Transaction voted;
   private boolean votedWithWrites;
   private volatile CommitId commitId = new CommitId(0, 0, 0);
-  private volatile boolean finishing;
 
   WorkerSession(TidemarkClient client, RecentChanges recentChanges, WorkerChannel channel) {
     this.client = client;
@@ -181,7 +180,7 @@ final class WorkerSession implements AutoCloseable {
     try {
       snapshot.checkGeneration(transaction.getCacheGeneration());
       request.addTo(transaction);
-      transaction.observeCommitIds(this::onCommitId).vote();
+      transaction.observeCommitIds(id -> commitId = id).vote();
     } catch (RuntimeException e) {
       transaction.close();
       throw e;
@@ -191,23 +190,10 @@ final class WorkerSession implements AutoCloseable {
     return createReply(Status.OK, commitId);
   }
 
-  /** A finish whose vote was lost votes again; the worker must hold the new ID before it leaves. */
-  private void onCommitId(CommitId newCommitId) {
-    commitId = newCommitId;
-    if (finishing) {
-      try {
-        channel.send(createReply(Status.NEW_COMMIT_ID, newCommitId));
-      } catch (IOException _) {
-        // The worker has gone, and asks for no outcome.
-      }
-    }
-  }
-
   private ByteBuffer finish() {
     if (voted == null) {
       throw new IllegalStateException("FINISH needs a successful VOTE");
     }
-    finishing = true;
     try {
       long tid = voted.finish();
       if (votedWithWrites) {
@@ -215,7 +201,6 @@ final class WorkerSession implements AutoCloseable {
       }
       return createReply(tid);
     } finally {
-      finishing = false;
       abort();
     }
   }

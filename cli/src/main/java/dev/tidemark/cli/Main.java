@@ -5,7 +5,13 @@ import dev.tidemark.benchmark.command.DemoCommand;
 import dev.tidemark.benchmark.torture.TortureCommand;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.UnavailableException;
+import dev.tidemark.operations.backup.BackupCommand;
+import dev.tidemark.operations.backup.RestoreCommand;
+import dev.tidemark.operations.inspect.InspectCommand;
+import dev.tidemark.operations.inspect.VerifyCommand;
 import dev.tidemark.operations.member.MemberCommand;
+import dev.tidemark.operations.transfer.ExportCommand;
+import dev.tidemark.operations.transfer.ImportCommand;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.Commands;
 import dev.tidemark.server.command.ExitCode;
@@ -29,6 +35,13 @@ import picocli.CommandLine.ScopeType;
       CertificateCommand.class,
       StatusCommand.class,
       MemberCommand.class,
+      InspectCommand.class,
+      VerifyCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
+      ExportCommand.class,
+      ImportCommand.class,
+      AgentCommand.class,
       BenchCommand.class,
       SimulateCommand.class,
       TortureCommand.class,

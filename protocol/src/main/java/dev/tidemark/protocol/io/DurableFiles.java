@@ -95,4 +95,13 @@ public final class DurableFiles {
   private static Path getParent(Path path) {
     return Objects.requireNonNull(path.toAbsolutePath().getParent(), "path has no parent");
   }
+
+  /** Copies {@code source} to the new file {@code target}, creating its directories. */
+  public static void copyFile(Path source, Path target) throws IOException {
+    Path parent = Objects.requireNonNull(target.toAbsolutePath().getParent());
+    createDirectories(parent);
+    Files.copy(source, target);
+    syncFile(target);
+    syncDirectory(parent);
+  }
 }

@@ -67,7 +67,9 @@ final class CommitCoordinator implements PrimaryEndpoint {
     this.horizonPolicy = new HorizonPolicy(context.settings(), lastTickNanos);
     RandomGenerator random = context.environment().random();
     proposer.proposeEpoch(
-        new UUID(random.nextLong(), random.nextLong()), whenApplied(() -> start(onReady), _ -> {}));
+        new UUID(random.nextLong(), random.nextLong()),
+        context.state().get().getRestoredTid(),
+        whenApplied(() -> start(onReady), _ -> {}));
   }
 
   long getTerm() {

@@ -2,6 +2,7 @@ package dev.tidemark.server.commit;
 
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Invariant;
+import dev.tidemark.protocol.Tids;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.protocol.transport.Scheduler;
 import dev.tidemark.replication.ReplicatedLog;
@@ -10,7 +11,6 @@ import dev.tidemark.server.state.Command;
 import dev.tidemark.server.state.Entry;
 import dev.tidemark.server.state.EntryCodec;
 import java.nio.ByteBuffer;
-import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -63,8 +63,8 @@ final class Proposer {
     this.maxInlineBytes = maxInlineBytes;
   }
 
-  void proposeEpoch(UUID epochId, Completion completion) {
-    enqueue(() -> new Command.StartEpoch(assignTid(), epochId), completion);
+  void proposeEpoch(UUID epochId, long restoredTid, Completion completion) {
+    enqueue(() -> new Command.StartEpoch(assignTid(), epochId, restoredTid), completion);
   }
 
   /** Sets the TID that commits must exceed, which is known once the epoch is applied. */
@@ -131,9 +131,7 @@ final class Proposer {
   }
 
   private long assignTid() {
-    Instant now = clock.instant();
-    long nowMicros = now.getEpochSecond() * 1_000_000 + now.getNano() / 1000;
-    lastAssignedTid = Math.max(lastAssignedTid + 1, nowMicros);
+    lastAssignedTid = Math.max(lastAssignedTid + 1, Tids.fromInstant(clock.instant()));
     return lastAssignedTid;
   }
 

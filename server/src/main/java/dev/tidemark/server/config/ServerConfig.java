@@ -144,7 +144,7 @@ public final class ServerConfig {
       Path logDirectory, boolean bootstrap, @Nullable TlsCredentials credentials) {
     return new LogSettings(
         logDirectory,
-        get(Settings.DATABASE_ID),
+        values.find(Settings.CLUSTER_ID).orElse(get(Settings.DATABASE_ID)),
         self.id(),
         members,
         Addresses.resolve(getPeerListenAddress()),

@@ -79,6 +79,8 @@ public final class Settings {
           Setting.createDuration(
               "commit.reservation_timeout", CORE.reservationTimeout(), "1ms", "1m"));
 
+  public static final Setting<UUID> CLUSTER_ID =
+      register(Setting.createUuid("replication.cluster_id"));
   public static final Setting<Duration> ELECTION_TIMEOUT =
       register(
           Setting.createDuration(

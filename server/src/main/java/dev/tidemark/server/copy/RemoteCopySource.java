@@ -3,23 +3,27 @@ package dev.tidemark.server.copy;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.command.Json;
 import java.util.UUID;
+import java.util.function.BiFunction;
 
 /** The {@link CopySource} of another server. */
-record RemoteCopySource(PeerConnections connections, Member peer) implements CopySource {
+record RemoteCopySource(BiFunction<String, byte[], byte[]> commandRunner) implements CopySource {
+  RemoteCopySource(PeerConnections connections, Member peer) {
+    this((command, body) -> connections.runCommand(peer, command, body));
+  }
 
   @Override
   public Export createExport(ExportRequest request) {
     return Json.decode(
-        connections.runCommand(peer, CREATE_EXPORT_COMMAND, Json.encode(request)), Export.class);
+        commandRunner.apply(CREATE_EXPORT_COMMAND, Json.encode(request)), Export.class);
   }
 
   @Override
   public byte[] readChunk(ChunkRequest request) {
-    return connections.runCommand(peer, READ_CHUNK_COMMAND, Json.encode(request));
+    return commandRunner.apply(READ_CHUNK_COMMAND, Json.encode(request));
   }
 
   @Override
   public void releaseExport(UUID exportId) {
-    connections.runCommand(peer, RELEASE_EXPORT_COMMAND, Json.encode(exportId));
+    var _ = commandRunner.apply(RELEASE_EXPORT_COMMAND, Json.encode(exportId));
   }
 }

@@ -1,5 +1,7 @@
 package dev.tidemark.server.node;
 
+import dev.tidemark.protocol.io.DurableFiles;
+import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.protocol.transport.Addresses;
 import dev.tidemark.protocol.transport.Role;
 import dev.tidemark.replication.Member;
@@ -50,6 +52,11 @@ public record ClusterDirectory(Path path) {
     return getServerDirectory(memberId).resolve(ServerConfig.FILE_NAME);
   }
 
+  /** Returns where a restore leaves the state from which {@link #initialize} starts the members. */
+  public StateDirectory getRestoredState() {
+    return new StateDirectory(path.resolve("restored"));
+  }
+
   public Path getAuthorityDirectory() {
     return path.resolve(CERTIFICATES).resolve("authority");
   }
@@ -91,9 +98,19 @@ public record ClusterDirectory(Path path) {
       throw new CommandException(
           ExitCode.IN_USE, path + " already holds a cluster; nothing was changed");
     }
+    StateDirectory restored = getRestoredState();
+    Map<String, String> identity = new TreeMap<>();
+    identity.put(Settings.DATABASE_ID.name(), databaseId.toString());
+    if (Files.exists(restored.path())) {
+      identity.put(
+          Settings.DATABASE_ID.name(),
+          restored.readCheckpoint(databaseId).getDatabaseId().toString());
+      // The servers of the abandoned history must not take these for members of their log.
+      identity.put(Settings.CLUSTER_ID.name(), UUID.randomUUID().toString());
+    }
     Map<ServerConfig, ConfigFile> files = new LinkedHashMap<>();
     for (Member member : members) {
-      ConfigFile file = createConfigFile(databaseId, member, members, tls, settings.apply(member));
+      ConfigFile file = createConfigFile(identity, member, members, tls, settings.apply(member));
       files.put(new ServerConfig(getConfigFile(member.id()), file, Map.of()), file);
     }
     if (!Files.exists(path)) {
@@ -108,9 +125,13 @@ public record ClusterDirectory(Path path) {
       if (tls) {
         issueServerCertificate(config.getSelf());
       }
+      if (Files.exists(restored.path())) {
+        copyRestoredState(config);
+      }
       DataDirectory.createForBootstrap(config);
       PrivateFiles.writeText(getConfigFile(config.getSelf().id()), entry.getValue().formatToml());
     }
+    FileTrees.deleteTree(restored.path());
     return List.copyOf(files.keySet());
   }
 
@@ -136,7 +157,7 @@ public record ClusterDirectory(Path path) {
             Settings.METRICS_LISTEN)
         .forEach(setting -> settings.remove(setting.name()));
     boolean tls = template.findCertificateDirectory().isPresent();
-    ConfigFile file = createConfigFile(databaseId, member, members, tls, settings);
+    ConfigFile file = createConfigFile(Map.of(), member, members, tls, settings);
     ServerConfig config = new ServerConfig(getConfigFile(member.id()), file, Map.of());
     PrivateFiles.createDirectory(getServerDirectory(member.id()));
     if (tls) {
@@ -146,14 +167,22 @@ public record ClusterDirectory(Path path) {
     PrivateFiles.writeText(getConfigFile(member.id()), file.formatToml());
   }
 
+  private void copyRestoredState(ServerConfig config) throws IOException {
+    Path source = getRestoredState().path();
+    PrivateFiles.createDirectory(config.getDataDirectory());
+    Path target = DataDirectory.getState(config.getDataDirectory()).path();
+    for (Path file : FileTrees.listFiles(source)) {
+      DurableFiles.copyFile(file, target.resolve(source.relativize(file)));
+    }
+  }
+
   private ConfigFile createConfigFile(
-      UUID databaseId,
+      Map<String, String> identity,
       Member member,
       List<Member> members,
       boolean tls,
       Map<String, String> settings) {
-    Map<String, String> values = new TreeMap<>();
-    values.put(Settings.DATABASE_ID.name(), databaseId.toString());
+    Map<String, String> values = new TreeMap<>(identity);
     values.put(Settings.MEMBER_ID.name(), Integer.toString(member.id()));
     values.put(Settings.DATA_DIRECTORY.name(), "data");
     if (tls) {

@@ -92,7 +92,11 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   public StateDirectory getState() {
-    return new StateDirectory(path.resolve("state"));
+    return getState(path);
+  }
+
+  static StateDirectory getState(Path dataDirectory) {
+    return new StateDirectory(dataDirectory.resolve("state"));
   }
 
   CopyDirectories getCopyDirectories() {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The mixin for commands that create a cluster directory. */
@@ -26,10 +27,9 @@ public final class NewClusterOptions {
   @Option(
       names = "--servers",
       paramLabel = "HOST:PORT,...",
-      defaultValue = "127.0.0.1:7400",
       description =
           "Client addresses of the 1, 3 or 5 servers. Each also uses PORT+100, for replication. Default: 127.0.0.1:7400.")
-  private String servers;
+  private @Nullable String servers;
 
   @Option(
       names = "--tls",
@@ -67,6 +67,11 @@ public final class NewClusterOptions {
     return directory.initialize(databaseId, members, tls || !(loopback || insecure), _ -> settings);
   }
 
+  /** Returns whether {@code --servers} was given. */
+  public boolean hasServers() {
+    return servers != null;
+  }
+
   /** Refuses a number of servers that a new cluster cannot have. */
   public static void checkVoterCount(int voterCount) {
     if (!VOTER_COUNTS.contains(voterCount)) {
@@ -89,7 +94,7 @@ public final class NewClusterOptions {
   private List<Member> createMembers() {
     List<Member> members = new ArrayList<>();
     try {
-      for (String address : Addresses.parseList(servers)) {
+      for (String address : Addresses.parseList(servers == null ? "127.0.0.1:7400" : servers)) {
         members.add(new Member(members.size(), address, derivePeerAddress(address), true));
       }
     } catch (IllegalArgumentException invalid) {

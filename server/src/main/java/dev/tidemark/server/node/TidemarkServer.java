@@ -10,6 +10,7 @@ import dev.tidemark.replication.ReplicatedLog;
 import dev.tidemark.replication.microraft.MicroRaftLog;
 import dev.tidemark.server.DiskSpace;
 import dev.tidemark.server.ServerCore;
+import dev.tidemark.server.admin.HistoryCommands;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
@@ -97,6 +98,7 @@ public final class TidemarkServer implements AutoCloseable {
       replicaHolder = replicaSlot.add(new ReplicaHolder(node));
       memberCommands = new MemberCommands(node, this::getCore);
       memberCommands.register();
+      HistoryCommands.register(node.adminCommands(), this::getReplica);
       new StatusCommands(node, this::getReplica).register();
       log.start(replicaHolder, replicaHolder.getPosition());
       directory.completeBootstrap();

@@ -7,8 +7,11 @@ import java.util.UUID;
 
 /** One change to the replicated state. A log entry holds several. */
 public sealed interface Command {
-  /** The first command of every term. Its TID is the lowest unused one from {@code minimumTid}. */
-  record StartEpoch(long minimumTid, UUID epochId) implements Command {}
+  /**
+   * The first command of every term. Its TID is the lowest unused one from {@code minimumTid}.
+   * {@code restoredTid} names the state on which the log builds.
+   */
+  record StartEpoch(long minimumTid, UUID epochId, long restoredTid) implements Command {}
 
   /** A commit; {@code writes} are in ascending OID order. */
   record Commit(long tid, CommitId commitId, List<Write> writes) implements Command {}

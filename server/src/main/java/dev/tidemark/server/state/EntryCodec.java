@@ -57,7 +57,8 @@ public final class EntryCodec {
   public static int getSize(Command command) {
     return 1
         + switch (command) {
-          case Command.StartEpoch _, Command.Tick _ -> 3 * Long.BYTES;
+          case Command.StartEpoch _ -> 4 * Long.BYTES;
+          case Command.Tick _ -> 3 * Long.BYTES;
           case Command.Commit commit -> Long.BYTES + COMMIT_ID_BYTES + getSize(commit.writes());
           case Command.Stage stage -> Integer.BYTES + stage.part().length;
           case Command.CommitStaged _ -> Long.BYTES + COMMIT_ID_BYTES;
@@ -78,8 +79,10 @@ public final class EntryCodec {
 
   private static void putCommand(ByteBuffer out, Command command) {
     switch (command) {
-      case Command.StartEpoch(long tid, UUID epochId) ->
-          putUuid(out.put(START_EPOCH).putLong(tid), epochId);
+      case Command.StartEpoch(long minimumTid, UUID epochId, long restoredTid) -> {
+        putUuid(out.put(START_EPOCH).putLong(minimumTid), epochId);
+        out.putLong(restoredTid);
+      }
       case Command.Commit(long tid, CommitId commitId, List<Write> writes) -> {
         putCommitId(out.put(COMMIT).putLong(tid), commitId);
         putWrites(out, writes);
@@ -99,7 +102,7 @@ public final class EntryCodec {
   private static Command getCommand(ByteBuffer in) {
     byte type = in.get();
     return switch (type) {
-      case START_EPOCH -> new Command.StartEpoch(in.getLong(), getUuid(in));
+      case START_EPOCH -> new Command.StartEpoch(in.getLong(), getUuid(in), in.getLong());
       case COMMIT -> new Command.Commit(in.getLong(), getCommitId(in), getWrites(in));
       case STAGE -> new Command.Stage(getBytes(in, in.getInt()));
       case COMMIT_STAGED -> new Command.CommitStaged(in.getLong(), getCommitId(in));

@@ -58,6 +58,8 @@ public final class ReplicatedState {
       UUID databaseId, UUID epochId, long lastCommitTid, long startTid, long nextOid) {
     ReplicatedState state = new ReplicatedState(databaseId);
     state.epochs = List.of(new Epoch(epochId, lastCommitTid, startTid, true));
+    // Above the start of a new log, so an empty member gets a store copy instead of a replay.
+    state.position = new LogPosition(1, 1000);
     state.lastCommitTid = lastCommitTid;
     state.lastTid = startTid;
     state.horizonTid = startTid;
@@ -101,6 +103,11 @@ public final class ReplicatedState {
     return horizonTid;
   }
 
+  /** Returns the TID at which this history was restored, or 0 if it began empty. */
+  public long getRestoredTid() {
+    return !epochs.isEmpty() && epochs.getFirst().restored() ? epochs.getFirst().startTid() : 0;
+  }
+
   public Timeline getTimeline() {
     return timeline;
   }
@@ -140,7 +147,6 @@ public final class ReplicatedState {
       }
       epochLastTid = epoch.previousTid();
     }
-    Epoch first = epochs.getFirst();
-    return first.restored() && cache.tid() < first.startTid() ? Verdict.RESTORED : Verdict.DIVERGED;
+    return cache.tid() < getRestoredTid() ? Verdict.RESTORED : Verdict.DIVERGED;
   }
 }

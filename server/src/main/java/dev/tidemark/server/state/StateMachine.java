@@ -116,7 +116,12 @@ public final class StateMachine {
 
   private void applyCommand(ReplicatedState next, Command command, Set<CommitId> rejectedCommits) {
     switch (command) {
-      case Command.StartEpoch(long minimumTid, UUID epochId) -> {
+      case Command.StartEpoch(long minimumTid, UUID epochId, long restoredTid) -> {
+        Invariant.check(
+            restoredTid == next.getRestoredTid(),
+            "the log builds on this server's initial state",
+            restoredTid,
+            next.getRestoredTid());
         long tid = Math.max(minimumTid, next.lastTid + 1);
         stagedParts.clear();
         next.epochs = new ArrayList<>(next.epochs);

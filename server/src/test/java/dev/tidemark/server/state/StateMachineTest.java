@@ -29,7 +29,7 @@ class StateMachineTest {
 
   @Test
   void rejectsEntriesAfterAGapInTheSequence() {
-    apply(1, 0, new Command.StartEpoch(10, FIRST_EPOCH));
+    apply(1, 0, new Command.StartEpoch(10, FIRST_EPOCH, 0));
     apply(1, 2, createCommit(12));
     assertThat(store.getLastTid()).isZero();
   }
@@ -37,7 +37,10 @@ class StateMachineTest {
   @Test
   void replayAfterACheckpointSkipsWhatIsStored() {
     apply(
-        1, 0, new Command.StartEpoch(10, FIRST_EPOCH), new Command.Fence(new CommitId(10, 1, 13)));
+        1,
+        0,
+        new Command.StartEpoch(10, FIRST_EPOCH, 0),
+        new Command.Fence(new CommitId(10, 1, 13)));
     apply(1, 1, new Command.Tick(1000, 0, 0));
     byte[] checkpoint = CheckpointCodec.encode(machine.getCheckpointableState());
     apply(1, 2, createCommit(11), createCommit(12), createCommit(13));
@@ -52,25 +55,31 @@ class StateMachineTest {
 
   @Test
   void stopsWhenTheStoreHoldsACommitThatTheLogLacks() {
-    apply(1, 0, new Command.StartEpoch(10, FIRST_EPOCH), createCommit(11));
+    apply(1, 0, new Command.StartEpoch(10, FIRST_EPOCH, 0), createCommit(11));
     machine = open(EMPTY);
-    assertThatThrownBy(() -> apply(2, 0, new Command.StartEpoch(20, FIRST_EPOCH)))
+    assertThatThrownBy(() -> apply(2, 0, new Command.StartEpoch(20, FIRST_EPOCH, 0)))
         .hasMessageContaining("prefix of the log");
   }
 
   @Test
+  void stopsWhenTheLogBuildsOnARestoredStateThatItLacks() {
+    assertThatThrownBy(() -> apply(1, 0, new Command.StartEpoch(10, FIRST_EPOCH, 5)))
+        .hasMessageContaining("initial state");
+  }
+
+  @Test
   void takesNoCheckpointInsideAStagedCommit() {
-    apply(1, 0, new Command.StartEpoch(10, FIRST_EPOCH));
+    apply(1, 0, new Command.StartEpoch(10, FIRST_EPOCH, 0));
     apply(1, 1, new Command.Stage(new byte[3]));
     assertThat(machine.getCheckpointableState().getPosition().index()).isEqualTo(1);
-    apply(2, 0, new Command.StartEpoch(20, new UUID(2, 2)));
+    apply(2, 0, new Command.StartEpoch(20, new UUID(2, 2), 0));
     assertThat(machine.getCheckpointableState().getPosition().index()).isEqualTo(3);
   }
 
   @Test
   void cacheIsValidOnlyWithinItsEpoch() {
-    apply(1, 0, new Command.StartEpoch(10, FIRST_EPOCH), createCommit(11));
-    apply(2, 0, new Command.StartEpoch(20, new UUID(2, 2)));
+    apply(1, 0, new Command.StartEpoch(10, FIRST_EPOCH, 0), createCommit(11));
+    apply(2, 0, new Command.StartEpoch(20, new UUID(2, 2), 0));
     ReplicatedState state = machine.getState();
     assertThat(state.verifyCache(new HistoryPosition(DATABASE_ID, FIRST_EPOCH, 11)))
         .isEqualTo(Verdict.RESUME);

@@ -1,0 +1,74 @@
+package dev.tidemark.operations.backup;
+
+import dev.tidemark.client.UnavailableException;
+import dev.tidemark.operations.Cluster;
+import dev.tidemark.operations.archive.Archive;
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.Tids;
+import dev.tidemark.protocol.transport.ControlException;
+import dev.tidemark.server.command.ConnectionOptions;
+import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.server.command.OutputOptions;
+import dev.tidemark.server.command.Text;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs a {@link BackupWriter}, once or continuously. */
+@Command(
+    name = "backup",
+    description =
+        "Back up a running cluster. If the directory holds a backup, add the new commits.")
+@SuppressWarnings("NullAway.Init") // Picocli sets the fields.
+public final class BackupCommand implements Callable<Integer> {
+  private static final Duration FOLLOW_INTERVAL = Duration.ofSeconds(1);
+
+  record Result(long firstTid, long lastTid, String lastTime) {}
+
+  @Mixin private ConnectionOptions connection;
+  @Mixin private OutputOptions output;
+
+  @Option(
+      names = "--output",
+      required = true,
+      paramLabel = "DIRECTORY",
+      description = "The backup.")
+  private Path directory;
+
+  @Option(names = "--follow", description = "Keep adding new commits every second, until stopped.")
+  private boolean follow;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try (Cluster cluster = new Cluster(connection, "backup");
+        Archive archive = Archive.openForWriting(directory)) {
+      BackupWriter writer = new BackupWriter(cluster, archive);
+      BackupManifest manifest = writer.update();
+      long lastTid = manifest.position().tid();
+      Result result = new Result(manifest.firstTid(), lastTid, Tids.toInstant(lastTid).toString());
+      output.printResult(
+          result, () -> "Backed up through TID %d (%s).".formatted(lastTid, result.lastTime()));
+      while (follow) {
+        Thread.sleep(FOLLOW_INTERVAL);
+        updateIfAvailable(writer);
+      }
+    }
+    return ExitCode.SUCCESS.getCode();
+  }
+
+  private static void updateIfAvailable(BackupWriter writer) throws IOException {
+    try {
+      writer.update();
+    } catch (UnavailableException | ControlException failure) {
+      if (failure instanceof ControlException refusal
+          && refusal.getCode() != ErrorCode.UNAVAILABLE) {
+        throw failure;
+      }
+      System.err.println("Waiting for the cluster: " + Text.escape(failure.toString()));
+    }
+  }
+}

@@ -1,0 +1,144 @@
+package dev.tidemark.operations.backup;
+
+import dev.tidemark.operations.Progress;
+import dev.tidemark.operations.archive.Archive;
+import dev.tidemark.operations.archive.ArchiveFile;
+import dev.tidemark.operations.archive.ArchivedObject;
+import dev.tidemark.operations.backup.BackupManifest.ArchivedCommit;
+import dev.tidemark.operations.backup.BackupManifest.Increment;
+import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.Tids;
+import dev.tidemark.protocol.Write;
+import dev.tidemark.protocol.io.DurableFiles;
+import dev.tidemark.server.command.CommandException;
+import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.server.config.StorageEngine;
+import dev.tidemark.server.node.StateDirectory;
+import dev.tidemark.server.state.ReplicatedState;
+import dev.tidemark.storage.ChangeLog;
+import dev.tidemark.storage.FileChangeLog;
+import dev.tidemark.storage.ObjectStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+
+/** Builds a server's state at one TID of a backup, as the start of a new epoch. */
+final class StateRestorer {
+  private static final int REWIND_BATCH_OBJECTS = 256;
+
+  private final Archive archive;
+  private final BackupManifest manifest;
+  private final long targetTid;
+
+  StateRestorer(Archive archive, BackupManifest manifest, long targetTid) {
+    if (manifest.baseFiles().isEmpty()) {
+      throw new CommandException(
+          ExitCode.USAGE, "The backup is incomplete; run 'tidemark backup' again to finish it");
+    }
+    if (targetTid < manifest.firstTid() || targetTid > manifest.position().tid()) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "--to: the backup covers " + formatRange(manifest.firstTid(), manifest.position().tid()));
+    }
+    this.archive = archive;
+    this.manifest = manifest;
+    this.targetTid = targetTid;
+  }
+
+  void restoreInto(StateDirectory state) throws IOException {
+    copyObjectFiles(state);
+    long lastCommitTid;
+    try (ObjectStore store = StorageEngine.SEGMENTS.openStore(state.getObjectsDirectory())) {
+      if (targetTid < store.getLastTid()) {
+        rewind(store);
+      } else {
+        replay(store);
+      }
+      store.sync();
+      lastCommitTid = store.getLastTid();
+    }
+    long startTid =
+        Math.max(
+            Tids.fromInstant(Instant.now()),
+            Math.max(lastCommitTid, manifest.position().tid()) + 1);
+    try (ChangeLog changeLog = FileChangeLog.open(state.getChangesDirectory(), startTid)) {
+      changeLog.sync();
+    }
+    state.writeCheckpoint(
+        ReplicatedState.createRestored(
+            manifest.position().databaseId(),
+            UUID.randomUUID(),
+            lastCommitTid,
+            startTid,
+            manifest.nextOid()));
+  }
+
+  private void copyObjectFiles(StateDirectory state) throws IOException {
+    Path source =
+        new StateDirectory(archive.resolve(BackupManifest.BASE_DIRECTORY)).getObjectsDirectory();
+    Progress progress = new Progress("Restoring", manifest.baseFiles().size());
+    for (ArchiveFile file : manifest.baseFiles()) {
+      Path path = archive.resolve(file.name());
+      if (path.startsWith(source)) {
+        archive.verify(file);
+        DurableFiles.copyFile(path, state.getObjectsDirectory().resolve(source.relativize(path)));
+      }
+      progress.advance(1);
+    }
+  }
+
+  private void replay(ObjectStore store) {
+    long baseTid = store.getLastTid();
+    for (Increment increment : manifest.increments()) {
+      long afterTid = Math.max(increment.afterTid(), baseTid);
+      if (afterTid >= targetTid) {
+        return;
+      }
+      if (!increment.exact() && targetTid < increment.lastTid()) {
+        throw new CommandException(
+            ExitCode.USAGE,
+            "--to: the backup has only the two ends of "
+                + formatRange(afterTid, increment.lastTid()));
+      }
+      archive.forEachRecord(
+          increment.file(), ArchivedCommit.class, commit -> applyCommit(store, commit));
+      store.setHorizon(store.getLastTid());
+    }
+  }
+
+  private void applyCommit(ObjectStore store, ArchivedCommit commit) {
+    if (commit.tid() <= store.getLastTid() || commit.tid() > targetTid) {
+      return;
+    }
+    List<Write> writes = new ArrayList<>();
+    for (ArchivedObject object : commit.objects()) {
+      byte[] data = object.data();
+      byte[] envelope = data == null ? null : Envelope.encode(data, object.references());
+      writes.add(new Write(object.oid(), Write.BLIND, envelope));
+    }
+    store.apply(commit.tid(), writes);
+  }
+
+  /** Undoes the base's later commits from its own history. The undone objects get new TIDs. */
+  private void rewind(ObjectStore store) {
+    List<Write> writes = new ArrayList<>();
+    for (long oid = 0; oid < manifest.nextOid(); oid++) {
+      if (Math.abs(store.getCurrentTid(oid)) > targetTid) {
+        writes.add(new Write(oid, Write.BLIND, store.load(oid, targetTid).envelope()));
+      }
+      boolean last = oid == manifest.nextOid() - 1;
+      if (writes.size() == REWIND_BATCH_OBJECTS || (last && !writes.isEmpty())) {
+        store.apply(store.getLastTid() + 1, writes);
+        writes = new ArrayList<>();
+      }
+    }
+  }
+
+  private static String formatRange(long firstTid, long lastTid) {
+    return "TIDs %d to %d (%s to %s)"
+        .formatted(firstTid, lastTid, Tids.toInstant(firstTid), Tids.toInstant(lastTid));
+  }
+}

@@ -1,0 +1,153 @@
+package dev.tidemark.operations.transfer;
+
+import dev.tidemark.client.Change;
+import dev.tidemark.client.ObjectVersion;
+import dev.tidemark.client.ReadTransaction;
+import dev.tidemark.client.SnapshotTooOldException;
+import dev.tidemark.operations.Cluster;
+import dev.tidemark.operations.Parallel;
+import dev.tidemark.operations.Progress;
+import dev.tidemark.operations.archive.Archive;
+import dev.tidemark.operations.archive.ArchiveFile;
+import dev.tidemark.operations.archive.ArchivedObject;
+import dev.tidemark.operations.transfer.ExportManifest.Part;
+import dev.tidemark.server.admin.HistoryCommands.Location;
+import dev.tidemark.server.command.CommandException;
+import dev.tidemark.server.command.ExitCode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.longlong.Roaring64Bitmap;
+
+/**
+ * Writes one snapshot as an export. An interrupted export resumes at a new snapshot: it loads only
+ * what has changed in the parts that it already has, so it never depends on old versions.
+ */
+final class Exporter {
+  private static final int LOAD_BATCH_OIDS = 256;
+
+  private final Cluster cluster;
+  private final Archive archive;
+  private final int concurrency;
+  private final Roaring64Bitmap changedOids = new Roaring64Bitmap();
+
+  Exporter(Cluster cluster, Archive archive, int concurrency) {
+    this.cluster = cluster;
+    this.archive = archive;
+    this.concurrency = concurrency;
+  }
+
+  ExportManifest run() throws IOException {
+    ExportManifest previous =
+        archive.hasManifest()
+            ? archive.readManifest(ExportManifest.class, ExportManifest.FORMAT)
+            : null;
+    if (previous != null && previous.isComplete()) {
+      throw new CommandException(ExitCode.IN_USE, "The directory already holds a complete export");
+    }
+    try (ReadTransaction pin = cluster.pinLatest()) {
+      long tid = pin.getSnapshotTid();
+      Location location = cluster.locate(previous == null ? null : previous.position(), tid);
+      List<Part> earlierParts = previous == null ? List.of() : previous.parts();
+      boolean reusable = collectChanges(earlierParts, tid);
+      List<Part> parts = new ArrayList<>(earlierParts);
+      ExportManifest manifest =
+          new ExportManifest(ExportManifest.FORMAT, location.position(), location.nextOid(), parts);
+      archive.writeManifest(manifest);
+      Progress progress = new Progress("Exporting", manifest.getExpectedPartCount());
+      Iterator<Part> written =
+          Parallel.map(
+                  IntStream.range(0, manifest.getExpectedPartCount()).boxed(),
+                  concurrency,
+                  index ->
+                      writePart(
+                          manifest,
+                          index,
+                          reusable && index < earlierParts.size() ? earlierParts.get(index) : null))
+              .iterator();
+      for (int index = 0; written.hasNext(); index++) {
+        recordPart(manifest, index, written.next());
+        progress.advance(1);
+      }
+      return manifest;
+    }
+  }
+
+  /** Returns whether the change log still tells what changed since {@code parts} were written. */
+  private boolean collectChanges(List<Part> parts, long tid) {
+    long oldestTid = parts.stream().mapToLong(Part::snapshotTid).min().orElse(tid);
+    try (Stream<Change> changes = cluster.getClient().changesSince(oldestTid)) {
+      changes.takeWhile(change -> change.tid() <= tid).forEach(c -> changedOids.add(c.oids()));
+      return true;
+    } catch (SnapshotTooOldException _) {
+      return false;
+    }
+  }
+
+  private void recordPart(ExportManifest manifest, int index, Part part) throws IOException {
+    Part replaced = null;
+    if (index < manifest.parts().size()) {
+      replaced = manifest.parts().set(index, part);
+    } else {
+      manifest.parts().add(part);
+    }
+    archive.writeManifest(manifest);
+    if (replaced != null && !replaced.file().name().equals(part.file().name())) {
+      Files.delete(archive.resolve(replaced.file().name()));
+    }
+  }
+
+  private Part writePart(ExportManifest manifest, int index, @Nullable Part earlier)
+      throws IOException {
+    long tid = manifest.position().tid();
+    long firstOid = (long) index * ExportManifest.OIDS_PER_PART;
+    long endOid = Math.min(firstOid + ExportManifest.OIDS_PER_PART, manifest.nextOid());
+    LongAdder objectCount = new LongAdder();
+    ArchiveFile file =
+        archive.<ArchivedObject>writeRecords(
+            "part-%06d-%d.cbor".formatted(index, tid),
+            writer -> {
+              Consumer<ArchivedObject> output = writer.andThen(_ -> objectCount.increment());
+              LongStream oids = LongStream.range(firstOid, endOid);
+              if (earlier != null) {
+                archive.forEachRecord(
+                    earlier.file(),
+                    ArchivedObject.class,
+                    object -> {
+                      if (!isChanged(object.oid())) {
+                        output.accept(object);
+                      }
+                    });
+                oids = oids.filter(this::isChanged);
+              }
+              loadObjects(tid, oids.toArray(), output);
+            });
+    return new Part(tid, objectCount.sum(), file);
+  }
+
+  private synchronized boolean isChanged(long oid) {
+    return changedOids.contains(oid);
+  }
+
+  private void loadObjects(long tid, long[] oids, Consumer<ArchivedObject> output) {
+    try (ReadTransaction scan = cluster.beginScan(tid)) {
+      for (int start = 0; start < oids.length; start += LOAD_BATCH_OIDS) {
+        long[] batch =
+            Arrays.copyOfRange(oids, start, Math.min(start + LOAD_BATCH_OIDS, oids.length));
+        scan.loadVersions(batch).stream()
+            .filter(ObjectVersion::exists)
+            .map(ArchivedObject::from)
+            .forEach(output);
+      }
+    }
+  }
+}

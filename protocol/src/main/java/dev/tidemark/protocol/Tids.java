@@ -1,0 +1,17 @@
+package dev.tidemark.protocol;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+
+/** Converts between TIDs and times. A TID is at least its commit's microseconds since 1970. */
+public final class Tids {
+  private Tids() {}
+
+  public static long fromInstant(Instant time) {
+    return ChronoUnit.MICROS.between(Instant.EPOCH, time);
+  }
+
+  public static Instant toInstant(long tid) {
+    return Instant.EPOCH.plus(tid, ChronoUnit.MICROS);
+  }
+}

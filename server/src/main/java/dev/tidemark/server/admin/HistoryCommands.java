@@ -1,0 +1,82 @@
+package dev.tidemark.server.admin;
+
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.HistoryPosition;
+import dev.tidemark.protocol.Message.Verdict;
+import dev.tidemark.protocol.transport.ControlClient;
+import dev.tidemark.protocol.transport.ControlException;
+import dev.tidemark.protocol.transport.Role;
+import dev.tidemark.server.ServerCore;
+import dev.tidemark.server.command.Json;
+import dev.tidemark.server.node.AdminCommands;
+import dev.tidemark.server.node.Replica;
+import dev.tidemark.server.state.ReplicatedState;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the commands with which backups and exports follow one history, and verifies ranges. */
+public final class HistoryCommands {
+  private static final String LOCATE = "history.locate";
+
+  /**
+   * Asks for the position of {@code tid}.
+   *
+   * @param earlier a position that must belong to the same history, or null
+   */
+  record Request(@Nullable HistoryPosition earlier, long tid) {}
+
+  /** The position of a TID, and the answering server's horizon and next OID. */
+  public record Location(HistoryPosition position, long horizonTid, long nextOid) {}
+
+  private HistoryCommands() {}
+
+  public static void register(AdminCommands commands, Supplier<Replica> replica) {
+    commands.register(
+        LOCATE,
+        Role.READ,
+        body -> Json.encode(answer(replica.get().getCore(), Json.decode(body, Request.class))));
+    commands.register(
+        RangeVerifier.COMMAND,
+        Role.ADMIN,
+        body -> {
+          RangeVerifier.Request request = Json.decode(body, RangeVerifier.Request.class);
+          Replica current = replica.get();
+          awaitTid(current.getCore(), request.snapshotTid());
+          return Json.encode(RangeVerifier.verify(current, request));
+        });
+  }
+
+  /**
+   * Locates {@code tid} on {@code server}.
+   *
+   * @throws ControlException with {@code INVALID_REQUEST} if {@code earlier} is of another history
+   */
+  public static Location locate(ControlClient server, @Nullable HistoryPosition earlier, long tid) {
+    return Json.decode(
+        server.runCommand(LOCATE, Json.encode(new Request(earlier, tid))), Location.class);
+  }
+
+  private static Location answer(ServerCore core, Request request) throws InterruptedException {
+    ReplicatedState state = awaitTid(core, request.tid());
+    HistoryPosition earlier = request.earlier();
+    if (earlier != null && state.verifyCache(earlier) != Verdict.RESUME) {
+      throw new ControlException(
+          ErrorCode.INVALID_REQUEST,
+          "The directory holds another database, or a history that a restore has abandoned");
+    }
+    return new Location(
+        state.getHistoryPosition(request.tid()), state.getHorizonTid(), state.getNextOid());
+  }
+
+  /** The caller learned {@code tid} from a server that may be a moment ahead of this one. */
+  private static ReplicatedState awaitTid(ServerCore core, long tid) throws InterruptedException {
+    for (int attempt = 0; attempt < 200; attempt++) {
+      ReplicatedState state = core.getState();
+      if (state.getLastTid() >= tid) {
+        return state;
+      }
+      Thread.sleep(10);
+    }
+    throw new ControlException(ErrorCode.UNAVAILABLE, "This server has not applied TID " + tid);
+  }
+}
