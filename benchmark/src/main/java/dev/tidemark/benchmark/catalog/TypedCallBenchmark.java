@@ -15,7 +15,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -100,14 +103,9 @@ public final class TypedCallBenchmark {
         new ScanPosition(after.snapshotTid(), references.getFirst().oid(), after.endOidExclusive());
     measureCold(
         "getAll, uncached" + size, objectCount, cold -> cold.read(tx -> tx.getAll(references)));
-    measureCold(
-        "scan" + size,
-        objectCount,
-        cold -> {
-          try (ObjectScan<Document> scan = cold.openScan(plan, Document.class)) {
-            return Stream.generate(scan::readBatch).takeWhile(batch -> !batch.isEmpty()).count();
-          }
-        });
+    measureCold("scan" + size, objectCount, cold -> countScannedBatches(cold, plan));
+    IntStream.of(0, 1, 4)
+        .forEach(scanCount -> measureMissesDuringScans(references, plan, scanCount));
     measureCold(
         "changesSince" + size,
         objectCount,
@@ -117,6 +115,43 @@ public final class TypedCallBenchmark {
             return Stream.generate(feed::readBatch).takeWhile(batch -> !batch.isEmpty()).count();
           }
         });
+  }
+
+  /** Prints the latency of single uncached reads while the same client runs scans. */
+  private void measureMissesDuringScans(
+      List<Ref<Document>> references, ScanPosition plan, int scanCount) {
+    AtomicBoolean stopped = new AtomicBoolean();
+    try (TidemarkClient client = server.createClientBuilder().connect();
+        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      ObjectDatabase cold = ObjectDatabase.open(client, Document.class);
+      for (int index = 0; index < scanCount; index++) {
+        executor.execute(
+            () -> {
+              while (!stopped.get()) {
+                countScannedBatches(cold, plan);
+              }
+            });
+      }
+      long[] nanos =
+          references.stream()
+              .limit(1000)
+              .mapToLong(reference -> timeRound(() -> cold.read(tx -> tx.get(reference))))
+              .sorted()
+              .toArray();
+      stopped.set(true);
+      System.out.printf(
+          Locale.ROOT,
+          "get, uncached, during %d scans: p50 %,d ns, p99 %,d ns%n",
+          scanCount,
+          nanos[500],
+          nanos[990]);
+    }
+  }
+
+  private static long countScannedBatches(ObjectDatabase database, ScanPosition plan) {
+    try (ObjectScan<Document> scan = database.openScan(plan, Document.class)) {
+      return Stream.generate(scan::readBatch).takeWhile(batch -> !batch.isEmpty()).count();
+    }
   }
 
   private void measureSortedSet(int entryCount) {
