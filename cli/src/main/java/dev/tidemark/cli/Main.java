@@ -2,6 +2,7 @@ package dev.tidemark.cli;
 
 import dev.tidemark.benchmark.command.BenchCommand;
 import dev.tidemark.benchmark.command.DemoCommand;
+import dev.tidemark.benchmark.driver.DriverClient;
 import dev.tidemark.benchmark.torture.TortureCommand;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.UnavailableException;
@@ -70,6 +71,10 @@ public final class Main {
 
   /** Gives the client's exceptions, which the server module does not know, their exit codes. */
   private static Exception translateFailure(Exception failure) {
+    if (failure instanceof DriverClient.NotSavedException
+        && failure.getCause() instanceof Exception cause) {
+      return translateFailure(cause);
+    }
     if (failure instanceof TidemarkException) {
       ExitCode code =
           failure instanceof UnavailableException ? ExitCode.UNAVAILABLE : ExitCode.FAILURE;

@@ -12,6 +12,7 @@ import dev.tidemark.benchmark.workload.Dataset;
 import dev.tidemark.benchmark.workload.VandelWorkload;
 import dev.tidemark.benchmark.workload.Workload;
 import dev.tidemark.protocol.Units;
+import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.server.command.Commands;
 import dev.tidemark.server.command.Json;
 import dev.tidemark.testkit.checker.CheckResult;
@@ -174,7 +175,7 @@ public final class Benchmark {
   public BenchmarkReport run(Driver driver, Path recordDirectory, Consumer<String> log)
       throws IOException, InterruptedException {
     Path partDirectory = recordDirectory.resolve("part-" + partIndex);
-    FileTrees.delete(partDirectory);
+    FileTrees.deleteTree(partDirectory);
     Dataset dataset;
     List<Measurement> measurements;
     try (HistoryRecorder recorder = new HistoryRecorder(partDirectory, false)) {

@@ -1,5 +1,6 @@
 package dev.tidemark.benchmark.command;
 
+import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.testkit.LocalCluster;
 import dev.tidemark.testkit.LocalClusterBuilder;
 import java.io.IOException;
@@ -61,7 +62,7 @@ public final class WorkDirectory implements AutoCloseable {
       cluster.close();
     }
     if (temporary) {
-      FileTrees.delete(path);
+      FileTrees.deleteTree(path);
     }
   }
 }

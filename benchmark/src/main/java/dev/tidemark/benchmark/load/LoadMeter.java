@@ -27,7 +27,7 @@ import org.HdrHistogram.Recorder;
 final class LoadMeter {
   private static final int SIGNIFICANT_DIGITS = 3;
   private static final int MAX_CAUSE_CHARS = 160;
-  private static final int MAX_CAUSES = 50;
+  private static final int MAX_CAUSES = 500;
 
   private final Driver driver;
   private final LoadTarget target;
@@ -87,7 +87,9 @@ final class LoadMeter {
     String cause = message.replaceAll("-?\\d+", "N").replaceAll("dev\\.tidemark\\.[a-z.]+", "");
     cause = cause.substring(0, Math.min(cause.length(), MAX_CAUSE_CHARS));
     boolean listed = failures.size() < MAX_CAUSES || failures.containsKey(cause);
-    failures.merge(listed ? cause : "other causes", 1L, Long::sum);
+    String prefix =
+        cause.startsWith(Measurement.UNEXPECTED_FAILURE) ? Measurement.UNEXPECTED_FAILURE : "";
+    failures.merge(listed ? cause : prefix + "other causes", 1L, Long::sum);
   }
 
   /** Describes the time since the previous call. */

@@ -107,7 +107,7 @@ public final class RecordingClient implements AutoCloseable {
     return new Completion(tid, execution.attemptCount);
   }
 
-  /** Asks for every unknown outcome. One that stays unknown for a minute violates P7. */
+  /** Asks for every unknown outcome. A minute without any answer violates P7. */
   void resolveOutcomes() {
     long deadlineNanos = System.nanoTime() + RESOLUTION_TIMEOUT.toNanos();
     for (UnknownOutcome unknown = unknownOutcomes.poll();
@@ -119,6 +119,7 @@ public final class RecordingClient implements AutoCloseable {
             tid.isPresent()
                 ? new HistoryEvent.Saved(unknown.writeId, tid.getAsLong(), System.nanoTime())
                 : new HistoryEvent.NotSaved(unknown.writeId));
+        deadlineNanos = System.nanoTime() + RESOLUTION_TIMEOUT.toNanos();
       } catch (RuntimeException e) {
         if (System.nanoTime() - deadlineNanos > 0) {
           recordAnomaly(Violation.Kind.UNRESOLVED_OUTCOME, e.toString());

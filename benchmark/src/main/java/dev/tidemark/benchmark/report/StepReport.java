@@ -32,6 +32,8 @@ public record StepReport(
     List<Limit> limits,
     boolean withinLimits) {
 
+  private static final int MAX_PRINTED_CAUSES = 4;
+
   public record Distribution(
       long count, double mean, double p50, double p99, double p999, double max) {
     static Distribution of(Histogram histogram, double divisor) {
@@ -114,7 +116,15 @@ public record StepReport(
         out.format(", server-%d %.2f", index, serverCores.get(index));
       }
       out.format("%n");
-      failures.forEach((cause, count) -> out.format("  %,d failed: %s%n", count, cause));
+      if (!failures.isEmpty()) {
+        out.format(
+            "  %,d failed; the most frequent causes:%n",
+            failures.values().stream().mapToLong(Long::longValue).sum());
+      }
+      failures.entrySet().stream()
+          .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+          .limit(MAX_PRINTED_CAUSES)
+          .forEach(each -> out.format("    %,d: %s%n", each.getValue(), each.getKey()));
     }
     return text.toString();
   }

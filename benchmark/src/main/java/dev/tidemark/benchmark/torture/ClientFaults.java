@@ -1,6 +1,5 @@
 package dev.tidemark.benchmark.torture;
 
-import dev.tidemark.benchmark.command.FileTrees;
 import dev.tidemark.benchmark.load.FaultableClients;
 import dev.tidemark.benchmark.torture.Nemesis.Fault;
 import dev.tidemark.benchmark.torture.ProxyNetwork.Direction;
@@ -94,9 +93,9 @@ final class ClientFaults {
       Path cache = cacheDirectory.resolve(clients.getClientName(slot));
       Path copy = cacheDirectory.resolve(clients.getClientName(slot) + ".copy");
       if (choices.random().nextInt(3) == 0 && Files.exists(copy)) {
-        FileTrees.copy(copy, cache);
+        Directories.copyTree(copy, cache);
       } else {
-        FileTrees.copy(cache, copy);
+        Directories.copyTree(cache, copy);
       }
     }
     choices.sleepMillis(0, 2000);

@@ -1,7 +1,6 @@
 package dev.tidemark.benchmark.torture;
 
 import dev.tidemark.benchmark.command.ClusterOptions;
-import dev.tidemark.benchmark.command.FileTrees;
 import dev.tidemark.benchmark.command.WorkDirectory;
 import dev.tidemark.benchmark.torture.ProxyNetwork.Direction;
 import dev.tidemark.protocol.transport.Addresses;
@@ -134,7 +133,7 @@ public final class ProxiedCluster implements AutoCloseable {
     servers.pauseServer(index);
     try {
       LockSupport.parkNanos(PAUSE_DELAY.toNanos());
-      FileTrees.copy(servers.getDataDirectory(index), work.resolve("saved-disk-" + index));
+      Directories.copyTree(servers.getDataDirectory(index), work.resolve("saved-disk-" + index));
     } finally {
       servers.resumeServer(index);
     }
@@ -142,7 +141,7 @@ public final class ProxiedCluster implements AutoCloseable {
 
   /** Gives a killed server the disk that {@link #saveDisk} copied. */
   void restoreDisk(int index) {
-    FileTrees.copy(work.resolve("saved-disk-" + index), servers.getDataDirectory(index));
+    Directories.copyTree(work.resolve("saved-disk-" + index), servers.getDataDirectory(index));
   }
 
   /** Deletes what a reboot clears: the marker by which a server recognizes its own disk. */

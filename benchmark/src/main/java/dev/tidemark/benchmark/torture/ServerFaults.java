@@ -1,7 +1,7 @@
 package dev.tidemark.benchmark.torture;
 
-import dev.tidemark.benchmark.command.FileTrees;
 import dev.tidemark.benchmark.torture.Nemesis.Fault;
+import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.testkit.LocalCluster;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -66,7 +66,7 @@ public final class ServerFaults {
     killAndRestart(victims, choices);
   }
 
-  private void stopOne(Choices choices) {
+  private void stopOne(Choices choices) throws InterruptedException {
     int victim = cluster.pickServers(choices).getFirst();
     cluster.requireAllRunning();
     choices.log().accept("SIGTERM to server " + victim);
@@ -125,7 +125,7 @@ public final class ServerFaults {
     boolean wipe = choices.random().nextInt(3) == 0;
     choices.log().accept((wipe ? "wiping" : "rolling back") + " the disk of server " + victim);
     if (wipe) {
-      FileTrees.delete(servers.getDataDirectory(victim));
+      FileTrees.deleteTree(servers.getDataDirectory(victim));
     } else {
       cluster.restoreDisk(victim);
     }
@@ -145,9 +145,11 @@ public final class ServerFaults {
     }
   }
 
-  private void restoreCluster(Choices choices) {
+  /** Restarts what is down, then lets commits accumulate for the next fault to endanger. */
+  private void restoreCluster(Choices choices) throws InterruptedException {
     servers.start();
     choices.log().accept("all servers serve");
+    choices.sleepMillis(0, 4000);
   }
 
   private int getMinoritySize() {

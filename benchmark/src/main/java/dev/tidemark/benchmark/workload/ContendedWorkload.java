@@ -59,8 +59,12 @@ public final class ContendedWorkload implements Workload {
       case REINDEX ->
           TransactionPlan.createWrite(
               none, sampleOids(random.nextInt(20, 200), random), noSizes, none, 100);
-      case HOT_UPDATE ->
-          TransactionPlan.createWrite(none, new long[] {dataset.getHotNodeOid()}, noSizes, none, 1);
+      case HOT_UPDATE -> {
+        // This type's rate ignores the scale, and a backlog on one object would crowd out the rest.
+        long[] oids =
+            random.nextInt(4) == 0 ? new long[] {dataset.getHotNodeOid()} : sampleOids(1, random);
+        yield TransactionPlan.createWrite(none, oids, noSizes, none, 1);
+      }
     };
   }
 

@@ -6,6 +6,7 @@ import dev.tidemark.benchmark.load.Population;
 import dev.tidemark.benchmark.report.BenchmarkReport;
 import dev.tidemark.benchmark.workload.Payloads;
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.server.command.Commands;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.Json;
@@ -45,7 +46,7 @@ final class BenchCommandTest {
     assertThat(getRenderCount(report)).isPositive().isEqualTo(renderCount);
     assertThat(report.check().savedCount()).isGreaterThan(10);
 
-    FileTrees.delete(record.resolve("part-1"));
+    FileTrees.deleteTree(record.resolve("part-1"));
     assertThat(execute("check", record.toString())).isEqualTo(ExitCode.USAGE);
   }
 
