@@ -53,6 +53,7 @@ final class Maintenance implements AutoCloseable {
     Compactor compactor = new Compactor(store, () -> stopping);
     try {
       while (!stopping) {
+        store.segments.getSpareFiles().deleteExpiredFile(store.settings.spareLifetime());
         boolean deleted = checkpointer.deleteObsoleteSegment();
         boolean compacted = compactor.compactSegment();
         if (store.index.getUnsavedUpdateCount() > MAX_UNSAVED_UPDATES) {

@@ -18,11 +18,13 @@ final class NativeFile implements AutoCloseable {
   private static final CFunction PREADV2 = CFunction.findFunction("preadv2", false);
   private static final CFunction PWRITE = CFunction.findFunction("pwrite", false);
   private static final CFunction FDATASYNC = CFunction.findFunction("fdatasync", true);
+  private static final CFunction FTRUNCATE = CFunction.findFunction("ftruncate", true);
   private static final CFunction FADVISE = CFunction.findFunction("posix_fadvise", true);
   private static final CFunction SYNC_FILE_RANGE = CFunction.findFunction("sync_file_range", true);
 
   private static final int O_RDONLY_CLOEXEC = 0x80000;
-  private static final int O_RDWR_CREAT_EXCL = 0xc2;
+  private static final int O_RDWR = 0x2;
+  private static final int O_CREAT_EXCL = 0xc0;
   private static final int FILE_MODE = 0666;
   private static final int POSIX_FADV_RANDOM = 1;
   private static final int RWF_NOWAIT = 8;
@@ -48,7 +50,15 @@ final class NativeFile implements AutoCloseable {
   }
 
   static NativeFile createFile(Path path) {
-    return new NativeFile(path, O_RDONLY_CLOEXEC | O_RDWR_CREAT_EXCL);
+    return new NativeFile(path, O_RDONLY_CLOEXEC | O_RDWR | O_CREAT_EXCL);
+  }
+
+  static NativeFile openForWriting(Path path) {
+    return new NativeFile(path, O_RDONLY_CLOEXEC | O_RDWR);
+  }
+
+  void truncateFile(long sizeBytes) {
+    FTRUNCATE.checkResult(FTRUNCATE.call(descriptor, sizeBytes), path);
   }
 
   void disableReadahead() {

@@ -37,6 +37,8 @@ final class Segment {
   /** Guarded by the store's checkpoint lock. */
   private long syncedBytes;
 
+  private boolean trimmed;
+
   private final Path path;
   private final @Nullable SegmentWriter writer;
   private final long streamPosition;
@@ -57,6 +59,7 @@ final class Segment {
     liveBytes = state.liveBytes();
     supersededTid = state.supersededTid();
     sealed = writer == null;
+    trimmed = sealed;
     unreferenced = sealed && liveBytes == 0;
   }
 
@@ -85,7 +88,7 @@ final class Segment {
   private synchronized NativeFile openFile() {
     NativeFile openFile = file;
     if (openFile == null) {
-      openFile = writer == null ? NativeFile.openFile(path) : NativeFile.createFile(path);
+      openFile = writer == null ? NativeFile.openFile(path) : writer.createFile(path);
       openFile.disableReadahead();
       file = openFile;
     }
@@ -134,6 +137,11 @@ final class Segment {
 
   /** Makes the first {@code byteCount} bytes durable. The writer has already written them. */
   void syncBytes(long byteCount) {
+    if (sealed && !trimmed) {
+      // A reused file may be longer than its new content.
+      getFile().truncateFile(sizeBytes);
+      trimmed = true;
+    }
     if (byteCount > syncedBytes) {
       getFile().syncData();
       syncedBytes = byteCount;

@@ -198,7 +198,9 @@ public final class SegmentObjectStore implements ObjectStore {
 
   @Override
   public long getSizeBytes() {
-    return store.segments.getSizeBytes() + store.indexFiles.getSizeBytes();
+    return store.segments.getSizeBytes()
+        + store.segments.getSpareFiles().getSizeBytes()
+        + store.indexFiles.getSizeBytes();
   }
 
   @Override

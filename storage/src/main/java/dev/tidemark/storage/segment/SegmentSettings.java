@@ -1,6 +1,7 @@
 package dev.tidemark.storage.segment;
 
 import dev.tidemark.protocol.Invariant;
+import java.time.Duration;
 
 /**
  * The tuning of a {@link SegmentObjectStore}.
@@ -10,11 +11,16 @@ import dev.tidemark.protocol.Invariant;
  * @param minSegmentBytes the segment size of a small database
  * @param bufferBytes the size of each writer's ring buffer; a multiple of the memory page size
  * @param chunkBytes the unit of file writes and write-back
+ * @param spareLifetime how long the file of a deleted segment is kept for reuse
  */
 public record SegmentSettings(
-    double garbageRatio, long minSegmentBytes, int bufferBytes, int chunkBytes) {
+    double garbageRatio,
+    long minSegmentBytes,
+    int bufferBytes,
+    int chunkBytes,
+    Duration spareLifetime) {
   public static final SegmentSettings DEFAULT =
-      new SegmentSettings(0.4, 32 << 20, 32 << 20, 512 << 10);
+      new SegmentSettings(0.4, 32 << 20, 32 << 20, 512 << 10, Duration.ofSeconds(10));
 
   public SegmentSettings {
     if (!(garbageRatio >= 0.05 && garbageRatio <= 10)) {
@@ -22,9 +28,5 @@ public record SegmentSettings(
           "garbageRatio is " + garbageRatio + "; it must be between 0.05 and 10");
     }
     Invariant.check(bufferBytes >= 2 * chunkBytes, "the buffer holds two chunks");
-  }
-
-  public SegmentSettings withGarbageRatio(double ratio) {
-    return new SegmentSettings(ratio, minSegmentBytes, bufferBytes, chunkBytes);
   }
 }

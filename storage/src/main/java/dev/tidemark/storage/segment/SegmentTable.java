@@ -1,7 +1,6 @@
 package dev.tidemark.storage.segment;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Map;
@@ -19,6 +18,7 @@ final class SegmentTable {
   private final Path directory;
   private final long minSegmentBytes;
   private final Map<Integer, Segment> segments = new ConcurrentHashMap<>();
+  private final SpareFiles spareFiles = new SpareFiles();
   private int lastId;
 
   SegmentTable(Path directory, long minSegmentBytes, Manifest manifest) {
@@ -41,6 +41,10 @@ final class SegmentTable {
 
   Collection<Segment> getSegments() {
     return segments.values();
+  }
+
+  SpareFiles getSpareFiles() {
+    return spareFiles;
   }
 
   long getSizeBytes() {
@@ -69,6 +73,6 @@ final class SegmentTable {
   void deleteSegment(Segment segment) throws IOException {
     segments.remove(segment.id);
     segment.closeFile();
-    Files.deleteIfExists(segment.getPath());
+    spareFiles.addFile(segment.getPath());
   }
 }

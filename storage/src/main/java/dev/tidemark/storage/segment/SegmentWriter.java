@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
+import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -96,6 +97,10 @@ final class SegmentWriter implements AutoCloseable {
         wakeThreads();
       }
     }
+  }
+
+  NativeFile createFile(Path path) {
+    return table.getSpareFiles().takeFile(path);
   }
 
   long getWrittenPosition() {

@@ -43,7 +43,7 @@ final class VersionReader {
         }
         continue;
       }
-      Version version = walkChain(oid, address, tid <= snapshotTid, snapshotTid, blocking);
+      Version version = walkChain(oid, address, tid, snapshotTid, blocking);
       if (version != null || !blocking) {
         return version;
       }
@@ -68,7 +68,7 @@ final class VersionReader {
 
   /** Returns null if a record on the way is unreadable. */
   private @Nullable Version walkChain(
-      long oid, long address, boolean expectCurrent, long snapshotTid, boolean blocking) {
+      long oid, long address, long currentTid, long snapshotTid, boolean blocking) {
     long endTid = Version.OPEN;
     for (int readCount = 0; address != RecordAddress.NONE; readCount++) {
       if (!blocking && readCount > MAX_RESIDENT_READS) {
@@ -76,10 +76,11 @@ final class VersionReader {
       }
       RecordHeader header;
       try (Arena arena = Arena.ofConfined()) {
-        boolean whole = expectCurrent && readCount == 0;
+        boolean whole = currentTid <= snapshotTid && readCount == 0;
         MemorySegment bytes = readRecord(address, whole, blocking, arena);
         header = parseHeader(bytes, oid, endTid);
-        if (header == null) {
+        // After a lost write, a reused file could hold an intact older record at the same offset.
+        if (header == null || (readCount == 0 && header.tid() < currentTid)) {
           return null;
         }
         if (header.tid() <= snapshotTid) {

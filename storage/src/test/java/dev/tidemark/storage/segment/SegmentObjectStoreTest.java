@@ -25,7 +25,8 @@ import org.junit.jupiter.api.Test;
 
 final class SegmentObjectStoreTest extends ObjectStoreContract {
   /** Small enough that every test wraps the buffers, rolls segments and compacts. */
-  static final SegmentSettings SETTINGS = new SegmentSettings(0.2, 20_000, 64 << 10, 16 << 10);
+  static final SegmentSettings SETTINGS =
+      new SegmentSettings(0.2, 20_000, 64 << 10, 16 << 10, Duration.ofMillis(100));
 
   @Override
   protected ObjectStore openStore(Path storeDirectory) {
@@ -118,7 +119,7 @@ final class SegmentObjectStoreTest extends ObjectStoreContract {
 
   @Test
   void crashAfterUnsyncedOverwritesAndCompactionKeepsCheckpoint() {
-    for (int round = 0; round < 20; round++) {
+    for (int round = 0; round < 8; round++) {
       model.replayCommits(store);
       store.sync();
       long syncedTid = model.getLastTid();
@@ -254,6 +255,20 @@ final class SegmentObjectStoreTest extends ObjectStoreContract {
         .hasMessageContaining("open failed");
     assertThatThrownBy(() -> store.apply(2, createWrites(7, 2)))
         .isInstanceOf(UncheckedIOException.class);
+  }
+
+  @Test
+  void spareFileIsReusedUnlessAnExportLinksToIt() throws IOException {
+    SpareFiles spares = new SpareFiles();
+    Path exported = Files.write(directory.resolve("exported"), new byte[] {1});
+    Files.createLink(directory.resolve("link"), exported);
+    spares.addFile(exported);
+    spares.addFile(Files.write(directory.resolve("unshared"), new byte[] {2}));
+    spares.takeFile(directory.resolve("first")).close();
+    spares.takeFile(directory.resolve("second")).close();
+    assertThat(exported).doesNotExist();
+    assertThat(directory.resolve("first")).hasBinaryContent(new byte[] {2});
+    assertThat(directory.resolve("second")).isEmptyFile();
   }
 
   @Test

@@ -1,0 +1,61 @@
+package dev.tidemark.storage.segment;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
+
+/**
+ * The files of deleted segments, kept briefly for new segments to overwrite. That reuses their
+ * blocks and page cache, which saves the kernel from freeing, discarding and allocating both. One
+ * thread adds and expires files; the writers take them.
+ */
+final class SpareFiles {
+  private static final int MAX_FILE_COUNT = 32;
+
+  private record Spare(Path path, long sizeBytes, long addedNanos) {}
+
+  private final Deque<Spare> spares = new ConcurrentLinkedDeque<>();
+
+  /** Keeps or deletes a closed file. One that an export still links to must never change. */
+  void addFile(Path path) throws IOException {
+    if (spares.size() < MAX_FILE_COUNT
+        && Files.exists(path)
+        && Files.getAttribute(path, "unix:nlink").equals(1)) {
+      spares.add(new Spare(path, Files.size(path), System.nanoTime()));
+    } else {
+      Files.deleteIfExists(path);
+    }
+  }
+
+  /** Opens a new file at {@code path} for writing. It may have arbitrary content. */
+  NativeFile takeFile(Path path) {
+    Spare spare = spares.pollFirst();
+    if (spare == null) {
+      return NativeFile.createFile(path);
+    }
+    try {
+      Files.move(spare.path(), path, StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return NativeFile.openForWriting(path);
+  }
+
+  void deleteExpiredFile(Duration lifetime) throws IOException {
+    Spare oldest = spares.peekFirst();
+    if (oldest != null
+        && System.nanoTime() - oldest.addedNanos() > lifetime.toNanos()
+        && spares.remove(oldest)) {
+      Files.deleteIfExists(oldest.path());
+    }
+  }
+
+  long getSizeBytes() {
+    return spares.stream().mapToLong(Spare::sizeBytes).sum();
+  }
+}
