@@ -30,6 +30,12 @@
       <groupId>dev.tidemark</groupId>
       <artifactId>tidemark-objects</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <version>1.5.1</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <profiles>

@@ -12,7 +12,6 @@ import dev.tidemark.server.node.NewClusterOptions;
 import dev.tidemark.testkit.LocalCluster;
 import dev.tidemark.testkit.LocalClusterBuilder;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -90,9 +89,7 @@ final class ClusterCommand {
     @Override
     public Integer call() throws IOException {
       LocalClusterBuilder builder = createBuilder();
-      if (!Files.exists(directory)) {
-        PrivateFiles.createDirectory(directory);
-      }
+      PrivateFiles.createDirectoryIfMissing(directory);
       // Two simultaneous starts would otherwise both launch a server and overwrite its pid file.
       try (DirectoryLock _ = DirectoryLock.acquire(directory);
           LocalCluster cluster = builder.create()) {

@@ -28,6 +28,17 @@ public final class FreePorts {
     throw new IllegalStateException("No free port from " + FIRST_PORT + " to " + END_PORT);
   }
 
+  /** Returns the first of {@code count} consecutive free ports. */
+  public static synchronized int findRange(int count) {
+    int firstPort = findPort();
+    for (int lastPort = firstPort; lastPort - firstPort + 1 < count; ) {
+      int port = findPort();
+      firstPort = port == lastPort + 1 ? firstPort : port;
+      lastPort = port;
+    }
+    return firstPort;
+  }
+
   public static String findAddress() {
     return formatAddress(findPort());
   }

@@ -10,7 +10,10 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Instant;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509ExtendedKeyManager;
 import javax.net.ssl.X509ExtendedTrustManager;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +105,22 @@ public final class TlsCredentials {
           buildContext(SslContextBuilder.forServer(getKeyManager()).clientAuth(ClientAuth.REQUIRE));
     }
     return serverContext;
+  }
+
+  /** Returns a context for the JDK's own servers and clients. */
+  public SSLContext createJdkContext() {
+    try {
+      SSLContext context = SSLContext.getInstance(PROTOCOL);
+      context.init(
+          new KeyManager[] {getKeyManager()},
+          new TrustManager[] {getTrustManager(Role.READ)},
+          null);
+      // A resumed session skips the trust manager, and so would outlast its authority.
+      context.getServerSessionContext().setSessionTimeout(1);
+      return context;
+    } catch (GeneralSecurityException failure) {
+      throw new IllegalStateException(PROTOCOL + " is not available", failure);
+    }
   }
 
   private SslContext buildContext(SslContextBuilder builder) {

@@ -3,6 +3,7 @@ package dev.tidemark.protocol.transport;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Goodbye;
+import dev.tidemark.protocol.Units;
 import dev.tidemark.protocol.tls.CertificateRoles;
 import dev.tidemark.protocol.wire.FrameReader;
 import dev.tidemark.protocol.wire.FrameWriter;
@@ -20,8 +21,10 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import java.security.cert.CertificateException;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -40,6 +43,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   /** Frames are handed to the channel in buffers of about this size, which the allocator pools. */
   private static final int MAX_BUFFERED_BYTES = 48 << 10;
+
+  private static final long STALL_CHECK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final AtomicLong NEXT_REFUSAL_LOG_NANOS = new AtomicLong(System.nanoTime());
 
   private final Channel channel;
   private final Scheduler scheduler;
@@ -312,25 +319,30 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
   }
 
-  /** Keeps a sender that stops in the middle of a large message from holding its memory. */
   private void scheduleStallCheck() {
-    if (stallCheckScheduled || !reader.isReassembling()) {
+    if (!stallCheckScheduled && reader.isReassembling()) {
+      stallCheckScheduled = true;
+      scheduleStallCheck(reader.getChunkCount(), 0);
+    }
+  }
+
+  /** Keeps a sender that stops in the middle of a large message from holding its memory. */
+  private void scheduleStallCheck(long chunkCount, long stalledNanos) {
+    if (stalledNanos >= stallTimeoutNanos || (stalledNanos > 0 && reader.isMemoryScarce())) {
+      closeWithGoodbye(
+          ErrorCode.UNAVAILABLE,
+          "No chunk of a partly received message within "
+              + Units.formatDuration(Duration.ofNanos(stalledNanos)));
       return;
     }
-    stallCheckScheduled = true;
-    long chunkCount = reader.getChunkCount();
     scheduler.schedule(
-        stallTimeoutNanos,
+        STALL_CHECK_NANOS,
         () -> {
-          stallCheckScheduled = false;
-          if (reading && reader.isReassembling() && reader.getChunkCount() == chunkCount) {
-            closeWithGoodbye(
-                ErrorCode.UNAVAILABLE,
-                "No chunk of a partly received message within "
-                    + TimeUnit.NANOSECONDS.toMillis(stallTimeoutNanos)
-                    + " ms");
-          } else {
-            scheduleStallCheck();
+          stallCheckScheduled = reader.isReassembling();
+          if (stallCheckScheduled) {
+            boolean stalled = reading && reader.getChunkCount() == chunkCount;
+            scheduleStallCheck(
+                reader.getChunkCount(), stalled ? stalledNanos + STALL_CHECK_NANOS : 0);
           }
         });
   }
@@ -347,15 +359,32 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   private void reportClosed() {
-    String reason = Objects.requireNonNullElse(closeReason, "Closed by the remote end");
+    String reason =
+        Objects.requireNonNullElse(
+            closeReason,
+            preambleReceived
+                ? "Closed by the remote end"
+                : "Closed by the remote end before its preamble; it may require TLS or be at its connection limit");
     closeReason = reason;
     releaseInput();
     reader.discard();
     writer.discard();
     if (handler != null) {
       handler.onClosed(reason);
-    } else {
-      LOGGER.debug("Refused the connection from {}: {}", remoteAddress, reason);
+    } else if (reason.startsWith(NettyTransport.TLS_FAILURE_PREFIX)) {
+      logRefusal(reason);
+    }
+  }
+
+  /** Logs at most one line in ten seconds, because anyone can cause a refusal. */
+  private void logRefusal(String reason) {
+    long dueNanos = NEXT_REFUSAL_LOG_NANOS.get();
+    long nowNanos = System.nanoTime();
+    if (nowNanos - dueNanos >= 0
+        && NEXT_REFUSAL_LOG_NANOS.compareAndSet(
+            dueNanos, nowNanos + TimeUnit.SECONDS.toNanos(10))) {
+      LOGGER.warn(
+          "Refused a connection from {}: {}", remoteAddress, reason.replaceAll("\\p{C}", "?"));
     }
   }
 }

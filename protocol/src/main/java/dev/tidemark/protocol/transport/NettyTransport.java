@@ -31,6 +31,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -139,7 +140,8 @@ public final class NettyTransport implements Connector, AutoCloseable {
             channel,
             scheduler,
             address,
-            new FrameReader(Frames.MAX_FRAME_BYTES_TO_CLIENT, budget),
+            // Replies need no shared budget: the requests of this end bound them.
+            new FrameReader(Frames.MAX_FRAME_BYTES_TO_CLIENT, new ReassemblyBudget(Long.MAX_VALUE)),
             _ -> handler,
             stallTimeoutNanos);
     connection.createHandler();
@@ -156,14 +158,19 @@ public final class NettyTransport implements Connector, AutoCloseable {
    * @throws UncheckedIOException if the address cannot be bound
    */
   public Listener listen(String address, Function<Connection, ConnectionHandler> acceptor) {
-    return listen(address, null, acceptor);
+    return listen(address, null, Integer.MAX_VALUE, acceptor);
   }
 
-  /** Like {@link #listen(String, Function)}, with mutual TLS unless {@code credentials} is null. */
+  /**
+   * Like {@link #listen(String, Function)}, with mutual TLS unless {@code credentials} is null.
+   * Connections beyond {@code maxConnections} are closed at once.
+   */
   public Listener listen(
       String address,
       @Nullable TlsCredentials credentials,
+      int maxConnections,
       Function<Connection, ConnectionHandler> acceptor) {
+    Semaphore permits = new Semaphore(maxConnections);
     ChannelFuture bound =
         new ServerBootstrap()
             .group(group)
@@ -174,6 +181,11 @@ public final class NettyTransport implements Connector, AutoCloseable {
                 new ChannelInitializer<SocketChannel>() {
                   @Override
                   protected void initChannel(SocketChannel channel) {
+                    if (!permits.tryAcquire()) {
+                      var _ = channel.close();
+                      return;
+                    }
+                    channel.closeFuture().addListener(_ -> permits.release());
                     if (credentials != null) {
                       channel
                           .pipeline()

@@ -14,12 +14,6 @@ import org.jspecify.annotations.Nullable;
  * arrived, never a length that the remote end merely claims. Confined to the connection's thread.
  */
 public final class FrameReader {
-  /**
-   * Each connection may reassemble this much outside the shared budget, so that connections which
-   * exhaust the budget do not stop the ordinary commits of others.
-   */
-  private static final int UNBUDGETED_BYTES = 1 << 20;
-
   private final int maxFrameBytes;
   private final ReassemblyBudget budget;
   private final List<List<byte[]>> lanes =
@@ -91,6 +85,10 @@ public final class FrameReader {
     return reassemblyBytes > 0;
   }
 
+  public boolean isMemoryScarce() {
+    return budget.isUnderPressure();
+  }
+
   /** Returns the number of chunks received, as a measure of progress. */
   public long getChunkCount() {
     return chunkCount;
@@ -99,7 +97,7 @@ public final class FrameReader {
   /** Drops partly received messages. */
   public void discard() {
     lanes.forEach(List::clear);
-    setReassemblyBytes(0);
+    releaseBytes(reassemblyBytes);
   }
 
   private @Nullable Message readChunk(FieldReader fields) {
@@ -114,7 +112,8 @@ public final class FrameReader {
       throw new MalformedFrameException(
           "Chunked messages exceed the limit of " + Frames.MAX_MESSAGE_BYTES + " bytes");
     }
-    setReassemblyBytes(reassemblyBytes + byteCount);
+    budget.acquire(byteCount, reassemblyBytes);
+    reassemblyBytes += byteCount;
     chunkCount++;
     List<byte[]> chunks = lanes.get(lane);
     chunks.add(fields.readArray(byteCount));
@@ -123,7 +122,7 @@ public final class FrameReader {
     }
     ByteBuf joined = Unpooled.wrappedBuffer(chunks.size(), chunks.toArray(byte[][]::new));
     chunks.clear();
-    setReassemblyBytes(reassemblyBytes - joined.readableBytes());
+    releaseBytes(joined.readableBytes());
     try {
       FieldReader message = new FieldReader(joined, joined.readableBytes());
       return MessageDecoder.decode(MessageDecoder.decodeType(message), message);
@@ -132,14 +131,8 @@ public final class FrameReader {
     }
   }
 
-  private void setReassemblyBytes(long byteCount) {
-    long change =
-        Math.max(byteCount, UNBUDGETED_BYTES) - Math.max(reassemblyBytes, UNBUDGETED_BYTES);
-    if (change > 0) {
-      budget.acquire((int) change);
-    } else if (change < 0) {
-      budget.release(-change);
-    }
-    reassemblyBytes = byteCount;
+  private void releaseBytes(long byteCount) {
+    budget.release(byteCount);
+    reassemblyBytes -= byteCount;
   }
 }

@@ -1,10 +1,17 @@
 package dev.tidemark.protocol.wire;
 
 import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.Units;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Bounds the memory that many connections hold in partly received messages. Thread-safe. */
+/**
+ * Bounds the memory that many connections hold in partly received messages. The last quarter is
+ * reserved for connections that hold little, so that huge uploads do not stop ordinary commits.
+ * Thread-safe.
+ */
 public final class ReassemblyBudget {
+  private static final int SMALL_HOLDER_BYTES = 1 << 20;
+
   private final long capacityBytes;
   private final AtomicLong usedBytes = new AtomicLong();
 
@@ -16,12 +23,22 @@ public final class ReassemblyBudget {
     return usedBytes.get();
   }
 
-  void acquire(int byteCount) {
-    if (usedBytes.addAndGet(byteCount) > capacityBytes) {
+  /** Returns whether stalled holders should give their memory up early. */
+  public boolean isUnderPressure() {
+    return usedBytes.get() > capacityBytes / 2;
+  }
+
+  /** Takes {@code byteCount} for a connection that already holds {@code heldBytes}. */
+  void acquire(int byteCount, long heldBytes) {
+    long limitBytes =
+        heldBytes < SMALL_HOLDER_BYTES ? capacityBytes : capacityBytes - capacityBytes / 4;
+    if (usedBytes.addAndGet(byteCount) > limitBytes) {
       release(byteCount);
       throw new MalformedFrameException(
           ErrorCode.OVERLOADED,
-          "Partly received messages exceed the limit of " + capacityBytes + " bytes");
+          "Partly received messages exceed "
+              + Units.formatBytes(limitBytes)
+              + ", their share of the server's heap");
     }
   }
 

@@ -3,9 +3,8 @@ package dev.tidemark.protocol.transport;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.AdminReply;
 import dev.tidemark.protocol.Message.AdminRequest;
-import java.nio.charset.StandardCharsets;
 
-/** Answers the command {@code role} with the remote role, and any other with its own body. */
+/** Answers each command with its own body. */
 class EchoHandler implements ConnectionHandler {
   private final Connection connection;
 
@@ -16,9 +15,8 @@ class EchoHandler implements ConnectionHandler {
   @Override
   public void onMessage(long requestId, Message message) {
     if (message instanceof AdminRequest request) {
-      byte[] role = connection.getRemoteRole().name().getBytes(StandardCharsets.UTF_8);
-      connection.send(
-          requestId, new AdminReply(request.command().equals("role") ? role : request.body()));
+
+      connection.send(requestId, new AdminReply(request.body()));
     }
   }
 

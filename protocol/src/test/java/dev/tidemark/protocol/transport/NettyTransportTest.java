@@ -77,6 +77,26 @@ class NettyTransportTest {
   }
 
   @Test
+  void connectionsBeyondTheLimitAreClosedUntilOneEnds() {
+    String limited =
+        "127.0.0.1:" + transport.listen("127.0.0.1:0", null, 1, EchoHandler::new).getPort();
+    Runnable useNewConnection =
+        () -> {
+          try (ControlClient client = ControlClient.connect(limited, TIMEOUT)) {
+            client.runCommand("echo", new byte[0]);
+          }
+        };
+    try (ControlClient first = ControlClient.connect(limited, TIMEOUT)) {
+      first.runCommand("echo", new byte[0]);
+      assertThatThrownBy(useNewConnection::run).isInstanceOf(ControlException.class);
+    }
+    await()
+        .atMost(TIMEOUT)
+        .ignoreException(ControlException.class)
+        .untilAsserted(useNewConnection::run);
+  }
+
+  @Test
   void aClosedPortFailsTheRequest() {
     listener.close();
     try (ControlClient client = ControlClient.connect(address, TIMEOUT)) {

@@ -1,6 +1,7 @@
 package dev.tidemark.protocol.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.protocol.ErrorCode;
@@ -51,15 +52,17 @@ class FrameCodecTest {
 
   @Test
   void shorterMessagesOvertakeAChunkedMessage() {
-    Message large = createReply(3_000_000);
-    Message medium = createReply(100_000);
+    AdminReply large = createReply(3_000_000);
+    AdminReply medium = createReply(100_000);
     writer.write(1, large);
     writer.writeChunk();
     writer.write(2, medium);
     writer.write(3, new Pong(7));
     assertThat(readMessages(takeFrames()))
-        .usingRecursiveFieldByFieldElementComparator()
-        .containsExactly(new Pong(7), medium, large);
+        .satisfiesExactly(
+            first -> assertThat(first).isEqualTo(new Pong(7)),
+            second -> assertThat(((AdminReply) second).body()).isEqualTo(medium.body()),
+            third -> assertThat(((AdminReply) third).body()).isEqualTo(large.body()));
     assertThat(budget.getUsedBytes()).isZero();
   }
 
@@ -82,7 +85,19 @@ class FrameCodecTest {
     assertThatThrownBy(() -> reader.read(frames)).hasMessage("Length 2147483647 is outside 0 to 4");
   }
 
-  private static Message createReply(int byteCount) {
+  @Test
+  void mutatedFramesGiveOnlyMessagesOrRefusals() {
+    Random random = new Random(1);
+    for (Message message : SampleMessages.createAll()) {
+      for (int trial = 0; trial < 500; trial++) {
+        byte[] input = FrameFuzzer.encodeMessage(message);
+        input[random.nextInt(input.length)] = (byte) random.nextInt();
+        assertThatCode(() -> FrameFuzzer.fuzzerTestOneInput(input)).doesNotThrowAnyException();
+      }
+    }
+  }
+
+  private static AdminReply createReply(int byteCount) {
     byte[] body = new byte[byteCount];
     new Random(byteCount).nextBytes(body);
     return new AdminReply(body);

@@ -70,7 +70,7 @@ public final class CertificateAuthority {
           startCertificate(name, name, keys.getPublic(), Instant.now().plus(AUTHORITY_VALIDITY))
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-      PrivateFiles.createDirectory(directory);
+      PrivateFiles.createDirectoryIfMissing(directory);
       PrivateFiles.writeText(
           directory.resolve(TlsCredentials.AUTHORITIES_FILE),
           signCertificate(certificate, keys.getPrivate()));
@@ -120,7 +120,7 @@ public final class CertificateAuthority {
         certificate.addExtension(
             Extension.subjectAlternativeName, false, createAlternativeNames(hosts));
       }
-      PrivateFiles.createDirectory(outputDirectory);
+      PrivateFiles.createDirectoryIfMissing(outputDirectory);
       Path trustedFile = outputDirectory.resolve(TlsCredentials.AUTHORITIES_FILE);
       String trusted =
           Files.exists(trustedFile) ? Files.readString(trustedFile).strip() + "\n" : "";

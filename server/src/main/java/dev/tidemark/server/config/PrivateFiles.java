@@ -11,13 +11,24 @@ import java.nio.file.attribute.PosixFilePermissions;
 public final class PrivateFiles {
   private PrivateFiles() {}
 
-  /** Creates {@code directory} with its parents, or restricts it if it exists. */
+  /** Creates {@code directory} and its missing parents, or restricts it if it exists. */
   public static void createDirectory(Path directory) throws IOException {
+    Path parent = directory.toAbsolutePath().getParent();
+    if (parent != null) {
+      createDirectoryIfMissing(parent);
+    }
     DurableFiles.createDirectories(directory);
     Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
   }
 
-  /** Creates or atomically replaces {@code file}, in a directory that is already private. */
+  /** Like {@link #createDirectory}, but leaves the permissions of an existing directory alone. */
+  public static void createDirectoryIfMissing(Path directory) throws IOException {
+    if (!Files.exists(directory)) {
+      createDirectory(directory);
+    }
+  }
+
+  /** Creates or atomically replaces {@code file}. */
   public static void writeText(Path file, String text) throws IOException {
     DurableFiles.replaceFile(
         file,

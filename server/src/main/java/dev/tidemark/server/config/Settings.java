@@ -35,6 +35,8 @@ public final class Settings {
               Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 16),
               1,
               256));
+  public static final Setting<Integer> MAX_CONNECTIONS =
+      register(Setting.createInteger("network.max_connections", 10_000, 16, 1_000_000));
   public static final Setting<Duration> MAX_FAN_OUT_DELAY =
       register(
           Setting.createDuration(

@@ -1,5 +1,6 @@
 package dev.tidemark.server.node;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.tidemark.protocol.tls.TlsCredentials;
 import dev.tidemark.protocol.transport.Addresses;
 import dev.tidemark.protocol.transport.Connection;
@@ -17,6 +18,7 @@ import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.BindException;
 import java.net.ServerSocket;
 import java.nio.file.Path;
@@ -73,6 +75,10 @@ public final class TidemarkServer implements AutoCloseable {
       DataDirectory directory = resources.add(DataDirectory.open(config));
       checkPortIsFree(config.getListenAddress());
       checkPortIsFree(config.getPeerListenAddress());
+      String metricsAddress = config.findMetricsAddress().orElse(null);
+      if (metricsAddress != null) {
+        checkPortIsFree(metricsAddress);
+      }
       NettyTransport clientTransport =
           resources.add(
               new NettyTransport(
@@ -99,14 +105,20 @@ public final class TidemarkServer implements AutoCloseable {
       memberCommands = new MemberCommands(node, this::getCore);
       memberCommands.register();
       HistoryCommands.register(node.adminCommands(), this::getReplica);
-      new StatusCommands(node, this::getReplica).register();
+      StatusCommands status = new StatusCommands(node, this::getReplica);
+      status.register();
       log.start(replicaHolder, replicaHolder.getPosition());
       directory.completeBootstrap();
       resources.add(
           clientTransport.listen(
               config.getListenAddress(),
               credentials,
+              getConnectionLimit(config),
               connection -> interceptor.accept(connection, getCore()::accept)));
+      if (metricsAddress != null) {
+        resources.add(
+            new MonitoringServer(metricsAddress, credentials, status::getStatus, this::getCore));
+      }
     } catch (IOException | RuntimeException startFailure) {
       resources.close();
       throw startFailure;
@@ -161,6 +173,15 @@ public final class TidemarkServer implements AutoCloseable {
           "The certificate in " + directory + " expired at " + credentials.getExpiry());
     }
     return credentials;
+  }
+
+  /** Leaves file descriptors for the store and the log, whose failure would stop the server. */
+  private static int getConnectionLimit(ServerConfig config) {
+    long descriptorLimit =
+        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+            ? system.getMaxFileDescriptorCount()
+            : Long.MAX_VALUE;
+    return (int) Math.min(config.get(Settings.MAX_CONNECTIONS), descriptorLimit / 2);
   }
 
   /** Fails before the replicated log starts, so that a wrong port never disturbs the cluster. */

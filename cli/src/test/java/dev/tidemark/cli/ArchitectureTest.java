@@ -1,0 +1,79 @@
+package dev.tidemark.cli;
+
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.ObjectInput;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ArchitectureTest {
+  private static final JavaClasses PRODUCT =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("dev.tidemark");
+
+  @ParameterizedTest
+  @CsvSource({
+    "protocol,    protocol",
+    "client,      protocol",
+    "objects,     protocol client",
+    "storage,     protocol",
+    "replication, protocol",
+    "server,      protocol storage replication",
+    "agent,       protocol client",
+    "examples,    protocol client objects"
+  })
+  void modulesDependOnlyOnThoseBelowThem(String module, String allowedModules) {
+    String[] allowedPackages =
+        Stream.of((module + " " + allowedModules).split(" "))
+            .map(name -> "dev.tidemark." + name + "..")
+            .toArray(String[]::new);
+    noClasses()
+        .that()
+        .resideInAPackage("dev.tidemark." + module + "..")
+        .should()
+        .dependOnClassesThat(
+            resideInAPackage("dev.tidemark..").and(resideOutsideOfPackages(allowedPackages)))
+        .allowEmptyShould(module.equals("agent"))
+        .check(PRODUCT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"org.rocksdb, dev.tidemark.storage", "io.microraft, dev.tidemark.replication"})
+  void enginesStayBehindTheirInterfaces(String library, String owner) {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage(owner + "..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage(library + "..")
+        .check(PRODUCT);
+  }
+
+  @Test
+  void protocolLogicHasNoSocketsOrFiles() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(
+            "dev.tidemark.server.commit",
+            "dev.tidemark.server.session",
+            "dev.tidemark.server.state",
+            "dev.tidemark.client.core")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("io.netty..", "java.net..", "java.nio.file..", "java.nio.channels..")
+        .check(PRODUCT);
+  }
+
+  @Test
+  void nothingUsesJavaSerialization() {
+    noClasses().should().dependOnClassesThat().areAssignableTo(ObjectInput.class).check(PRODUCT);
+  }
+}

@@ -1,0 +1,93 @@
+package dev.tidemark.server.node;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsParameters;
+import com.sun.net.httpserver.HttpsServer;
+import dev.tidemark.protocol.tls.TlsCredentials;
+import dev.tidemark.protocol.transport.Addresses;
+import dev.tidemark.server.ServerCore;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLParameters;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves {@code /metrics}, {@code /health/live} and {@code /health/ready} over HTTP. With TLS it
+ * requires a certificate of any role. Each request runs on a virtual thread.
+ */
+final class MonitoringServer implements AutoCloseable {
+  private static final String PLAIN_TEXT = "text/plain; version=0.0.4; charset=utf-8";
+
+  static {
+    // By default the JDK's server bounds neither; it reads both properties once.
+    System.getProperties().putIfAbsent("sun.net.httpserver.maxReqTime", "10");
+    System.getProperties().putIfAbsent("jdk.httpserver.maxConnections", "256");
+  }
+
+  private record Response(int statusCode, String body) {}
+
+  private final HttpServer server;
+  private final ServerMetrics metrics;
+  private final Supplier<ServerCore> core;
+
+  MonitoringServer(
+      String address,
+      @Nullable TlsCredentials credentials,
+      Supplier<ServerStatus> status,
+      Supplier<ServerCore> core)
+      throws IOException {
+    this.core = core;
+    server = credentials == null ? HttpServer.create() : createHttpsServer(credentials);
+    server.bind(Addresses.resolve(address), 0);
+    metrics = new ServerMetrics(status, core, credentials);
+    server.createContext("/", this::handleRequest);
+    server.setExecutor(Thread::startVirtualThread);
+    server.start();
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+    metrics.close();
+  }
+
+  private void handleRequest(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      Response response =
+          switch (exchange.getRequestURI().getPath()) {
+            case "/metrics" -> new Response(200, metrics.scrapeText());
+            case "/health/live" -> new Response(200, "live\n");
+            case "/health/ready" ->
+                core.get().isServing()
+                    ? new Response(200, "ready\n")
+                    : new Response(503, "not serving\n");
+            default -> new Response(404, "Expected /metrics, /health/live or /health/ready\n");
+          };
+      byte[] body = response.body().getBytes(StandardCharsets.UTF_8);
+      exchange.getResponseHeaders().set("Content-Type", PLAIN_TEXT);
+      boolean headersOnly = exchange.getRequestMethod().equals("HEAD");
+      exchange.sendResponseHeaders(response.statusCode(), headersOnly ? -1 : body.length);
+      if (!headersOnly) {
+        exchange.getResponseBody().write(body);
+      }
+    }
+  }
+
+  private static HttpsServer createHttpsServer(TlsCredentials credentials) throws IOException {
+    HttpsServer server = HttpsServer.create();
+    server.setHttpsConfigurator(
+        new HttpsConfigurator(credentials.createJdkContext()) {
+          @Override
+          public void configure(HttpsParameters connection) {
+            SSLParameters parameters = getSSLContext().getDefaultSSLParameters();
+            parameters.setProtocols(new String[] {TlsCredentials.PROTOCOL});
+            parameters.setNeedClientAuth(true);
+            connection.setSSLParameters(parameters);
+          }
+        });
+    return server;
+  }
+}

@@ -1,0 +1,164 @@
+package dev.tidemark.server.node;
+
+import dev.tidemark.protocol.tls.TlsCredentials;
+import dev.tidemark.server.ServerCore;
+import dev.tidemark.server.ServerCounters;
+import dev.tidemark.server.session.ClientStatus;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A server's metrics in the Prometheus text format. They are read at each scrape and cost the
+ * request path nothing. No label comes from a user. Thread-safe.
+ */
+final class ServerMetrics implements AutoCloseable {
+  private static final double MICROS_PER_SECOND = 1e6;
+
+  private record Sample(ServerStatus status, ServerCounters counters, List<ClientStatus> clients) {}
+
+  private final PrometheusMeterRegistry registry =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final JvmGcMetrics gcMetrics = new JvmGcMetrics();
+  private final Supplier<ServerStatus> status;
+  private final Supplier<ServerCore> core;
+  private volatile Sample sample;
+
+  ServerMetrics(
+      Supplier<ServerStatus> status,
+      Supplier<ServerCore> core,
+      @Nullable TlsCredentials credentials) {
+    this.status = status;
+    this.core = core;
+    sample = takeSample();
+    registerStatusGauges();
+    registerCounters();
+    if (credentials != null) {
+      addGauge(
+          "certificate.expiry.timestamp.seconds",
+          "When this server's certificate expires",
+          _ -> (double) credentials.getExpiry().getEpochSecond());
+    }
+    Stream.of(
+            gcMetrics, new JvmMemoryMetrics(), new ProcessorMetrics(), new FileDescriptorMetrics())
+        .forEach(binder -> binder.bindTo(registry));
+  }
+
+  String scrapeText() {
+    sample = takeSample();
+    return registry.scrape();
+  }
+
+  @Override
+  public void close() {
+    gcMetrics.close();
+    registry.close();
+  }
+
+  private Sample takeSample() {
+    return new Sample(
+        status.get(),
+        core.get().getCounters(),
+        core.get().getClients().orTimeout(10, TimeUnit.SECONDS).join());
+  }
+
+  private void registerStatusGauges() {
+    addGauge("primary", "1 on the primary", status -> status.primary() ? 1 : 0);
+    addGauge(
+        "serving",
+        "1 while this server is current and takes clients",
+        status -> status.serving() ? 1 : 0);
+    addGauge(
+        "verified",
+        "1 while this server counts toward quorums",
+        status -> status.verified() ? 1 : 0);
+    addGauge("term", "The term of the last applied log entry", status -> (double) status.term());
+    addGauge(
+        "applied.index", "The last applied log entry", status -> (double) status.appliedIndex());
+    addGauge(
+        "last.transaction.timestamp.seconds",
+        "The last TID, as a time",
+        status -> status.lastTid() / MICROS_PER_SECOND);
+    addGauge(
+        "horizon.timestamp.seconds",
+        "The oldest readable snapshot, as a time",
+        status -> status.horizonTid() / MICROS_PER_SECOND);
+    addGauge("issued.oids", "OIDs issued", status -> (double) status.nextOid());
+    addGauge("clients", "Connected clients", ServerStatus::clientCount);
+    addGauge(
+        "client.lag.max.seconds",
+        "From the slowest client's last sent TID to the last TID",
+        status ->
+            sample.clients().stream()
+                .mapToLong(ClientStatus::sentTid)
+                .filter(tid -> tid > 0)
+                .mapToDouble(tid -> Math.max(0, status.lastTid() - tid) / MICROS_PER_SECOND)
+                .max()
+                .orElse(0));
+    addGauge(
+        "store.bytes", "Disk space of the object store", status -> (double) status.storeBytes());
+    addGauge(
+        "history.bytes",
+        "Disk space of superseded versions",
+        status -> (double) status.historyBytes());
+    addGauge(
+        "disk.free.bytes",
+        "Free space of the data directory's filesystem",
+        status -> (double) status.freeDiskBytes());
+    addGauge(
+        "disk.size.bytes",
+        "Size of the data directory's filesystem",
+        status -> (double) status.totalDiskBytes());
+  }
+
+  private void registerCounters() {
+    addCounter("loads", "Objects loaded", counters -> counters.loads);
+    addCounter("disk.loads", "Loads that waited for the disk", counters -> counters.diskLoads);
+    addCounter("commits", "Commits applied", counters -> counters.appliedCommits);
+    addCounter("written.objects", "Object writes applied", counters -> counters.appliedWrites);
+    addCounter("conflicts", "Votes refused with a conflict", counters -> counters.conflicts);
+    addCounter(
+        "overload.refusals",
+        "Requests refused by a full queue",
+        counters -> counters.overloadRefusals);
+    addCounter(
+        "cache.faults", "Cached versions that were proved wrong", counters -> counters.cacheFaults);
+    addCounter(
+        "damaged.records",
+        "Stored records that failed their checksum",
+        counters -> counters.damagedRecords);
+    addCounter(
+        "catch.up.bytes",
+        "Change log bytes read for lagging clients",
+        counters -> counters.catchUpBytes);
+  }
+
+  private void addGauge(String name, String description, ToDoubleFunction<ServerStatus> value) {
+    Gauge.builder("tidemark." + name, this, metrics -> value.applyAsDouble(metrics.sample.status()))
+        .description(description)
+        .register(registry);
+  }
+
+  private void addCounter(
+      String name, String description, Function<ServerCounters, LongAdder> counter) {
+    FunctionCounter.builder(
+            "tidemark." + name,
+            this,
+            metrics -> counter.apply(metrics.sample.counters()).doubleValue())
+        .description(description)
+        .register(registry);
+  }
+}

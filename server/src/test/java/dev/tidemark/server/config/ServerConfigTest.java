@@ -1,0 +1,132 @@
+package dev.tidemark.server.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.replication.Member;
+import dev.tidemark.server.ServerSettings;
+import dev.tidemark.server.command.CommandException;
+import dev.tidemark.server.command.ExitCode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ServerConfigTest {
+  private static final String MINIMAL =
+      """
+      database_id = "5d506c5f-a270-4415-9ca9-d47c8962ded6"
+      member_id = 0
+      data_directory = "data"
+
+      [[members]]
+      id = 0
+      client_address = "127.0.0.1:7400"
+      peer_address = "127.0.0.1:7500"
+      """;
+
+  @TempDir Path directory;
+
+  @Test
+  void flagsOverrideTheFileWhichOverridesTheDefaults() throws IOException {
+    ServerConfig config =
+        readConfig(
+            MINIMAL + "[history]\nretention = '20s'\npin_grace = '3s'",
+            Map.of("history.retention", "2m"));
+    assertThat(config.get(Settings.HISTORY_RETENTION)).hasMinutes(2);
+    assertThat(config.get(Settings.PIN_GRACE)).hasSeconds(3);
+    assertThat(config.get(Settings.MAX_SNAPSHOT_AGE)).hasHours(6);
+    assertThat(config.getDataDirectory()).isEqualTo(directory.resolve("data"));
+    assertThat(config.getListenAddress()).isEqualTo("127.0.0.1:7400");
+  }
+
+  @Test
+  void theDefaultsAreThoseOfTheCore() throws IOException {
+    assertThat(readConfig(MINIMAL, Map.of()).createServerSettings())
+        .isEqualTo(ServerSettings.DEFAULTS);
+  }
+
+  @Test
+  void aFileSavedOnWindowsGivesTheSameValues() throws IOException {
+    String text =
+        "\uFEFF"
+            + (MINIMAL + "\n\n  [storage]  \n min_free_space =  ' 2 gib ' \n")
+                .replace("\n", "\r\n");
+    assertThat(readConfig(text, Map.of()).get(Settings.MIN_FREE_SPACE)).isEqualTo(2L << 30);
+  }
+
+  @Test
+  void aWrittenFileReadsBack() throws IOException {
+    Map<String, String> settings =
+        Map.of(
+            "data_directory",
+            "a \"b\" \\ é\n",
+            "network.event_loops",
+            "3",
+            "network.insecure",
+            "true");
+    ConfigFile written =
+        ConfigFile.create(settings, List.of(new Member(1, "[::1]:1", "db:2", false)));
+    assertThat(
+            ConfigFile.read(
+                Files.writeString(directory.resolve("file.toml"), written.formatToml())))
+        .isEqualTo(written);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      [history];retension = '1h'      | unknown key 'history.retension'; expected one of history.retention
+      [history];retention = 20        | history.retention: '20' is not a duration; expected a number and one of the units d, h
+      [commit];vote_timeout = '2h'    | commit.vote_timeout: '2h' is not allowed; expected 10ms to 1m
+      [storage];engine = 'btree'      | storage.engine: 'btree' is not allowed; expected one of
+      [network];event_loops = -1      | network.event_loops: '-1' is not allowed; expected an integer from 1 to 256
+      [network];insecure = 'yes'      | expected true or false
+      [network];listen = '7400'       | network.listen: Invalid address '7400'
+      [network];listen = ['a:1']      | network.listen: expected a single value
+      [history];retention = 1h        | invalid TOML near line 10
+      retention = '1h'                | [[members]]: unknown key 'retention'
+      [[members]];id = 1              | the key client_address is missing
+      [[members]];id = 0;client_address = 'a:1';peer_address = 'a:2' | the id 0 appears twice
+      """)
+  void aBadFileNamesTheCause(String lines, String expectedMessage) {
+    assertThatThrownBy(() -> readConfig(MINIMAL + lines.replace(';', '\n'), Map.of()))
+        .isInstanceOfSatisfying(
+            CommandException.class,
+            failure -> assertThat(failure.getExitCode()).isEqualTo(ExitCode.USAGE))
+        .hasMessageStartingWith(directory.resolve(ServerConfig.FILE_NAME).toString())
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void everyPortStaysOnLoopbackWithoutTlsOrConsent() throws IOException {
+    for (String key : List.of("network.listen", "network.peer_listen", "network.metrics_listen")) {
+      ServerConfig exposed = readConfig(MINIMAL, Map.of(key, "0.0.0.0:7000"));
+      assertThatThrownBy(exposed::checkListenAddresses).hasMessageContaining("loopback only");
+      readConfig(MINIMAL, Map.of(key, "0.0.0.0:7000", "network.insecure", "true"))
+          .checkListenAddresses();
+      readConfig(MINIMAL, Map.of(key, "0.0.0.0:7000", "network.certificates", "certificates"))
+          .checkListenAddresses();
+    }
+  }
+
+  @Test
+  void theManualListsEveryKey() throws IOException {
+    assertThat(Files.readString(Path.of("../docs/configuration.md")))
+        .contains(
+            Settings.getAll().stream().map(setting -> "| `" + setting.name() + "` |").toList());
+  }
+
+  private ServerConfig readConfig(String text, Map<String, String> overrides) throws IOException {
+    return ServerConfig.read(
+        Files.writeString(directory.resolve(ServerConfig.FILE_NAME), text), overrides);
+  }
+}

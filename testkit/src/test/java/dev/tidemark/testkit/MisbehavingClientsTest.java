@@ -1,0 +1,169 @@
+package dev.tidemark.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.client.Transaction;
+import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.Message.AdminRequest;
+import dev.tidemark.protocol.Message.ControlHello;
+import dev.tidemark.protocol.Message.Load;
+import dev.tidemark.protocol.Message.Saved;
+import dev.tidemark.protocol.Message.Vote;
+import dev.tidemark.protocol.Write;
+import dev.tidemark.protocol.transport.Addresses;
+import dev.tidemark.protocol.transport.ControlClient;
+import dev.tidemark.protocol.transport.ControlException;
+import dev.tidemark.protocol.wire.FrameWriter;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A server process with a small heap keeps serving a good client beside bad ones. */
+class MisbehavingClientsTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  @TempDir static Path root;
+  private static LocalCluster cluster;
+  private static TidemarkClient goodClient;
+
+  private final List<Socket> sockets = new ArrayList<>();
+
+  @BeforeAll
+  static void startServer() {
+    cluster =
+        LocalCluster.builder(root)
+            .serverCount(1)
+            .setting("storage.min_free_space", "0")
+            .jvmOptions(_ -> List.of("-Xmx256m", "-XX:MaxDirectMemorySize=256m"))
+            .create();
+    cluster.start();
+    goodClient =
+        TidemarkClient.builder()
+            .servers(cluster.getServers())
+            .inMemoryCache()
+            .cacheSizeBytes(8 << 20)
+            .unavailableTimeout(TIMEOUT)
+            .connect();
+  }
+
+  @AfterAll
+  static void stopServer() {
+    try (LocalCluster _ = cluster) {
+      goodClient.close();
+    }
+  }
+
+  @AfterEach
+  void checkGoodClientThenCloseSockets() throws IOException {
+    long oid = createObject(200_000);
+    try (Transaction tx = goodClient.beginLatest()) {
+      assertThat(tx.load(oid)).hasSize(200_000);
+    }
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+  }
+
+  @Test
+  void halfOpenConnectionsHoldLittle() throws IOException {
+    for (int index = 0; index < 500; index++) {
+      // The preamble, and the start of a frame of the largest size.
+      openSocket()
+          .getOutputStream()
+          .write(new byte[] {'T', 'D', 'M', 'K', 0, 1, 0, 2, 0, 0, 0}, 0, index % 12);
+    }
+    assertThat(cluster.findStatus(0)).isPresent();
+  }
+
+  @Test
+  void aMessageLargerThanTheHeapIsRefused() {
+    byte[] envelope = Envelope.encode(new byte[1 << 20], new long[0]);
+    List<Write> writes =
+        LongStream.range(1, 310).mapToObj(oid -> new Write(oid, Write.CREATE, envelope)).toList();
+    try (ControlClient client = cluster.connect(0, TIMEOUT)) {
+      Vote vote = new Vote(new CommitId(1, 1, 1), 1, writes, new long[0], new long[0], "", 0, true);
+      assertThatThrownBy(() -> client.call(vote, Saved.class)).isInstanceOf(ControlException.class);
+    }
+  }
+
+  @Test
+  void manyUnfinishedUploadsShareOneBudget() throws IOException {
+    AdminRequest request = new AdminRequest("status", new byte[2 << 20]);
+
+    for (int index = 0; index < 400; index++) {
+      FrameWriter writer = createWriter();
+      writer.write(1, request);
+      for (int chunk = 0; chunk < (index < 40 ? 31 : 15); chunk++) {
+        writer.writeChunk();
+      }
+      try {
+        sendFrames(writer, openSocket().getOutputStream());
+      } catch (IOException _) {
+        // The server closes a connection that finds the budget used up.
+      }
+    }
+
+    assertThat(cluster.findStatus(0)).isPresent();
+  }
+
+  @Test
+  void aClientThatFloodsLoadsAndNeverReadsIsThrottled() throws IOException {
+    long oid = createObject(500_000);
+    FrameWriter writer = createWriter();
+    // The replies would take 1 GB.
+    for (int requestId = 1; requestId <= 2_000; requestId++) {
+      writer.write(requestId, new Load(goodClient.getLastTid(), new long[] {oid}));
+    }
+    Socket socket = openSocket();
+    sendFrames(writer, socket.getOutputStream());
+    assertThat(socket.getInputStream().readNBytes(100_000)).hasSize(100_000);
+  }
+
+  private static long createObject(int byteCount) {
+    byte[] data = new byte[byteCount];
+    new Random(byteCount).nextBytes(data);
+    return goodClient.run(
+        tx -> {
+          return tx.create(data);
+        });
+  }
+
+  private static FrameWriter createWriter() {
+    FrameWriter writer = new FrameWriter(new UnpooledByteBufAllocator(false));
+    writer.write(0, new ControlHello("misbehaving"));
+    return writer;
+  }
+
+  private static void sendFrames(FrameWriter writer, OutputStream output) throws IOException {
+    ByteBuf frames = writer.takeBuffer();
+    try {
+      frames.readBytes(output, frames.readableBytes());
+    } finally {
+      frames.release();
+    }
+  }
+
+  private Socket openSocket() throws IOException {
+    InetSocketAddress address = Addresses.resolve(cluster.getServers());
+    sockets.add(new Socket(address.getAddress(), address.getPort()));
+    sockets.getLast().setSoTimeout((int) TIMEOUT.toMillis());
+    return sockets.getLast();
+  }
+}
