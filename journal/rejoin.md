@@ -1,0 +1,90 @@
+# Rejoining with an empty, old or damaged disk
+
+## Problem
+
+A and C commit entries while B is down. Both stop, C is restored from an old copy, and B and C start.
+They are a majority, elect one of themselves, and the entries are gone. In a trial before this design,
+unmodified Ratis and SOFAJRaft each lost all 300 acknowledged entries that way. MicroRaft has the same
+assumption, and also never sends a follower entries below what it once acknowledged.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Ignore votes from empty logs | Does not cover old logs |
+| Give each disk a new member ID | A restored copy has the same ID |
+| Always verify after a start | Safe, but with one server down, a crash of a second process stops commits until the third returns |
+| Verify unless a marker in memory proves the disk | Chosen |
+
+The marker holds two write counters and a random incarnation, not the term, vote and index. Counters
+only rise, so "the disk has every counted write" is one comparison even when the log was truncated or
+the process died between a write and the marker. The incarnation changes at each unverified start and
+tells two histories of one disk apart. An update is one `pwrite` to a tmpfs per log write.
+
+The barrier entry does not contain the nonce. A follower that catches up by a store copy would never
+apply it. Instead the leader remembers the index that followed the nonce's arrival and reports when it
+is committed.
+
+## Rules that looked safe and were not
+
+The first two came up while writing the gate; the model finds a violation for each of the three.
+
+1. **An unverified candidate with a majority of verified voters.** Its log is complete, so it seemed
+   fit to lead. But it may have forgotten a vote in a higher term. With five voters, that other
+   candidate can still win with the old vote, after the new leader has committed an entry.
+2. **An election by every voter, with any nonce.** X votes for C in term 1, and the reply is delayed. X
+   then wins term 2 with V, and they commit. V is wiped, receives C's old request and grants it. C now
+   has every vote and lacks the entry. So a nonce counts only if C had seen it, in the pre-vote, before
+   its candidacy began.
+3. **Verified on holding the leader's new entry, before it is committed.** The leader may be deposed.
+
+Two more cases lie outside the model:
+
+- MicroRaft grants a repeated vote request without comparing logs. A leader that is rolled back could
+  win its old term again and write other entries at the same indexes. `Elections` drops the repeat; the
+  model assumes that.
+- A server that catches up from an empty disk may pass through a membership in which it was the only
+  voter, and the library would make it leader without a message. An unverified server's heartbeat task
+  is held in that state.
+
+A new voter joins as a read replica first. Otherwise growing from one voter to two would deadlock: the
+membership entry needs the new voter, whose barrier must commit without it.
+
+`bootstrap` does not make a server verified, since a backup taken right after `init` would restore that
+flag. The cost is that a new cluster needs all of its voters for its first election.
+
+## Model
+
+`models/rejoin.pml`, checked with Spin 6.5.2 by `models/check-rejoin.sh`. It stores no messages: a
+candidacy keeps its request and its log, and a server may act on them at any later time. Spin has no
+symmetry reduction, so a server's state names no other server and the servers are sorted after each
+step.
+
+Every search has logs of up to two entries. A loss is a restart with any older disk; a reboot is one
+with an intact but unproven disk.
+
+| Voters | Candidacies | Terms | Losses | Reboots | Rule | Result |
+|---|---|---|---|---|---|---|
+| 3 | 3 | 3 | 2 | 1 | Whole | Safe, 10.9 million states, 2 min |
+| 5 | 3 | 2 | 1 | 0 | Whole | Safe, 3.9 million states, 1 min |
+| 5 | 2 | 2 | 2 | 0 | Whole | Safe, 14.4 million states |
+| 3 | 3 | 3 | 2 | 1 | None | Violated after 1,292 states |
+| 3 | 3 | 3 | 2 | 1 | Barrier need not commit | Violated after 21,575 states |
+| 3 | 3 | 3 | 2 | 1 | Any nonce | Violated after 121,968 states |
+| 5 | 3 | 2 | 1 | 0 | None | Violated after 46,538 states |
+| 5 | 3 | 2 | 1 | 0 | Unverified candidate | Violated after 166,585 states |
+
+The first version did not finish for five voters in 11 minutes. It kept votes and acknowledgments that
+could no longer matter; clearing them was enough for the bounds above. Five voters with both three
+candidacies and two losses were not searched to the end.
+
+Not modelled: membership changes, the marker, store copies and the leader's entries that are not yet
+durable. The bounds are small.
+
+## Tests of the real log
+
+`RejoinTest` scripts the scenarios, and `RandomFaultTest` runs 40 seeded faults per seed: partitions
+that deliver their bytes late, restarts, reboots, and rollbacks of a minority. With the rule switched
+off, 6 of the 20 scripted cases failed, but only 1 of 20 random seeds did: the loss needs three faults
+in the right order. So the scripts and the model carry the weight, and the random test mainly covers
+recovery. With the rule, seeds 100 to 119, 200 to 219 and 300 to 319 passed.
