@@ -7,6 +7,7 @@ import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.InvalidationRecords;
 import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.Message.Abort;
 import dev.tidemark.protocol.Message.AllocateOids;
 import dev.tidemark.protocol.Message.Changes;
 import dev.tidemark.protocol.Message.Conflict;
@@ -172,6 +173,27 @@ class ServerCoreTest {
     runFor(ServerSettings.DEFAULTS.reservationTimeout().multipliedBy(2).plusMillis(10));
     assertRefused(second.getReply(last), ErrorCode.OVERLOADED);
     first.commit(write(1, Write.BLIND));
+  }
+
+  @Test
+  void waitingVoteDelaysNoWriterAndStopsWaitingOnceItHasLost() {
+    first.call(new Reserve(7, new long[] {1}));
+    Vote stale = second.createCommit(write(1, Write.BLIND), write(2, Write.BLIND));
+    long waiter = second.submit(second.createCommit(write(1, Write.BLIND), write(2, Write.BLIND)));
+    first.commit(write(2, Write.BLIND));
+    assertThat(second.getReply(waiter)).isNull();
+    assertThat(second.call(stale)).isInstanceOf(Conflict.class);
+  }
+
+  @Test
+  void waitingWriterIsNotPassedByReadChecks() {
+    Vote checking = first.createVote(false, 0, new long[] {1}, write(2, Write.BLIND));
+    first.call(checking);
+    long writer = second.submit(second.createCommit(write(1, Write.BLIND)));
+    long later = first.submit(first.createVote(true, 0, new long[] {1}, write(3, Write.BLIND)));
+    first.call(new Abort(checking.commitId()));
+    assertThat(second.getReply(writer)).isInstanceOf(Saved.class);
+    assertThat(first.getReply(later)).isInstanceOf(Conflict.class);
   }
 
   @Test

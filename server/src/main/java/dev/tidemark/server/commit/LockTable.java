@@ -7,9 +7,13 @@ import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Per-object locks, granted all at once in ticket order. A request that waits holds nothing and
- * waits only for holders and lower tickets, so there is no deadlock and no starvation. The commit
- * scheduler owns it.
+ * Per-object locks, granted all at once. A request that waits holds nothing and waits only for
+ * holders and lower tickets, so there is no deadlock. The commit scheduler owns it.
+ *
+ * <p>A waiting vote does not delay later writers. It waits for a writer and so will probably
+ * conflict, and making others queue behind it would turn one contended object into a convoy over
+ * all the objects of all waiters. It cannot starve either: a writer that passes it makes it fail.
+ * Only {@link Request#reserving reserving} requests keep later writers out while they wait.
  */
 final class LockTable {
   /** A request for exclusive and shared locks. */
@@ -18,13 +22,29 @@ final class LockTable {
     private final long[] exclusiveOids;
     private final long[] sharedOids;
     private final Runnable onGranted;
+    private final Runnable onBlocked;
+
+    /** Whether this is a reservation, or the vote that consumes one. */
+    private final boolean reserving;
+
     private State state = State.BLOCKED;
 
     /** Where the last check stopped, so that only a release of that object repeats the check. */
     private int blockedIndex;
 
-    /** Both arrays are sorted, and disjoint. {@code onGranted} may call the table. */
-    Request(long ticket, long[] exclusiveOids, long[] sharedOids, Runnable onGranted) {
+    /**
+     * Both arrays are sorted, and disjoint. The callbacks may call the table. {@code onBlocked}
+     * follows each check that finds a lock taken.
+     */
+    Request(
+        long ticket,
+        boolean reserving,
+        long[] exclusiveOids,
+        long[] sharedOids,
+        Runnable onGranted,
+        Runnable onBlocked) {
+      this.reserving = reserving;
+      this.onBlocked = onBlocked;
       this.ticket = ticket;
       this.exclusiveOids = exclusiveOids;
       this.sharedOids = sharedOids;
@@ -144,6 +164,7 @@ final class LockTable {
         request.onGranted.run();
       } else {
         request.state = State.BLOCKED;
+        request.onBlocked.run();
       }
     }
     granting = false;
@@ -155,8 +176,11 @@ final class LockTable {
       int index = (request.blockedIndex + step) % count;
       for (Claim claim = queues.get(request.getOid(index)); claim != null; claim = claim.next) {
         Request other = claim.request;
-        boolean ahead = other.state == State.GRANTED || other.ticket < request.ticket;
-        if (ahead && (claim.exclusive || request.isExclusive(index))) {
+        boolean exclusive = request.isExclusive(index);
+        boolean ahead =
+            other.state == State.GRANTED
+                || (other.ticket < request.ticket && (other.reserving || !exclusive));
+        if (ahead && (claim.exclusive || exclusive)) {
           request.blockedIndex = index;
           return false;
         }

@@ -120,8 +120,10 @@ public final class PrimaryRouter {
     }
     // Finishes, aborts, queries and barriers free resources or keep leases, so they always pass.
     boolean refusable = request instanceof Vote || request instanceof Reserve;
+    // The queue may be waiting for a reservation, so the vote that ends one has room of its own.
+    boolean reserved = request instanceof Vote vote && vote.reservationId() != 0;
     long cost = getCost(request);
-    if (pendingBytes.getAndAdd(cost) > MAX_PENDING_BYTES && refusable) {
+    if (pendingBytes.getAndAdd(cost) > (reserved ? 2 : 1) * MAX_PENDING_BYTES && refusable) {
       pendingBytes.addAndGet(-cost);
       context.counters().overloadRefusals.increment();
       reply.accept(

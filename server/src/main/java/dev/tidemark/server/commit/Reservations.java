@@ -172,7 +172,12 @@ final class Reservations {
     }
     LockTable.Request locks =
         new LockTable.Request(
-            lockTable.issueTicket(), reservation.oids, new long[0], reservation::onGranted);
+            lockTable.issueTicket(),
+            true,
+            reservation.oids,
+            new long[0],
+            reservation::onGranted,
+            () -> {});
     reservation.locks = locks;
     lockTable.acquire(locks);
   }

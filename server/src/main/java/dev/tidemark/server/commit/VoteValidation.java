@@ -13,8 +13,8 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares one vote with the store while its locks are held. It trusts no claim of the client's
- * cache, so even a faulty cache cannot get a stale object written back (P4).
+ * Compares one vote with the store. A pass counts only while its locks are held. It trusts no claim
+ * of the client's cache, so even a faulty cache cannot get a stale object written back (P4).
  */
 final class VoteValidation {
   private final Vote vote;
@@ -31,7 +31,7 @@ final class VoteValidation {
 
   /** Returns the {@link Conflict} or {@link Refused} that rejects {@code vote}, or null. */
   static @Nullable PrimaryReply findRejection(Vote vote, ObjectStore store, ReplicatedState state) {
-    // Only a deposed primary lacks commits that a client has seen.
+    // This primary is deposed, or for a moment behind the standby that served the client.
     if (vote.snapshotTid() > state.getLastTid()) {
       return CommitCoordinator.DEPOSED;
     }

@@ -59,7 +59,7 @@ final class Votes {
     }
     LockTable.Request reserved = reservations.take(vote.reservationId());
     long ticket = reserved == null ? lockTable.issueTicket() : reserved.getTicket();
-    PendingCommit commit = new PendingCommit(vote, ticket, reply);
+    PendingCommit commit = new PendingCommit(vote, ticket, reserved != null, reply);
     commits.put(vote.commitId(), commit);
     if (reserved == null) {
       lockTable.acquire(commit.locks);
@@ -116,15 +116,32 @@ final class Votes {
     Consumer<PrimaryReply> reply;
     Stage stage = Stage.WAITING;
 
-    PendingCommit(Vote vote, long ticket, Consumer<PrimaryReply> reply) {
+    PendingCommit(Vote vote, long ticket, boolean reserved, Consumer<PrimaryReply> reply) {
       this.vote = vote;
       this.reply = reply;
       this.locks =
           new LockTable.Request(
-              ticket, RequestChecks.getWrittenOids(vote), vote.checkedOids(), this::validate);
+              ticket,
+              reserved,
+              RequestChecks.getWrittenOids(vote),
+              vote.checkedOids(),
+              this::onGranted,
+              this::rejectIfInvalid);
     }
 
-    private void validate() {
+    private void onGranted() {
+      if (rejectIfInvalid()) {
+        return;
+      }
+      if (vote.finish()) {
+        finish();
+      } else {
+        grant();
+      }
+    }
+
+    /** A rejection is final with or without the locks, so a vote that has lost stops waiting. */
+    private boolean rejectIfInvalid() {
       PrimaryReply rejection =
           VoteValidation.findRejection(vote, context.environment().store(), context.state().get());
       if (rejection instanceof Conflict conflict) {
@@ -140,11 +157,8 @@ final class Votes {
         release();
       } else if (rejection != null) {
         end(rejection);
-      } else if (vote.finish()) {
-        finish();
-      } else {
-        grant();
       }
+      return rejection != null;
     }
 
     /** A granted vote has no open request, so the router's limit no longer counts its bytes. */

@@ -25,7 +25,7 @@ class LockTableTest {
   }
 
   @Test
-  void grantsExactlyTheRequestsThatConflictWithNoEarlierOne() {
+  void grantsExactlyTheReservationsThatConflictWithNoEarlierOne() {
     SplittableRandom random = new SplittableRandom(1);
     LockTable table = new LockTable();
     Map<Holder, LockTable.Request> requests = new LinkedHashMap<>();
@@ -42,9 +42,11 @@ class LockTableTest {
         LockTable.Request request =
             new LockTable.Request(
                 holder.ticket(),
+                true,
                 holder.exclusiveOids(),
                 holder.sharedOids(),
-                () -> granted.add(holder));
+                () -> granted.add(holder),
+                () -> {});
         requests.put(holder, request);
         table.acquire(request);
       } else {
