@@ -342,6 +342,11 @@ public final class MicroRaftLog implements ReplicatedLog {
     return result.acceptEitherAsync(closed, _ -> {}, Thread::startVirtualThread);
   }
 
+  /** Lets tests stall the disk. */
+  DurableLog getDurableLog() {
+    return getParts().log();
+  }
+
   private Parts getParts() {
     return Objects.requireNonNull(parts, "The log is not started");
   }

@@ -14,8 +14,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Logs that outgrow the memory of the library and of the entry cache. */
-class LongLogTest {
+/** Logs that outgrow the memory of the library and the entry cache, and parts that stall. */
+class ResourceLimitTest {
+  private static final int SEGMENT_BYTES = 64 << 10;
+
   @TempDir Path directory;
   private LogCluster cluster;
   private long valueCount;
@@ -69,6 +71,42 @@ class LongLogTest {
     }
     commitValues(1, 16);
     assertThat(cluster.waitForLeader()).isEqualTo(leadership);
+  }
+
+  @Test
+  void stalledFollowerDisksHoldBackCommitsWithoutElection() throws InterruptedException {
+    Leadership leadership = cluster.waitForLeader();
+    List<Node> followers = getFollowers();
+    synchronized (getDiskLock(followers.getFirst())) {
+      synchronized (getDiskLock(followers.getLast())) {
+        leadership.append(valueCount++, SEGMENT_BYTES);
+        Thread.sleep(1_500); // Longer than the election timeout.
+        assertThat(leadership.node().getState().values()).hasSize(1);
+      }
+      waitUntil("one disk suffices", () -> leadership.node().getState().values().size() == 2);
+    }
+    assertThat(cluster.waitForLeader()).isEqualTo(leadership);
+  }
+
+  @Test
+  void leaderWithStalledDiskDoesNotCountItselfAndHandsOver() throws InterruptedException {
+    Leadership leadership = cluster.waitForLeader();
+    List<Node> followers = getFollowers();
+    synchronized (getDiskLock(leadership.node())) {
+      synchronized (getDiskLock(followers.getFirst())) {
+        leadership.append(valueCount++, SEGMENT_BYTES);
+        Thread.sleep(500);
+        assertThat(leadership.node().getState().values()).hasSize(1);
+      }
+      waitUntil("two followers suffice", () -> leadership.node().getState().values().size() == 2);
+      waitUntil("a follower leads", () -> followers.stream().anyMatch(n -> n.getLedTerm() >= 0));
+    }
+    commitValues(1, 16);
+  }
+
+  /** The writer needs this lock to start a segment, as it must for an entry of SEGMENT_BYTES. */
+  private static Object getDiskLock(Node node) {
+    return ((MicroRaftLog) node.getLog()).getDurableLog().getStateFile();
   }
 
   private List<Node> getFollowers() {
