@@ -89,7 +89,8 @@ class CacheDirectoryTest {
 
   @Test
   void checkpointWithAnyFlippedByteOrTruncationIsIgnored() throws IOException {
-    fillAndClose(openCache(), 3);
+    CacheLimits limits = CacheLimits.ofCapacity(16 << 10);
+    fillAndClose(ObjectCaches.openInDirectory(directory, limits), 3);
     Path path = directory.resolve("slot-0/checkpoint");
     byte[] intact = Files.readAllBytes(path);
     for (int offset = 0; offset < intact.length; offset++) {
@@ -97,7 +98,7 @@ class CacheDirectoryTest {
       flipped[offset] ^= 0x10;
       for (byte[] damaged : List.of(flipped, Arrays.copyOf(intact, offset))) {
         Files.write(path, damaged);
-        try (ObjectCache cache = openCache()) {
+        try (ObjectCache cache = ObjectCaches.openInDirectory(directory, limits)) {
           assertThat(cache.getRecoveredPosition()).isNull();
           assertThat(cache.getUsage().entryCount()).isZero();
         }

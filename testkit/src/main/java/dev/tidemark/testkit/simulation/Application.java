@@ -10,6 +10,7 @@ import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.UnavailableException;
 import dev.tidemark.client.core.ClientCore;
 import dev.tidemark.client.core.Snapshot;
+import dev.tidemark.client.core.SnapshotPoint;
 import dev.tidemark.client.core.WritableSnapshot;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.testkit.simulation.CheckedClient.CheckedPoint;
@@ -115,7 +116,15 @@ final class Application {
   }
 
   private CompletableFuture<?> readObjects(CheckedPoint begun) {
-    Snapshot snapshot = core.openSnapshot(begun.point());
+    long pastTid =
+        dice.isHit(0.1)
+            ? begun.history().findLastTidBefore(world.getNanos() - dice.nextDurationNanos(1, 5000))
+            : 0;
+    Snapshot snapshot =
+        core.openSnapshot(
+            pastTid > 0 && pastTid < begun.point().tid()
+                ? new SnapshotPoint(begun.point().generation(), pastTid)
+                : begun.point());
     snapshot.setCacheAdmission(dice.isHit(0.95));
     CompletableFuture<?> reads = completedFuture(null);
     for (int count = dice.nextInt(1, 5); count > 0; count--) {
@@ -207,9 +216,14 @@ final class Application {
   }
 
   private void writeObject(WritableSnapshot transaction, Attempt attempt, long oid, long readTid) {
-    byte[] envelope = attempt.createEnvelope(oid, dice.nextInt(dice.isHit(0.1) ? 600 : 40));
+    byte[] envelope = attempt.createEnvelope(oid, dice.nextInt(choosePaddingLimit()));
     attempt.writes.put(oid, envelope);
     transaction.write(oid, readTid, envelope);
+  }
+
+  /** Large objects bypass the cache, split load replies and take the paths of large votes. */
+  private int choosePaddingLimit() {
+    return dice.isHit(0.9) ? 40 : dice.choose(600, 600, 600, 600, 20_000);
   }
 
   private CompletableFuture<?> commit(WritableSnapshot transaction, Attempt attempt) {
@@ -267,7 +281,8 @@ final class Application {
       case ConflictException _ -> world.count(Coverage.CONFLICT);
       case UnavailableException _ -> world.count(Coverage.UNAVAILABLE);
       case CommitOutcomeUnknownException _ -> world.count(Coverage.OUTCOME_UNKNOWN);
-      case SnapshotTooOldException _ when world.scenario.retentionShort() ->
+      case SnapshotTooOldException _
+          when world.scenario.retentionShort() || cluster.hasHistoryChanged() ->
           world.count(Coverage.SNAPSHOT_TOO_OLD);
       case HistoryDivergedException _ when cluster.hasHistoryChanged() -> {
         world.count(Coverage.HISTORY_DIVERGED);

@@ -1,6 +1,6 @@
 package dev.tidemark.testkit.simulation;
 
-/** What can go wrong in a run. {@link FaultInjector} implements each. */
+/** What can go wrong in a run. {@link FaultScheduler} implements each. */
 enum Fault {
   RESET_CONNECTION,
   SKIP_INVALIDATIONS,
@@ -10,6 +10,7 @@ enum Fault {
   STALL_THREAD,
   JUMP_WALL_CLOCK,
   FORCE_ELECTION,
+  DRAIN_SERVER,
   CRASH_SERVER,
   CRASH_ALL_SERVERS,
   FILL_SERVER_DISK,

@@ -93,6 +93,10 @@ final class SimulatedCluster {
       return;
     }
     historyChanged = true;
+    if (world.dice.isHit(0.5)) {
+      // The rollback of a virtual machine turns its clock back too, so TIDs repeat.
+      server.jumpWallClock(-world.getNanos() / 1000);
+    }
     knownOids.retainAll(List.of(0L));
     if (backup == null) {
       world.trace(() -> "another database replaces this one");

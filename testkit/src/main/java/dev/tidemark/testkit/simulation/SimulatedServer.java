@@ -124,6 +124,14 @@ final class SimulatedServer {
     return disk.store();
   }
 
+  void drain(long durationNanos) {
+    if (incarnation != null) {
+      ServerCore core = incarnation.core();
+      core.setDraining(true);
+      world.schedule(durationNanos, () -> core.setDraining(false));
+    }
+  }
+
   void fillDisk(long durationNanos) {
     diskFullEndNanos = world.getNanos() + durationNanos;
   }

@@ -49,7 +49,7 @@ public final class Simulation {
             .toList();
     cluster.servers.forEach(SimulatedServer::start);
     clients.forEach(SimulatedClient::start);
-    new FaultInjector(world, cluster, clients).scheduleNextFault();
+    new FaultScheduler(world, cluster, clients).scheduleNextFault();
     world.runUntil(world.scenario.faultPhaseNanos(), () -> false);
 
     world.trace(() -> "no more faults");

@@ -5,7 +5,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Injects the scenario's faults at random times. Each ends by itself within seconds. */
-final class FaultInjector {
+final class FaultScheduler {
   private static final long MAX_CLOCK_JUMP_MICROS = 20_000_000;
 
   private final World world;
@@ -14,7 +14,7 @@ final class FaultInjector {
   private final List<SimulatedClient> clients;
   private final List<String> hostNames;
 
-  FaultInjector(World world, SimulatedCluster cluster, List<SimulatedClient> clients) {
+  FaultScheduler(World world, SimulatedCluster cluster, List<SimulatedClient> clients) {
     this.world = world;
     this.dice = world.dice;
     this.cluster = cluster;
@@ -66,6 +66,7 @@ final class FaultInjector {
       case JUMP_WALL_CLOCK ->
           server.jumpWallClock(dice.nextLong(-MAX_CLOCK_JUMP_MICROS, MAX_CLOCK_JUMP_MICROS));
       case FORCE_ELECTION -> cluster.consensus.holdElection();
+      case DRAIN_SERVER -> server.drain(durationNanos);
       case CRASH_SERVER -> crashServer(server, durationNanos);
       case CRASH_ALL_SERVERS ->
           cluster.servers.forEach(each -> crashServer(each, dice.nextLong(durationNanos)));
