@@ -110,8 +110,12 @@ final class SimulatedCluster {
     world.trace(() -> (restored ? "restored to TID " : "rolled back to TID ") + state.getLastTid());
     history = history.fork(state.getLastTid());
     history.getOids().stream().filter(oid -> oid != 0).forEach(knownOids::add);
-    consensus.truncateAfter(restored ? LogPosition.START : state.getPosition());
-    server.replaceDisk(restored ? createRestoredDisk(backup) : backup.disk());
+    if (restored) {
+      restoreBackup(server, backup);
+    } else {
+      consensus.truncateAfter(state.getPosition());
+      server.replaceDisk(backup.disk());
+    }
   }
 
   /** Returns whether every server has applied every commit. */
@@ -133,13 +137,15 @@ final class SimulatedCluster {
     }
   }
 
-  private SimulatedServer.Disk createRestoredDisk(SimulatedServer.Backup backup) {
+  private void restoreBackup(SimulatedServer server, SimulatedServer.Backup backup) {
     MemoryObjectStore store = backup.disk().store();
     ReplicatedState state =
         ReplicatedState.createRestored(
             databaseId, createId(), store.getLastTid(), RESTORE_TID, backup.state().getNextOid());
-    return new SimulatedServer.Disk(
-        store, new MemoryChangeLog(RESTORE_TID), CheckpointCodec.encode(state));
+    consensus.restartAfter(state.getPosition());
+    server.replaceDisk(
+        new SimulatedServer.Disk(
+            store, new MemoryChangeLog(RESTORE_TID), CheckpointCodec.encode(state)));
   }
 
   private UUID createId() {

@@ -32,6 +32,7 @@ final class SimulatedConsensus {
   private final Queue<byte[]> uncommitted = new ArrayDeque<>();
   private @Nullable Replica leader;
   private long term;
+  private long firstIndex;
   private boolean commitScheduled;
 
   SimulatedConsensus(World world, SimulatedNetwork network, List<Member> members) {
@@ -50,6 +51,13 @@ final class SimulatedConsensus {
     committed.removeIf(entry -> entry.position().index() > position.index());
     uncommitted.clear();
     leader = null;
+  }
+
+  /** Replaces the log with an empty one that continues after {@code position}. */
+  void restartAfter(LogPosition position) {
+    truncateAfter(LogPosition.START);
+    firstIndex = position.index() + 1;
+    term = Math.max(term, position.term());
   }
 
   void holdElection() {
@@ -112,7 +120,9 @@ final class SimulatedConsensus {
   }
 
   private void commitNextEntry() {
-    committed.add(new LoggedEntry(new LogPosition(term, committed.size()), uncommitted.remove()));
+    committed.add(
+        new LoggedEntry(
+            new LogPosition(term, firstIndex + committed.size()), uncommitted.remove()));
   }
 
   /** One process's view of the log. */
@@ -136,7 +146,7 @@ final class SimulatedConsensus {
 
     void attach(ServerCore server, LogPosition checkpoint) {
       core = server;
-      nextIndex = Math.toIntExact(checkpoint.index() + 1);
+      nextIndex = Math.toIntExact(checkpoint.index() + 1 - firstIndex);
       replicas.add(this);
     }
 
