@@ -1,5 +1,6 @@
 package dev.tidemark.cli;
 
+import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.Message.Loaded;
@@ -60,7 +61,7 @@ record ConflictReport(List<Row> conflicts) {
   private static @Nullable String fetchTypeName(ControlClient server, long oid) {
     Load load = new Load(ServerStatus.fetch(server).lastTid(), new long[] {oid});
     byte[] envelope = server.call(load, Loaded.class).versions().getFirst().envelope();
-    return envelope == null ? null : parseTypeName(Envelope.getData(envelope));
+    return envelope == null ? null : parseTypeName(Envelope.getData(Compression.expand(envelope)));
   }
 
   private static @Nullable String parseTypeName(byte[] data) {

@@ -7,7 +7,8 @@ import java.util.zip.CRC32C;
 
 /**
  * An object's bytes as they are sent, logged, stored and cached. The committing client computes the
- * checksum, so it covers every hop.
+ * checksum, so it covers every hop. Outside a client it may be wrapped by {@link Compression}; its
+ * data and references are read after expanding it.
  *
  * <pre>
  * crc32c:4 (of all that follows)  format:1  referenceCount:varint  oid:varint ...  data
@@ -15,7 +16,8 @@ import java.util.zip.CRC32C;
  */
 public final class Envelope {
   private static final byte FORMAT_PLAIN = 1;
-  private static final int HEADER_BYTES = Integer.BYTES + 1;
+  static final byte FORMAT_LZ4 = 2;
+  static final int HEADER_BYTES = Integer.BYTES + 1;
 
   private Envelope() {}
 
@@ -32,7 +34,7 @@ public final class Envelope {
 
   public static boolean isIntact(byte[] envelope) {
     return envelope.length > HEADER_BYTES
-        && envelope[Integer.BYTES] == FORMAT_PLAIN
+        && isKnownFormat(envelope[Integer.BYTES])
         && getChecksum(envelope) == computeChecksum(envelope);
   }
 
@@ -40,7 +42,7 @@ public final class Envelope {
    * Verifies the envelope that fills {@code envelope} from index 0, without moving its position.
    */
   public static boolean isIntact(ByteBuffer envelope) {
-    if (envelope.limit() <= HEADER_BYTES || envelope.get(Integer.BYTES) != FORMAT_PLAIN) {
+    if (envelope.limit() <= HEADER_BYTES || !isKnownFormat(envelope.get(Integer.BYTES))) {
       return false;
     }
     CRC32C crc = new CRC32C();
@@ -63,7 +65,7 @@ public final class Envelope {
    * it.
    */
   public static ByteBuffer viewData(ByteBuffer envelope) {
-    envelope.position(envelope.position() + HEADER_BYTES);
+    skipHeader(envelope);
     for (long remaining = Varints.get(envelope); remaining > 0; remaining--) {
       Varints.get(envelope);
     }
@@ -71,11 +73,22 @@ public final class Envelope {
   }
 
   public static long[] getReferencedOids(byte[] envelope) {
-    ByteBuffer buffer = ByteBuffer.wrap(envelope).position(HEADER_BYTES);
+    ByteBuffer buffer = skipHeader(ByteBuffer.wrap(envelope));
     return LongStream.range(0, Varints.get(buffer)).map(_ -> Varints.get(buffer)).toArray();
   }
 
-  private static int computeChecksum(byte[] envelope) {
+  private static ByteBuffer skipHeader(ByteBuffer envelope) {
+    if (envelope.get(envelope.position() + Integer.BYTES) != FORMAT_PLAIN) {
+      throw new IllegalArgumentException("The object's compressed envelope is malformed");
+    }
+    return envelope.position(envelope.position() + HEADER_BYTES);
+  }
+
+  private static boolean isKnownFormat(byte format) {
+    return format == FORMAT_PLAIN || format == FORMAT_LZ4;
+  }
+
+  static int computeChecksum(byte[] envelope) {
     CRC32C crc = new CRC32C();
     crc.update(envelope, Integer.BYTES, envelope.length - Integer.BYTES);
     return (int) crc.getValue();

@@ -3,6 +3,11 @@ package dev.tidemark.protocol;
 /** The stated limits, which clients and servers both enforce. */
 public final class Limits {
   public static final int MAX_OBJECT_BYTES = 64 << 20;
+
+  /** What an envelope may add to an object's bytes: its header and reference list. */
+  public static final int ENVELOPE_ALLOWANCE_BYTES = 16 << 20;
+
+  public static final int MAX_ENVELOPE_BYTES = MAX_OBJECT_BYTES + ENVELOPE_ALLOWANCE_BYTES;
   public static final int MAX_COMMIT_BYTES = 256 << 20;
   public static final int MAX_COMMIT_OBJECTS = 1_000_000;
   public static final long MAX_OID = (1L << 40) - 1;

@@ -14,12 +14,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a transaction asks the primary to validate and save.
  *
+ * @param writes as they enter the cache
+ * @param compressedWrites as they are sent
  * @param commitIdObserver learns each commit ID before it is sent
  * @param cacheAdmission whether the written versions enter the cache
  */
 record CommitRequest(
     SnapshotPoint point,
     List<Write> writes,
+    List<Write> compressedWrites,
     long[] checkedOids,
     long[] checkedTids,
     Consumer<CommitId> commitIdObserver,
@@ -68,7 +71,14 @@ record CommitRequest(
   Vote toVote(CommitId commitId, boolean finish) {
     commitIdObserver.accept(commitId);
     return new Vote(
-        commitId, point.tid(), writes, checkedOids, checkedTids, label, reservationId, finish);
+        commitId,
+        point.tid(),
+        compressedWrites,
+        checkedOids,
+        checkedTids,
+        label,
+        reservationId,
+        finish);
   }
 
   /** Reports {@code conflict} to the session, and returns the application's exception. */

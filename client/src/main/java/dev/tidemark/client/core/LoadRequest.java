@@ -1,5 +1,6 @@
 package dev.tidemark.client.core;
 
+import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message;
@@ -115,12 +116,16 @@ final class LoadRequest implements Link.ReplyHandler {
     if (envelope != null && !Envelope.isIntact(envelope)) {
       throw new ProtocolViolation(String.format("object %d failed its checksum", fill.oid));
     }
-    Version version = received;
     long invalidationTid = fill.findEndTid(received.startTid());
     if (invalidationTid < received.endTid()) {
       session.counters.crossedReplies.increment();
-      version = new Version(fill.oid, received.startTid(), invalidationTid, envelope);
     }
+    Version version =
+        new Version(
+            fill.oid,
+            received.startTid(),
+            Math.min(invalidationTid, received.endTid()),
+            envelope == null ? null : Compression.expand(envelope));
     link.fills.unregister(fill);
     answeredCount++;
     Waiter waiters = fill.waiters;

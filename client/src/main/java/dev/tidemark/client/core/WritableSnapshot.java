@@ -2,6 +2,7 @@ package dev.tidemark.client.core;
 
 import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message.Abort;
@@ -233,12 +234,20 @@ public final class WritableSnapshot extends Snapshot {
     return new CommitRequest(
         point,
         sortedWrites,
+        sortedWrites.stream().map(WritableSnapshot::compress).toList(),
         checkedOids,
         resolvedTids,
         commitIdObserver,
         label,
         reservationId,
         isAdmittedToCache());
+  }
+
+  private static Write compress(Write write) {
+    byte[] envelope = write.envelope();
+    return envelope == null
+        ? write
+        : new Write(write.oid(), write.readTid(), Compression.compress(envelope));
   }
 
   private long[] collectCheckedOids() {

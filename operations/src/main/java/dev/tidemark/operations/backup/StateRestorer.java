@@ -6,6 +6,7 @@ import dev.tidemark.operations.archive.ArchiveFile;
 import dev.tidemark.operations.archive.ArchivedObject;
 import dev.tidemark.operations.backup.BackupManifest.ArchivedCommit;
 import dev.tidemark.operations.backup.BackupManifest.Increment;
+import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Tids;
 import dev.tidemark.protocol.Write;
@@ -116,7 +117,7 @@ final class StateRestorer {
     List<Write> writes = new ArrayList<>();
     for (ArchivedObject object : commit.objects()) {
       byte[] data = object.data();
-      byte[] envelope = data == null ? null : Envelope.encode(data, object.references());
+      byte[] envelope = data == null ? null : Compression.compress(Envelope.encode(data, object.references()));
       writes.add(new Write(object.oid(), Write.BLIND, envelope));
     }
     store.apply(commit.tid(), writes);

@@ -1,5 +1,6 @@
 package dev.tidemark.server.admin;
 
+import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Limits;
@@ -61,7 +62,7 @@ public final class RangeVerifier {
       digests[index] = (version.startTid() ^ (checksum << 31)) << 1 | 1;
       if (envelope != null) {
         objectCount++;
-        Arrays.stream(Envelope.getReferencedOids(envelope))
+        Arrays.stream(Envelope.getReferencedOids(Compression.expand(envelope)))
             .filter(target -> isAbsent(store, target, snapshotTid))
             .findFirst()
             .ifPresent(target -> dangling.add(new DanglingReference(oid, target)));

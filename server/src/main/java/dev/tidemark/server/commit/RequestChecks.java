@@ -12,9 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The checks of a request that need no state, made on the thread that received it. */
 final class RequestChecks {
-  /** An envelope adds its header and reference list to an object's bytes. */
-  private static final long ENVELOPE_ALLOWANCE_BYTES = 16L << 20;
-
   private RequestChecks() {}
 
   /** Returns what is wrong with {@code request}, or null. */
@@ -56,7 +53,7 @@ final class RequestChecks {
       if (envelope == null) {
         continue;
       }
-      if (envelope.length > Limits.MAX_OBJECT_BYTES + ENVELOPE_ALLOWANCE_BYTES) {
+      if (envelope.length > Limits.MAX_ENVELOPE_BYTES) {
         return "Object " + write.oid() + " exceeds " + Limits.MAX_OBJECT_BYTES + " bytes";
       }
       if (!Envelope.isIntact(envelope)) {
@@ -64,7 +61,7 @@ final class RequestChecks {
       }
       commitBytes += envelope.length;
     }
-    return commitBytes > Limits.MAX_COMMIT_BYTES + ENVELOPE_ALLOWANCE_BYTES
+    return commitBytes > Limits.MAX_COMMIT_BYTES + Limits.ENVELOPE_ALLOWANCE_BYTES
         ? "A commit is limited to " + Limits.MAX_COMMIT_BYTES + " bytes"
         : null;
   }

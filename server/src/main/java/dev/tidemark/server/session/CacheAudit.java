@@ -1,5 +1,6 @@
 package dev.tidemark.server.session;
 
+import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message;
@@ -37,7 +38,7 @@ final class CacheAudit {
         return new Refused(ErrorCode.DAMAGED_RECORD, e.toString());
       }
       byte[] envelope = version.envelope();
-      int checksum = envelope == null ? 0 : Envelope.getChecksum(envelope);
+      int checksum = envelope == null ? 0 : Envelope.getChecksum(Compression.expand(envelope));
       if (version.startTid() != audit.startTids()[index] || checksum != audit.checksums()[index]) {
         mismatchedOids.add(oids[index]);
       }

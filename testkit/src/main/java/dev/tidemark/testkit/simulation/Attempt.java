@@ -1,5 +1,6 @@
 package dev.tidemark.testkit.simulation;
 
+import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
 import java.nio.ByteBuffer;
 import java.util.Map;
@@ -37,7 +38,7 @@ final class Attempt {
   }
 
   static int getAttemptId(byte[] envelope) {
-    return ByteBuffer.wrap(Envelope.getData(envelope)).getInt();
+    return ByteBuffer.wrap(Envelope.getData(Compression.expand(envelope))).getInt();
   }
 
   byte[] createEnvelope(long oid, int paddingBytes) {

@@ -1,0 +1,65 @@
+package dev.tidemark.protocol;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import net.jpountz.lz4.LZ4Compressor;
+import net.jpountz.lz4.LZ4Exception;
+import net.jpountz.lz4.LZ4Factory;
+import net.jpountz.lz4.LZ4SafeDecompressor;
+
+/**
+ * Wraps an {@link Envelope} in a compressed one. The committing client compresses once, which saves
+ * bytes in every socket, log and store. A loading client expands once, before its cache, so that
+ * hits stay zero-copy (journal/compression.md).
+ *
+ * <pre>
+ * crc32c:4 (of all that follows)  format:1  plainLength:4  LZ4 block of the plain envelope
+ * </pre>
+ */
+public final class Compression {
+  private static final int MIN_COMPRESSED_BYTES = 256;
+  private static final int HEADER_BYTES = Envelope.HEADER_BYTES + Integer.BYTES;
+  private static final LZ4Compressor COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
+  private static final LZ4SafeDecompressor DECOMPRESSOR =
+      LZ4Factory.fastestInstance().safeDecompressor();
+
+  private Compression() {}
+
+  /** Returns the compressed form, or {@code plain} itself if that would save under an eighth. */
+  public static byte[] compress(byte[] plain) {
+    if (plain.length < MIN_COMPRESSED_BYTES) {
+      return plain;
+    }
+    byte[] buffer = new byte[HEADER_BYTES + COMPRESSOR.maxCompressedLength(plain.length)];
+    int length = HEADER_BYTES + COMPRESSOR.compress(plain, 0, plain.length, buffer, HEADER_BYTES);
+    if (length > plain.length - plain.length / 8) {
+      return plain;
+    }
+    ByteBuffer compressed = ByteBuffer.wrap(Arrays.copyOf(buffer, length));
+    compressed.putInt(0).put(Envelope.FORMAT_LZ4).putInt(plain.length);
+    return compressed.putInt(0, Envelope.computeChecksum(compressed.array())).array();
+  }
+
+  /**
+   * Returns the plain form of an intact envelope. One that its writer built wrongly is returned as
+   * it is, so that only reading that object fails.
+   */
+  public static byte[] expand(byte[] envelope) {
+    if (envelope[Integer.BYTES] != Envelope.FORMAT_LZ4 || envelope.length < HEADER_BYTES) {
+      return envelope;
+    }
+    int plainLength = ByteBuffer.wrap(envelope).getInt(Envelope.HEADER_BYTES);
+    // LZ4 cannot shrink its input more than 255 times.
+    if (plainLength < 0
+        || plainLength > Math.min(Limits.MAX_ENVELOPE_BYTES, 255L * envelope.length)) {
+      return envelope;
+    }
+    byte[] plain = new byte[plainLength];
+    try {
+      DECOMPRESSOR.decompress(envelope, HEADER_BYTES, envelope.length - HEADER_BYTES, plain, 0);
+    } catch (LZ4Exception _) {
+      return envelope;
+    }
+    return Envelope.isIntact(plain) ? plain : envelope;
+  }
+}
