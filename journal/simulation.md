@@ -1,0 +1,68 @@
+# Deterministic simulation
+
+## Problem
+
+The promises depend on how a client, its cache and up to three servers interleave. Tests with real
+processes meet few interleavings and cannot repeat one. [docs/simulation.md](../docs/simulation.md)
+describes the result.
+
+## Choices
+
+- **The oracle learns only the order of commits from the product**, at the first store that applies
+  each. Decoding the log instead would have repeated the state machine's fencing logic. Checking after
+  the run, as the benchmark does, would not stop at the step that went wrong.
+- **Preemption inside tasks.** With atomic tasks, no reader could run between two steps of one
+  invalidation batch, so I2 and I4 would be untestable. Calls to the store, change log and cache may
+  therefore run other threads' events in a nested loop. This needs no real threads.
+- **An abstract log instead of real Raft.** It is cheaper, and it takes liberties that the contract
+  allows but the library rarely takes. It proves nothing about the library.
+- **Messages are not encoded**, for speed.
+
+A run has about 8,000 events. Eight threads on a shared machine made 1,100 runs a second.
+
+## Bugs found
+
+Seeds refer to the code before each fix.
+
+| Found | Bug | Fix |
+|---|---|---|
+| Seed 17794; 3 of 45,000 runs | A deposed primary did not know its successor's OID blocks, and refused a valid vote with the permanent `INVALID_REQUEST` | That refusal is first confirmed through the log. A vote whose snapshot is above the primary's last TID gets a transient refusal |
+| Seed 234891; 4 of 250,000 runs | Two-phase votes that were queued when their clients disconnected were still granted, and each held the lock for a whole timeout. One object stayed blocked for over 40 s | A vote that waited for more than half a timeout is refused, and a live client votes again. Reservations had the same pattern |
+
+Neither gave a wrong answer. No run has violated P1 to P7.
+
+False alarms, all fixed in the simulation: a rolled-back server issues an OID again, which ends in a
+safe conflict or error; the monitor switched histories at the pong instead of the welcome; and the
+model assumed that a restored log starts at index 0.
+
+## Removing each safeguard
+
+Each was removed once, at about commit 38fd91f. The simulation ran seeds from 0 until the tenth
+violation or the 1,000th run.
+
+| Removed | Simulation: violations in runs, and one report | A scripted test that fails |
+|---|---|---|
+| I2: publish before the store has the commit | 10 in 506, P2 | None for the ordering itself |
+| I3: pending loads | 10 in 48, stale read | `LoadOrderingTest.replyAfterItsInvalidationServesOnlyTheOldSnapshot` |
+| I3: own writes | 10 in 317, stale read | `CommitTest.ownWriteOverwrittenBeforeItsAcknowledgmentIsCachedAsClosed` |
+| I4: watermark before the ranges close | 10 in 934, stale read | `LoadOrderingTest.watermarkIsPublishedOnlyAfterEveryRangeOfTheBatchIsClosed` |
+| I4: listener before the watermark | 11 in 11, P3 | The same |
+| I4: the slot's sequence check | 0 in 1,000: no preemption inside the cache | `RangeTableInterleavingTest`, `CacheConcurrencyTest` |
+| I5: gap check | 10 in 117, stale read | `ReconnectionTest.omittedInvalidationStopsServingAndVerifiesAgain` |
+| I6: reply order, on both sides | 11 in 11, I6 | `CommitTest.acknowledgmentThatOvertakesItsInvalidationIsNotBelieved` |
+| Lease check | 10 in 37, P5 | `LeaseTest.pausedClientRefusesHitsBeforeAnyTimerHasRun` |
+| Lease counted from the ping | 10 in 86, P5 | `LeaseTest.bufferedPongDoesNotReviveAPausedClient` |
+| Lease ends at disconnection | 10 in 31, P5 | `ReconnectionTest.disconnectedClientRefusesHitsBeginsAndCommits` |
+| Barrier before a pong | 10 in 162, P6 | `ServerCoreTest.serverWithoutAQuorumRenewsNoLeaseAndSendsClientsAway` |
+| Epoch check | 10 in 482, stale read | `StateMachineTest.cacheIsValidOnlyWithinItsEpoch` |
+| The end of an epoch | 10 in 758, wrong verdict | The same |
+| Clamp before a handshake | 3 in 4,000, I1 | `ReconnectionTest.rangeAboveTheWatermarkIsNotTrustedInTheNextServersHistory` |
+| Clamp in a checkpoint | 0 in 4,000: the handshake clamps again | `CacheRangeTest.checkpointOmitsChangesThatFollowItsPosition`, `CacheModelTest` |
+| Fence of a commit ID | 11 in 289, P7 | `ServerCoreTest.commitThatArrivesAfterItsFenceIsNotSaved` |
+| Term check at apply | 0 in 1,000 | `ServerCoreTest.entryLoggedInALaterTermIsRejected` |
+| Horizon check after a load | 10 in 670, false absence | `ServerCoreTest.pinnedSnapshotOutlivesTheRetentionAndAnUnpinnedOneDoesNot` |
+| Applying a summary | 9 in 1,000, stale read | `ReconnectionTest.summaryClosesChangedEntriesAboveTheOldWatermarkAndKeepsTheRest` |
+
+At first the simulation missed the removal of both clamps in 1,000 runs. A stale read needs a range
+that ends beyond the watermark, a rollback to exactly that gap and a reuse of its TIDs. The monitor
+now checks the cache itself at every handshake, and a rollback may turn the clock back.
