@@ -43,3 +43,16 @@ has about 6,000 inner nodes, so 99.6% of the index nodes would never be rendered
 would invalidate anything that a render reads. We put all index nodes into the tree instead, and let
 each leaf name an article. Large objects are walk targets like articles. Both choices lower the hit
 rate and were made before any measurement.
+
+## First torture runs
+
+Five runs of 50 to 100 s, with 1, 3 and 5 voters, on a machine so loaded that a server took up to
+40 s to start. They checked 2.9 million loads and 80,000 commits. Three passed.
+
+- **Seed 3, three voters: a false P7 violation.** A restarting client had to resolve its unknown
+  outcomes within a minute, while other faults kept the cluster down for longer. P7 holds only once
+  the client reaches the cluster. A restart now asks once, and the reads decide what stays unknown.
+  The requirement still applies after the last fault.
+- **Seed 5, five voters: a server did not serve within two minutes.** Each store copy took longer
+  than the 1 MiB of retained log covered, so the server copied the whole store again and again. No
+  answer was wrong. The same happens to any store whose copy outlasts the retained log.

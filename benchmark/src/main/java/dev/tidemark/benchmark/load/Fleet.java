@@ -71,7 +71,7 @@ public final class Fleet implements FaultableClients, AutoCloseable {
 
   @Override
   public void closeClient(int slot) {
-    getClient(slot).resolveOutcomes();
+    getClient(slot).tryResolveOutcomes();
     getClient(slot).close();
   }
 

@@ -9,6 +9,8 @@ import dev.tidemark.testkit.checker.HistoryEvent;
 import dev.tidemark.testkit.checker.HistoryEvent.Freshness;
 import dev.tidemark.testkit.checker.Violation;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -107,27 +109,37 @@ public final class RecordingClient implements AutoCloseable {
     return new Completion(tid, execution.attemptCount);
   }
 
-  /** Asks for every unknown outcome. A minute without any answer violates P7. */
-  void resolveOutcomes() {
-    long deadlineNanos = System.nanoTime() + RESOLUTION_TIMEOUT.toNanos();
-    for (UnknownOutcome unknown = unknownOutcomes.poll();
-        unknown != null;
-        unknown = unknownOutcomes.poll()) {
+  /**
+   * Asks once for each outcome that is unknown now, and stops at the first that gets no answer.
+   * Faults and load may continue meanwhile.
+   *
+   * @return the failure that stopped it, if any
+   */
+  Optional<RuntimeException> tryResolveOutcomes() {
+    for (UnknownOutcome unknown : List.copyOf(unknownOutcomes)) {
       try {
         OptionalLong tid = unknown.exception.resolveOutcome();
         history.accept(
             tid.isPresent()
                 ? new HistoryEvent.Saved(unknown.writeId, tid.getAsLong(), System.nanoTime())
                 : new HistoryEvent.NotSaved(unknown.writeId));
-        deadlineNanos = System.nanoTime() + RESOLUTION_TIMEOUT.toNanos();
+        unknownOutcomes.remove(unknown);
       } catch (RuntimeException e) {
-        if (System.nanoTime() - deadlineNanos > 0) {
-          recordAnomaly(Violation.Kind.UNRESOLVED_OUTCOME, e.toString());
-          return;
-        }
-        unknownOutcomes.add(unknown);
-        LockSupport.parkNanos(RESOLUTION_RETRY_DELAY.toNanos());
+        return Optional.of(e);
       }
+    }
+    return Optional.empty();
+  }
+
+  /** Asks for every unknown outcome after the faults. One still unknown a minute on violates P7. */
+  void resolveOutcomes() {
+    long deadlineNanos = System.nanoTime() + RESOLUTION_TIMEOUT.toNanos();
+    for (var failure = tryResolveOutcomes(); failure.isPresent(); failure = tryResolveOutcomes()) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        recordAnomaly(Violation.Kind.UNRESOLVED_OUTCOME, failure.get().toString());
+        return;
+      }
+      LockSupport.parkNanos(RESOLUTION_RETRY_DELAY.toNanos());
     }
   }
 
