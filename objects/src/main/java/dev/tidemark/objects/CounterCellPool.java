@@ -2,6 +2,8 @@ package dev.tidemark.objects;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.tidemark.client.CommitOutcomeUnknownException;
+import dev.tidemark.client.UnavailableException;
 import dev.tidemark.objects.PersistentCounter.Claim;
 import dev.tidemark.objects.PersistentCounter.Directory;
 import java.time.Duration;
@@ -51,7 +53,14 @@ final class CounterCellPool {
         }
       }
     }
-    return claimCell(counterOid, generation);
+    try {
+      return claimCell(counterOid, generation);
+    } catch (CommitOutcomeUnknownException e) {
+      // The caller would take this outcome for that of its own transaction. An unused claim is
+      // harmless.
+      throw new UnavailableException(
+          "No cell of counter " + counterOid + " could be claimed; nothing was saved");
+    }
   }
 
   void release(Lease lease) {

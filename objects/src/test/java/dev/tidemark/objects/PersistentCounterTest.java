@@ -64,6 +64,16 @@ class PersistentCounterTest {
   }
 
   @Test
+  void unknownOutcomeOfAClaimIsNotReportedAsTheCallers() {
+    SERVER.getServer().injectUnknownOutcome(true);
+    database.run(
+        tx -> {
+          counter.add(tx, 1);
+        });
+    assertThat(getValue()).isOne();
+  }
+
+  @Test
   void expiredCellIsClaimedAgain() {
     addWithoutRetry(database, 5);
     PersistentCounter.Claim claim = getDirectory().claims().getFirst();

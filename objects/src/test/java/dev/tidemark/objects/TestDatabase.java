@@ -30,6 +30,10 @@ final class TestDatabase implements BeforeAllCallback, AfterEachCallback, AfterA
     server.close();
   }
 
+  EmbeddedServer getServer() {
+    return server;
+  }
+
   TidemarkClient connectClient() {
     TidemarkClient client = server.createClientBuilder().connect();
     clients.add(client);
