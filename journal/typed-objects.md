@@ -57,3 +57,9 @@ transaction borrows a cell that its client has claimed. A cell returns to the po
 watermark and goes only to snapshots at or above it; otherwise a transaction would conflict with its
 own client's previous commit. Claims expire by TID, so restarts do not grow the list. The test runs 12
 writers without retries.
+
+That separate commit caused a bug. A torture run with 400 clients reported three publications as
+acknowledged but absent, while all indexes and all edits were right. Only publications use the counter.
+When a claim's outcome was unknown, its exception left the caller's `run` with the claim's commit ID, so
+`resolveCommit` could answer "saved" for a publication that was never sent. A claim's unknown outcome is
+now an `UnavailableException`, which `run` retries. A test injects that fault.

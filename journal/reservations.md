@@ -1,0 +1,69 @@
+# Reservations
+
+## Problem
+
+A re-index writes about 300 leaves while other transactions write 7,000 a second, so with plain retry
+it usually loses. A reservation locks its objects before the next snapshot. That makes other writers
+wait, and the `catalog` workload adds a worst case: every publication appends to the last leaf of the
+date index.
+
+The first real run (400 clients, 0.5x, three servers, a machine shared with other load) showed both
+sides. Every re-index took at most 2 attempts. But publications queued for the date leaf, and edits,
+which never write that leaf, had a p99 of 3.7 s against the renders' 0.26 s. A queued reservation held
+its position on all its objects, so one contended leaf stalled hundreds of others.
+
+## Method
+
+Real latencies were not comparable: the load average was 45 to 150, and a later run had a render median
+of 150 ms. The policies were therefore compared in virtual time, with the real `LockTable` and
+`Reservations` and modelled clients (`experiments/reservation-model`, 20 s per run, at commit e458a03).
+The model has unlimited CPU and no leaf splits. Its latencies rank policies; they do not measure the
+product.
+
+## Options
+
+p99 in ms. Ranges cover three seeds; single figures are one seed.
+
+| Load | Policy | Edit | Publish | Re-index | Most re-index attempts |
+|---|---|---|---|---|---|
+| 1x, one date leaf | Backoff only | 4.0-4.1 | 14-16 | 125-168 | 7-9 |
+| | Single queue | 4.1-4.2 | 17-23 | 68-100 | 2 |
+| | **Bounded overtaking** | 4.2 | 12-13 | 71-91 | 2 |
+| 2x, one date leaf | Backoff only | 4.1 | 109-165 | 451-539 | 20-28 |
+| | Single queue | 5.7-11 | 59-103 | 88-128 | 2 |
+| | **Bounded overtaking** | 4.6-4.8 | 27-30 | 82-162 | 2 |
+| 3x, one date leaf (saturated) | Backoff only | 4.1 | 1,295 | 1,390 | 34 |
+| | Single queue | 8,166 | 6,323 | 6,679 | 2 |
+| | **Bounded overtaking** | 14 | 3,014 | 447 | 2 |
+| | Admission table, FIFO | 7.1 | 2,961 | 2,995 | 2 |
+| | Admission table with overtaking | 7.7 | 3,020 | 369 | 2 |
+| 3x, 16 date leaves | Backoff only | 4.1-4.2 | 9 | 1,389-1,652 | 47-52 |
+| | Single queue | 18-33 | 56-113 | 121-161 | 2 |
+| | **Bounded overtaking** | 7.2-8.7 | 24-25 | 127-137 | 2 |
+| 5x, 16 date leaves | Single queue | 9,188 | 7,899 | 6,898 | 2 |
+| | **Bounded overtaking** | 17 | 33 | 236 | 2 |
+| | Admission table, FIFO | 18 | 2,582 | 2,685 | 2 |
+| | Admission table with overtaking | 17 | 33 | 307 | 2 |
+
+- **Single queue:** reservations wait in the lock table, like votes.
+- **Bounded overtaking:** a reservation waits outside the table while another overlaps it. After four
+  later ones have passed it, it enters regardless, so it cannot starve.
+- **Admission table:** a second lock table orders reservations among themselves, so that no waiting
+  reservation ever delays a plain vote.
+
+## Choice
+
+Bounded overtaking. It needs 2 attempts at every load, while backoff exceeds the limit of 5 at 1x, and
+costs the edits' p99 0.2 ms at 1x and about 4 ms at 3x. The admission table helps edits only when a
+leaf is saturated anyway, and was no better elsewhere.
+
+Wrong guess: that overtaking alone would protect edits at saturation. Before waiting votes stopped
+delaying later writers, edits still had a p99 of 1.1 s at 3x (60 s run). Both changes are needed.
+
+Reservations lower one object's throughput, because its lock then spans a round trip and the body. A
+single appended leaf saturates between 280 and 410 publications a second in the model, sooner than with
+backoff. The remedy belongs to the application: prefix the key with one of several shards. A run at 10x
+with 64 date leaves did not finish within a minute of real time, so nothing is known there.
+
+A queue of reservations whose clients are gone would cost one timeout each. It is refused after two
+expiries.
