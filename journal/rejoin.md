@@ -87,4 +87,4 @@ durable. The bounds are small.
 that deliver their bytes late, restarts, reboots, and rollbacks of a minority. With the rule switched
 off, 6 of the 20 scripted cases failed, but only 1 of 20 random seeds did: the loss needs three faults
 in the right order. So the scripts and the model carry the weight, and the random test mainly covers
-recovery. With the rule, seeds 100 to 119, 200 to 219 and 300 to 319 passed.
+recovery. With the rule, all 100 seeds tried passed (100 to 119, 200 to 219, and so on to 519).

@@ -129,3 +129,31 @@ Network and Raft share one event loop. The writer and the state machine have a t
 the follower's event loop would save two wake-ups, an estimated 90 µs per commit. It was not built,
 because three servers on one disk stall together, and a stall of 400 ms would then depose the leader.
 
+### Retention
+
+A fixed 1 GiB below the checkpoint would cover an estimated 7 s at ten times the load, less than a
+restart under pressure. A fixed 8 GiB would occupy every disk all the time. So the primary keeps the
+larger amount only while a member lags.
+
+### Failover through real clients
+
+`FailoverBenchmark --scenario S`: three servers and six or nine closed-loop writers of 2 KB on 12
+cores. Other work held the machine at a load average of 40 to 100, so the writers reached only 140 to
+2,700 commits/s, and the figures are no clean measurement. Longest gap in ms, per trial; no
+transaction failed.
+
+| Fault of the primary | Any commit | The worst writer |
+|---|---|---|
+| `kill -9` | 208, 391, 206, 210, 400, 333, 340 | 227 to 475 |
+| `SIGSTOP` for 3.5 s | 516, 553, 783, 874, 478 | 1,239 to 1,342 |
+| Cut off from the other servers | 482, 611, 461 | 1,783 to 1,815 |
+| `SIGSTOP` for 200 ms | 214, 204, 238, with the same primary afterward | 226 to 258 |
+
+The cut-off case misses 1.5 s for the worst writer. The election is over after about 0.5 s, so the rest
+is presumably the time that a client stays with a server that still answers but has no primary. A
+killed server served again 2 to 9 s after its start on that machine; the log's share of that was not
+measured. Nor was the idle latency through a client: at that load the median was 5.9 ms, and the runs
+did not finish.
+
+In a profile of `tidemark bench` overloaded at 2x on a small database, the Raft thread and the writer
+took under a tenth of a server's CPU samples, and no election occurred.
