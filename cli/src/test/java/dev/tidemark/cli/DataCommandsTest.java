@@ -106,16 +106,8 @@ class DataCommandsTest {
   @Test
   void backupOlderThanTheHistoryRestoresItsEndsAndRefusesDamage() throws Exception {
     Path backup = directory.resolve("backup");
-    Map<String, String> settings =
-        Map.of(
-            "storage.engine",
-            "segments",
-            "replication.engine",
-            "microraft",
-            "history.retention",
-            "0s",
-            "history.pin_grace",
-            "1s");
+    Map<String, String> settings = Map.of("history.retention", "0s", "history.pin_grace", "1s");
+
     try (EmbeddedServer server = EmbeddedServer.start(settings);
         TidemarkClient client = server.createClientBuilder().connect()) {
       long firstOid = client.allocateOids(OBJECT_COUNT);
@@ -259,8 +251,6 @@ class DataCommandsTest {
   private LocalCluster createCluster(Path clusterDirectory, int serverCount) {
     return LocalCluster.builder(clusterDirectory)
         .serverCount(serverCount)
-        .setting("storage.engine", "segments")
-        .setting("replication.engine", "microraft")
         .firstPort(firstPort)
         .create();
   }

@@ -77,8 +77,7 @@ final class ServerProcess {
     // As an argument, the class path would push the configuration's path beyond the part of the
     // command line that ProcessHandle reports.
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
-    // Otherwise each killed server leaves a copy of the native library in the temporary directory.
-    builder.environment().put("ROCKSDB_SHAREDLIB_DIR", directory.toString());
+
     child = builder.start();
     Files.writeString(getPidFile(), child.pid() + "\n");
   }

@@ -2,7 +2,6 @@ package dev.tidemark.benchmark.micro;
 
 import dev.tidemark.protocol.Write;
 import dev.tidemark.storage.ObjectStore;
-import dev.tidemark.storage.RocksObjectStore;
 import dev.tidemark.storage.segment.SegmentObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -32,7 +31,7 @@ public final class ObjectStoreBenchmark {
     int objectCount = Integer.parseInt(arguments[1]);
     double sizeFactor = Double.parseDouble(arguments[2]);
     Supplier<StoreWorkload> workloads = () -> new StoreWorkload(objectCount, sizeFactor);
-    ObjectStore store = openStore(directory.resolve("store"));
+    ObjectStore store = SegmentObjectStore.open(directory.resolve("store"));
     if (store.getLastTid() == 0) {
       long nanos = StoreLoad.measureNanos(() -> fillStore(store, workloads.get(), objectCount));
       System.out.printf("fill: %.1f s, %.2f GB%n", nanos / 1e9, store.getSizeBytes() / 1e9);
@@ -46,12 +45,6 @@ public final class ObjectStoreBenchmark {
           .runLoad(Integer.parseInt(arguments[3]), directory.resolve("probe"));
     }
     Runtime.getRuntime().halt(0);
-  }
-
-  private static ObjectStore openStore(Path directory) {
-    return System.getProperty("engine", "segments").equals("rocksdb")
-        ? RocksObjectStore.open(directory)
-        : SegmentObjectStore.open(directory);
   }
 
   private static void fillStore(ObjectStore store, StoreWorkload workload, int objectCount) {

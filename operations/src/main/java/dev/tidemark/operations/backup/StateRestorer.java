@@ -13,12 +13,12 @@ import dev.tidemark.protocol.Write;
 import dev.tidemark.protocol.io.DurableFiles;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
-import dev.tidemark.server.config.StorageEngine;
 import dev.tidemark.server.node.StateDirectory;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.FileChangeLog;
 import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.segment.SegmentObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -52,7 +52,7 @@ final class StateRestorer {
   void restoreInto(StateDirectory state) throws IOException {
     copyObjectFiles(state);
     long lastCommitTid;
-    try (ObjectStore store = StorageEngine.SEGMENTS.openStore(state.getObjectsDirectory())) {
+    try (ObjectStore store = SegmentObjectStore.open(state.getObjectsDirectory())) {
       if (targetTid < store.getLastTid()) {
         rewind(store);
       } else {

@@ -79,8 +79,7 @@ class DiskFaultTest {
 
   @Test
   void repairsRecordFromPeerAndRefusesOneThatNobodyHas() throws IOException {
-    try (LocalCluster cluster =
-        TestCluster.configure(directory).setting("storage.engine", "segments").create().start()) {
+    try (LocalCluster cluster = TestCluster.configure(directory).create().start()) {
       List<Long> oids = createObjects(cluster, 2);
       cluster.getServerIndexes().forEach(index -> checkObjects(cluster, index, oids));
       cluster.stop();

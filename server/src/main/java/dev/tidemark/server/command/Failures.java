@@ -49,7 +49,7 @@ public final class Failures {
           new CommandException(ExitCode.PERMISSION_DENIED, "Permission denied: " + message);
       case FileAlreadyExistsException _ ->
           new CommandException(ExitCode.IN_USE, "Already exists: " + message);
-      // The JDK and RocksDB report ENOSPC only as text.
+      // The JDK and the object store report ENOSPC only as text.
       default ->
           message.contains("No space left on device")
               ? new CommandException(ExitCode.DISK_FULL, message)

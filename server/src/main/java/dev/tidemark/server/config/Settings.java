@@ -42,8 +42,6 @@ public final class Settings {
           Setting.createDuration(
               "network.max_fan_out_delay", CORE.maxFanOutDelay(), "0s", "500ms"));
 
-  public static final Setting<StorageEngine> STORAGE_ENGINE =
-      register(Setting.createChoice("storage.engine", StorageEngine.ROCKSDB));
   public static final Setting<Integer> LOAD_THREADS =
       register(Setting.createInteger("storage.load_threads", 32, 1, 1024));
   public static final Setting<Duration> CHECKPOINT_INTERVAL =

@@ -188,12 +188,9 @@ public record ClusterDirectory(Path path) {
     if (tls) {
       values.put(Settings.CERTIFICATES.name(), CERTIFICATES);
     }
-    ServerConfig validated =
+    // Constructing a configuration validates the settings.
+    var _ =
         new ServerConfig(getConfigFile(member.id()), ConfigFile.create(values, members), settings);
-    // The engine is written out, so that a later version's default does not affect this cluster.
-    values.put(
-        Settings.STORAGE_ENGINE.name(),
-        Setting.formatChoice(validated.get(Settings.STORAGE_ENGINE)));
 
     settings.forEach((name, value) -> values.put(name.strip(), value.strip()));
     return ConfigFile.create(values, members);

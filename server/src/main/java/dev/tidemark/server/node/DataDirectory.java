@@ -7,7 +7,6 @@ import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.config.ConfigFile;
 import dev.tidemark.server.config.PrivateFiles;
 import dev.tidemark.server.config.ServerConfig;
-import dev.tidemark.server.config.Setting;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.copy.CopyDirectories;
 import java.io.IOException;
@@ -23,7 +22,7 @@ import java.util.stream.Stream;
  * One server's files, locked while this object is open.
  *
  * <pre>
- * identity.toml   format version, database, member and storage engine
+ * identity.toml   format version, database and member
  * bootstrap       exists from init until a founding member's first start
  * log/            the replicated log
  * state/          objects/, changes/ and checkpoint; a store copy replaces it as a whole
@@ -172,8 +171,6 @@ public final class DataDirectory implements AutoCloseable {
     identity.put(FORMAT_KEY, FORMAT_VERSION);
     identity.put(Settings.DATABASE_ID.name(), config.get(Settings.DATABASE_ID).toString());
     identity.put(Settings.MEMBER_ID.name(), config.get(Settings.MEMBER_ID).toString());
-    identity.put(
-        Settings.STORAGE_ENGINE.name(), Setting.formatChoice(config.get(Settings.STORAGE_ENGINE)));
 
     return identity;
   }

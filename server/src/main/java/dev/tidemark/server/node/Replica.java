@@ -10,6 +10,7 @@ import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.FileChangeLog;
 import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.segment.SegmentObjectStore;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -34,8 +35,7 @@ public final class Replica implements AutoCloseable {
     try {
       DurableFiles.createDirectories(state.path());
       ReplicatedState checkpoint = state.readCheckpoint(config.get(Settings.DATABASE_ID));
-      store =
-          resources.add(config.get(Settings.STORAGE_ENGINE).openStore(state.getObjectsDirectory()));
+      store = resources.add(SegmentObjectStore.open(state.getObjectsDirectory()));
       // The core refuses a change log that is missing and so ends before the checkpoint.
       changeLog = resources.add(FileChangeLog.open(state.getChangesDirectory(), 0));
       ServerEnvironment environment =

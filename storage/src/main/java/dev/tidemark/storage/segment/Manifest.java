@@ -39,7 +39,7 @@ record Manifest(
       new Manifest(0, 0, 0, List.of(), Map.of(), List.of()).writeTo(directory);
     } else if (!names.contains(FILE_NAME)) {
       throw new IOException(
-          "Directory %s has files but no %s; it is damaged or belongs to another storage engine"
+          "Directory %s has files but no %s; it is damaged or is not an object store"
               .formatted(directory, FILE_NAME));
     }
     Manifest manifest =
