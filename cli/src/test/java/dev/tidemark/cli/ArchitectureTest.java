@@ -46,7 +46,7 @@ class ArchitectureTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"org.rocksdb, dev.tidemark.storage", "io.microraft, dev.tidemark.replication"})
+  @CsvSource({"io.microraft, dev.tidemark.replication"})
   void enginesStayBehindTheirInterfaces(String library, String owner) {
     noClasses()
         .that()

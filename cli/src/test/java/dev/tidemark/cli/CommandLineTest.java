@@ -147,7 +147,7 @@ class CommandLineTest {
   void theClassPathHasTheClientAndNoServerLibrary() {
     assertThat(runCommand("classpath").output())
         .contains("netty-handler", "jackson-dataformat-cbor")
-        .doesNotContain("rocksdb", "raft", "picocli");
+        .doesNotContain("tidemark-storage", "raft", "picocli");
   }
 
   @Test

@@ -117,7 +117,8 @@ final class StateRestorer {
     List<Write> writes = new ArrayList<>();
     for (ArchivedObject object : commit.objects()) {
       byte[] data = object.data();
-      byte[] envelope = data == null ? null : Compression.compress(Envelope.encode(data, object.references()));
+      byte[] envelope =
+          data == null ? null : Compression.compress(Envelope.encode(data, object.references()));
       writes.add(new Write(object.oid(), Write.BLIND, envelope));
     }
     store.apply(commit.tid(), writes);

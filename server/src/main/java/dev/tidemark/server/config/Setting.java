@@ -3,7 +3,6 @@ package dev.tidemark.server.config;
 import dev.tidemark.protocol.Units;
 import dev.tidemark.protocol.transport.Addresses;
 import java.time.Duration;
-import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.function.Function;
@@ -72,19 +71,6 @@ public record Setting<T>(
       String name, Duration defaultValue, String minimum, String maximum) {
     return new Setting<>(
         name, Duration.class, restrictRange(Units::parseDuration, minimum, maximum), defaultValue);
-  }
-
-  static <E extends Enum<E>> Setting<E> createChoice(String name, E defaultValue) {
-    List<E> choices = List.of(defaultValue.getDeclaringClass().getEnumConstants());
-    String expected =
-        "one of " + String.join(", ", choices.stream().map(Setting::formatChoice).toList());
-    Function<String, E> parser =
-        text ->
-            choices.stream()
-                .filter(choice -> choice.name().equalsIgnoreCase(text))
-                .findFirst()
-                .orElseThrow(() -> createError(text, expected));
-    return new Setting<>(name, defaultValue.getDeclaringClass(), parser, defaultValue);
   }
 
   /** Returns a choice as it is written in the configuration. */

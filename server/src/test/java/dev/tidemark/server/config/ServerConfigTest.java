@@ -87,7 +87,6 @@ class ServerConfigTest {
       [history];retension = '1h'      | unknown key 'history.retension'; expected one of history.retention
       [history];retention = 20        | history.retention: '20' is not a duration; expected a number and one of the units d, h
       [commit];vote_timeout = '2h'    | commit.vote_timeout: '2h' is not allowed; expected 10ms to 1m
-      [storage];engine = 'btree'      | storage.engine: 'btree' is not allowed; expected one of
       [network];event_loops = -1      | network.event_loops: '-1' is not allowed; expected an integer from 1 to 256
       [network];insecure = 'yes'      | expected true or false
       [network];listen = '7400'       | network.listen: Invalid address '7400'
