@@ -66,3 +66,9 @@ violation or the 1,000th run.
 At first the simulation missed the removal of both clamps in 1,000 runs. A stale read needs a range
 that ends beyond the watermark, a rollback to exactly that gap and a reuse of its TIDs. The monitor
 now checks the cache itself at every handshake, and a rollback may turn the clock back.
+
+## Longest run
+
+At commit 39d19d0, seeds 0 to 276,243 passed in 370 s on ten threads of a shared machine: 113
+million checked reads, 8.7 million saved commits, 168,000 replies that crossed an invalidation and
+445,000 outcome queries.
