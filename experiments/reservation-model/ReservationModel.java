@@ -54,7 +54,8 @@ public final class ReservationModel implements Scheduler {
   private record Outcome(double millis, int attemptCount, boolean saved) {}
 
   private final PriorityQueue<Event> events =
-      new PriorityQueue<>(Comparator.comparingLong(Event::nanos).thenComparingLong(Event::sequence));
+      new PriorityQueue<>(
+          Comparator.comparingLong(Event::nanos).thenComparingLong(Event::sequence));
   private final LockTable lockTable = new LockTable();
   private final Reservations reservations =
       new Reservations(lockTable, this, Duration.ofMillis(500), () -> 0);
@@ -112,7 +113,10 @@ public final class ReservationModel implements Scheduler {
             System.out.printf(
                 "%s p99 %.1f attempts %d failed %d | ",
                 kind,
-                list.stream().mapToDouble(Outcome::millis).sorted().toArray()[list.size() * 99 / 100],
+                list.stream()
+                    .mapToDouble(Outcome::millis)
+                    .sorted()
+                    .toArray()[list.size() * 99 / 100],
                 list.stream().mapToInt(Outcome::attemptCount).max().orElseThrow(),
                 list.stream().filter(outcome -> !outcome.saved()).count()));
     System.out.println();
@@ -151,8 +155,7 @@ public final class ReservationModel implements Scheduler {
 
     void startAttempt(long reservationId) {
       // A first snapshot lags by the fan-out delay. A reply flushes the invalidations before it.
-      double lagMillis =
-          attemptCount++ == 0 ? random.nextDouble(MAX_FAN_OUT_MILLIS) : 0;
+      double lagMillis = attemptCount++ == 0 ? random.nextDouble(MAX_FAN_OUT_MILLIS) : 0;
       long snapshotNanos = nowNanos - (long) (lagMillis * 1e6);
       runAfter(kind.bodyMillis + ONE_WAY_MILLIS, () -> submitVote(snapshotNanos, reservationId));
     }
@@ -208,7 +211,8 @@ public final class ReservationModel implements Scheduler {
                 reservations.reserve(
                     new Reserve(id, oids),
                     reply ->
-                        runAfter(ONE_WAY_MILLIS, () -> startAttempt(reply instanceof Done ? id : 0))));
+                        runAfter(
+                            ONE_WAY_MILLIS, () -> startAttempt(reply instanceof Done ? id : 0))));
       } else {
         double limitMillis = Math.min(100, 0.5 * Math.pow(2, attemptCount - 2));
         long delayNanos = attemptCount == 1 ? 0 : (long) (random.nextDouble(limitMillis) * 1e6);

@@ -45,9 +45,9 @@ final class Reservations {
     final List<Reservation> waiters = new ArrayList<>();
 
     /** Its request in {@link #admissionTable}, or null while it can be overtaken. */
-LockTable.@Nullable Request admission;
+    LockTable.@Nullable Request admission;
 
-/** Its request in {@link #lockTable}, or null until it is admitted. */
+    /** Its request in {@link #lockTable}, or null until it is admitted. */
     LockTable.@Nullable Request locks;
 
     @Nullable Consumer<PrimaryReply> reply;
@@ -64,11 +64,17 @@ LockTable.@Nullable Request admission;
       return equals(reservations.get(id));
     }
 
-    LockTable.Request createRequest(LockTable table, Runnable onGranted) { return new LockTable.Request(table.issueTicket(), true, oids, new long[0], onGranted, () -> {}); }
+    LockTable.Request createRequest(LockTable table, Runnable onGranted) {
+      return new LockTable.Request(
+          table.issueTicket(), true, oids, new long[0], onGranted, () -> {});
+    }
 
-private void onAdmitted() { locks = createRequest(lockTable, this::onGranted); lockTable.acquire(locks); }
+    private void onAdmitted() {
+      locks = createRequest(lockTable, this::onGranted);
+      lockTable.acquire(locks);
+    }
 
-private void onGranted() {
+    private void onGranted() {
       answer(new Done(lastTid.getAsLong()));
       scheduler.schedule(
           timeoutNanos,
@@ -106,7 +112,7 @@ private void onGranted() {
   private final Long2ObjectOpenHashMap<Reservation> admittedByOid = new Long2ObjectOpenHashMap<>();
 
   private final LockTable admissionTable = new LockTable();
-private final LockTable lockTable;
+  private final LockTable lockTable;
   private final Scheduler scheduler;
   private final long timeoutNanos;
   private final LongSupplier lastTid;
@@ -144,8 +150,10 @@ private final LockTable lockTable;
     for (long oid : reservation.oids) {
       admittedByOid.remove(oid, reservation);
     }
-    if (reservation.admission != null) { admissionTable.release(reservation.admission); }
-reservation.waiters.sort(Comparator.comparingLong(waiter -> waiter.arrivalIndex));
+    if (reservation.admission != null) {
+      admissionTable.release(reservation.admission);
+    }
+    reservation.waiters.sort(Comparator.comparingLong(waiter -> waiter.arrivalIndex));
     for (Reservation waiter : reservation.waiters) {
       if (waiter.isPending()) {
         admitOrQueue(waiter);
@@ -180,7 +188,7 @@ reservation.waiters.sort(Comparator.comparingLong(waiter -> waiter.arrivalIndex)
       admittedByOid.put(oid, reservation);
     }
     reservation.admission = reservation.createRequest(admissionTable, reservation::onAdmitted);
-admissionTable.acquire(reservation.admission);
+    admissionTable.acquire(reservation.admission);
   }
 
   private @Nullable Reservation findBlocker(Reservation reservation) {
