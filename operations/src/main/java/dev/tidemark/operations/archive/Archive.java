@@ -1,5 +1,7 @@
 package dev.tidemark.operations.archive;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidemark.protocol.io.DurableFiles;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
@@ -14,8 +16,11 @@ import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
+import java.util.Optional;
+import java.util.Spliterators;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.CheckedOutputStream;
@@ -37,17 +42,21 @@ import tools.jackson.dataformat.cbor.CBORMapper;
  */
 public final class Archive implements AutoCloseable {
   private static final String MANIFEST = "manifest.json";
+  private static final JsonSetter.Value REJECT_NULLS =
+      JsonSetter.Value.forValueNulls(Nulls.FAIL, Nulls.FAIL);
   private static final CBORMapper CBOR =
       CBORMapper.builder()
           .disable(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
           .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
           .disable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+          .changeDefaultNullHandling(_ -> REJECT_NULLS)
           .build();
   private static final JsonMapper JSON =
       JsonMapper.builder()
           .enable(SerializationFeature.INDENT_OUTPUT)
           .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
-          .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+          .changeDefaultNullHandling(_ -> REJECT_NULLS)
           .build();
 
   private final Path directory;
@@ -132,7 +141,13 @@ public final class Archive implements AutoCloseable {
       throws IOException {
     verify(file);
     try (MappingIterator<R> records = CBOR.readerFor(type).readValues(resolve(file.name()))) {
-      consumer.accept(records);
+      consumer.accept(
+          StreamSupport.stream(Spliterators.spliteratorUnknownSize(records, 0), false)
+              .map(
+                  record ->
+                      Optional.ofNullable(record)
+                          .orElseThrow(() -> createDamageError(file.name(), "a record is null")))
+              .iterator());
     } catch (JacksonException invalid) {
       throw createDamageError(file.name(), invalid.getOriginalMessage());
     }

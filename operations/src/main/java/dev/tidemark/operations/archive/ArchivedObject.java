@@ -1,5 +1,7 @@
 package dev.tidemark.operations.archive;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidemark.client.ObjectVersion;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param data null for a delete
  */
-public record ArchivedObject(long oid, byte @Nullable [] data, long[] references) {
+public record ArchivedObject(
+    long oid, @JsonSetter(nulls = Nulls.SET) byte @Nullable [] data, long[] references) {
   public ArchivedObject {
     Objects.requireNonNull(references, "references");
   }

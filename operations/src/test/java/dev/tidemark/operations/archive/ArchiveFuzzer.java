@@ -1,0 +1,125 @@
+package dev.tidemark.operations.archive;
+
+import dev.tidemark.operations.backup.BackupManifest;
+import dev.tidemark.operations.transfer.ExportManifest;
+import dev.tidemark.protocol.HistoryPosition;
+import dev.tidemark.protocol.Invariant;
+import dev.tidemark.server.command.CommandException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.stream.Stream;
+
+/**
+ * A Jazzer target for the readers of backups and imports. The first byte selects a manifest or a
+ * record file, and the rest is its content. Record files get a matching checksum, so that the input
+ * reaches the parser. The only permitted failure is a {@link CommandException}.
+ */
+public final class ArchiveFuzzer {
+  private static final String MANIFEST = "manifest.json";
+  private static final String RECORDS = "records.cbor";
+  private static final Path DIRECTORY = createDirectory();
+
+  private ArchiveFuzzer() {}
+
+  /** Writes the seed corpus into the directory {@code arguments[0]}. */
+  public static void main(String[] arguments) throws IOException {
+    for (byte[] seed : createSeeds()) {
+      Files.write(Path.of(arguments[0], "kind-" + seed[0]), seed);
+    }
+  }
+
+  public static void fuzzerTestOneInput(byte[] input) throws IOException {
+    if (input.length > 0) {
+      isAccepted(input);
+    }
+  }
+
+  static boolean isAccepted(byte[] input) throws IOException {
+    int kind = input[0] & 3;
+    Files.write(
+        DIRECTORY.resolve(kind < 2 ? MANIFEST : RECORDS),
+        Arrays.copyOfRange(input, 1, input.length));
+    try (Archive archive = Archive.openForReading(DIRECTORY)) {
+      switch (kind) {
+        case 0 ->
+            archive
+                .readManifest(BackupManifest.class, BackupManifest.FORMAT)
+                .increments()
+                .forEach(increment -> Objects.requireNonNull(increment.file()));
+        case 1 ->
+            archive
+                .readManifest(ExportManifest.class, ExportManifest.FORMAT)
+                .parts()
+                .forEach(part -> Objects.requireNonNull(part.file()));
+        case 2 ->
+            archive.forEachRecord(
+                archive.describe(RECORDS),
+                BackupManifest.ArchivedCommit.class,
+                commit -> commit.objects().forEach(ArchiveFuzzer::useObject));
+        default ->
+            archive.forEachRecord(
+                archive.describe(RECORDS), ArchivedObject.class, ArchiveFuzzer::useObject);
+      }
+      return true;
+    } catch (CommandException _) {
+      return false;
+    }
+  }
+
+  static List<byte[]> createSeeds() throws IOException {
+    ArchivedObject object = new ArchivedObject(7, new byte[] {1, 2, 3}, new long[] {8, 9});
+    ArchiveFile file = new ArchiveFile(RECORDS, 10, 11);
+    HistoryPosition position = new HistoryPosition(new UUID(1, 2), new UUID(3, 4), 5);
+    List<byte[]> seeds = new ArrayList<>();
+    try (Archive archive = Archive.openForWriting(DIRECTORY)) {
+      archive.writeManifest(
+          new BackupManifest(
+              BackupManifest.FORMAT,
+              List.of(file),
+              List.of(new BackupManifest.Increment(1, 5, true, file)),
+              1,
+              position,
+              10));
+      seeds.add(readSeed(0, MANIFEST));
+      archive.writeManifest(
+          new ExportManifest(
+              ExportManifest.FORMAT, position, 10, List.of(new ExportManifest.Part(5, 1, file))));
+      seeds.add(readSeed(1, MANIFEST));
+      archive.writeRecords(
+          RECORDS, sink -> sink.accept(new BackupManifest.ArchivedCommit(5, List.of(object))));
+      seeds.add(readSeed(2, RECORDS));
+      archive.writeRecords(RECORDS, sink -> List.of(object, object).forEach(sink));
+      seeds.add(readSeed(3, RECORDS));
+    }
+    return seeds;
+  }
+
+  private static void useObject(ArchivedObject object) {
+    Invariant.check(object.getSizeBytes() >= 0, "a size is not negative");
+  }
+
+  private static byte[] readSeed(int kind, String name) throws IOException {
+    byte[] content = Files.readAllBytes(DIRECTORY.resolve(name));
+    return ByteBuffer.allocate(1 + content.length).put((byte) kind).put(content).array();
+  }
+
+  private static Path createDirectory() {
+    try {
+      Path directory = Files.createTempDirectory("tidemark-fuzz-");
+      Files.createFile(directory.resolve(MANIFEST));
+      Stream.of(directory, directory.resolve(MANIFEST), directory.resolve(RECORDS))
+          .forEach(path -> path.toFile().deleteOnExit());
+      return directory;
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+}
