@@ -23,6 +23,7 @@ import picocli.CommandLine.Option;
 public final class HotNodeCommand extends ScenarioCommand {
   private static final double MAX_VISIBILITY_MILLIS = 50;
   private static final int PROXY_THREADS = 4;
+  private static final int WRITER_COUNT = 10;
 
   @Option(
       names = "--duration",
@@ -70,7 +71,8 @@ public final class HotNodeCommand extends ScenarioCommand {
               .map(address -> ReplyDelayProxy.start(transport, address, maxReplyDelay))
               .collect(Collectors.joining(","));
       // Writers stay direct: with delayed reads, the hot node could not change 50 times a second.
-      try (Fleet writers = testbed.connectFleet("writer", 0, 1, Fleet.MIN_CACHE_BYTES, _ -> {});
+      try (Fleet writers =
+              testbed.connectFleet("writer", 0, WRITER_COUNT, Fleet.MIN_CACHE_BYTES, _ -> {});
           Fleet readers =
               testbed.connectFleet(
                   "client",
@@ -78,7 +80,7 @@ public final class HotNodeCommand extends ScenarioCommand {
                   clientCount,
                   Fleet.MIN_CACHE_BYTES,
                   builder -> builder.servers(proxies))) {
-        Testbed.RunningLoad writes = testbed.startLoad(writers, workload, scale);
+        Testbed.RunningLoad writes = testbed.startLoad(writers, testbed.getCommitWorkload(), scale);
         measureCrossings(
             "delayed",
             testbed,

@@ -40,8 +40,6 @@ public final class RestartStormCommand extends ScenarioCommand {
 
   public RestartStormCommand() {
     super(400);
-    objectCount = 2_000_000;
-    sizeFactor = 0.02;
   }
 
   @Override

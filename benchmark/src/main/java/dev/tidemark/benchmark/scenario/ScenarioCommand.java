@@ -36,13 +36,13 @@ abstract class ScenarioCommand implements Callable<Integer> {
       names = "--objects",
       paramLabel = "COUNT",
       description = "Objects to populate. Default: ${DEFAULT-VALUE}.")
-  int objectCount = 200_000;
+  int objectCount = 2_000_000;
 
   @Option(
       names = "--size-factor",
       paramLabel = "FACTOR",
       description = "Multiplies the mean object sizes. Default: ${DEFAULT-VALUE}.")
-  double sizeFactor = 0.1;
+  double sizeFactor = 0.02;
 
   @Option(
       names = "--scale",

@@ -11,7 +11,6 @@ import dev.tidemark.benchmark.workload.Workload;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.testkit.LocalClusterBuilder;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -75,15 +74,7 @@ public final class SlowClientCommand extends ScenarioCommand {
   @Override
   void runScenario(Testbed testbed, ScenarioReport.Builder report)
       throws IOException, InterruptedException {
-    // The publisher's commits, with renders cut to one load, so that the commit rate can be high.
-    Workload workload =
-        (type, index, random) -> {
-          TransactionPlan plan = testbed.workload().createPlan(type, index, random);
-          return plan.isReadOnly()
-              ? TransactionPlan.createRead(
-                  Arrays.copyOf(plan.readOids(), 1), 1, false, Duration.ZERO)
-              : plan;
-        };
+    Workload workload = testbed.getCommitWorkload();
     List<ThrottledClient> slowClients =
         IntStream.range(0, slowClientCount)
             .mapToObj(index -> new ThrottledClient(testbed, index))

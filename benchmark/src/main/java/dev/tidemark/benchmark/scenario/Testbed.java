@@ -8,6 +8,7 @@ import dev.tidemark.benchmark.load.LoadGenerator;
 import dev.tidemark.benchmark.load.Measurement;
 import dev.tidemark.benchmark.report.StepReport;
 import dev.tidemark.benchmark.workload.Dataset;
+import dev.tidemark.benchmark.workload.TransactionPlan;
 import dev.tidemark.benchmark.workload.VandelWorkload;
 import dev.tidemark.benchmark.workload.Workload;
 import dev.tidemark.client.TidemarkClient;
@@ -16,6 +17,7 @@ import dev.tidemark.testkit.LocalCluster;
 import dev.tidemark.testkit.checker.HistoryRecorder;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -84,6 +86,16 @@ record Testbed(
   /** Connects a client with an empty cache, whose transactions are not recorded. */
   TidemarkClient connectUnrecorded() {
     return createBuilder().inMemoryCache().cacheSizeBytes(Fleet.MIN_CACHE_BYTES).connect();
+  }
+
+  /** Returns the publisher's commits, with each render cut to one load. */
+  Workload getCommitWorkload() {
+    return (type, clientIndex, random) -> {
+      TransactionPlan plan = workload.createPlan(type, clientIndex, random);
+      return plan.isReadOnly()
+          ? TransactionPlan.createRead(Arrays.copyOf(plan.readOids(), 1), 1, false, Duration.ZERO)
+          : plan;
+    };
   }
 
   RunningLoad startLoad(Fleet fleet, Workload plans, double scale) {

@@ -31,6 +31,8 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -64,6 +66,12 @@ public final class NettyTransport implements Connector, AutoCloseable {
       new WriteBufferWaterMark(128 << 10, 256 << 10);
   private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
   private static final int ACCEPT_BACKLOG = 4096;
+
+  /**
+   * Platform threads, so that a reconnection never queues behind the application's virtual ones.
+   */
+  private static final Executor RESOLVER =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("tidemark-resolver", true));
 
   private final EventLoopGroup group;
   private final List<Scheduler> schedulers;
@@ -147,7 +155,7 @@ public final class NettyTransport implements Connector, AutoCloseable {
     connection.createHandler();
     connection.attach();
     // The name lookup and the certificate files can block, so they stay off the event loop.
-    Thread.startVirtualThread(() -> resolveAndConnect(channel, connection, credentials));
+    RESOLVER.execute(() -> resolveAndConnect(channel, connection, credentials));
     return connection;
   }
 
