@@ -5,6 +5,7 @@ import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.Invariant;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Version;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
@@ -19,7 +20,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -189,16 +189,16 @@ final class LogStructuredCache implements ObjectCache {
   }
 
   @Override
-  public void applySummary(long previousTid, LongPredicate changedOids) {
-    // An entry that starts above previousTid could not be closed there.
-    index.clampTo(previousTid);
-    index
-        .getTable()
-        .updateAll(
-            entry ->
-                entry.isOpen() && changedOids.test(entry.oid())
-                    ? entry.withEndTid(previousTid + 1)
-                    : entry);
+  public long[] listOpenOids() {
+    RangeTable table = index.getTable();
+    LongArrayList oids = new LongArrayList();
+    for (int slot = 0; slot < table.getSlotCount(); slot++) {
+      IndexEntry entry = table.readSlot(slot);
+      if (entry != null && entry.isOpen()) {
+        oids.add(entry.oid());
+      }
+    }
+    return oids.toLongArray();
   }
 
   @Override

@@ -3,7 +3,6 @@ package dev.tidemark.client.cache;
 import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.Version;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,8 +54,8 @@ public interface ObjectCache extends AutoCloseable {
   /** Closes at {@code tid} each open entry of {@code oid} that starts below {@code tid}. */
   void invalidate(long oid, long tid);
 
-  /** Closes at {@code previousTid + 1} each open entry whose OID is in {@code changedOids}. */
-  void applySummary(long previousTid, LongPredicate changedOids);
+  /** Returns the OIDs of the open entries, in no particular order. It scans the whole index. */
+  long[] listOpenOids();
 
   /** Drops entries that start above {@code watermark} and ends closed ones by the TID after it. */
   void clampTo(long watermark);

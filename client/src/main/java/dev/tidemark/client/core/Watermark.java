@@ -6,14 +6,10 @@ import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.InvalidationRecords;
 import dev.tidemark.protocol.Message.ChangeSummary;
 import dev.tidemark.protocol.Message.Invalidations;
-import java.io.ByteArrayInputStream;
-import java.io.DataInputStream;
-import java.io.IOException;
 import java.nio.BufferUnderflowException;
 import java.util.UUID;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /**
  * Applies the invalidation stream to the cache and publishes how far it has come (I4, I5). The
@@ -24,8 +20,6 @@ import org.roaringbitmap.longlong.Roaring64NavigableMap;
  * older snapshot is right with or without them.
  */
 final class Watermark {
-  /** Each application of a summary scans the cache index, so parts are merged up to this size. */
-  private static final int MAX_MERGED_SUMMARY_BYTES = 4 << 20;
 
   final RecentInvalidations recent = new RecentInvalidations();
   private final ObjectCache cache;
@@ -35,8 +29,7 @@ final class Watermark {
   private volatile Generation generation = new Generation(0);
   private volatile @Nullable UUID databaseId;
   private @Nullable UUID epochId;
-  private Roaring64NavigableMap summaryOids = new Roaring64NavigableMap();
-  private int summaryBytes;
+  private @Nullable SummaryApplier summary;
 
   Watermark(ObjectCache cache, SessionObserver observer, Counters counters) {
     this.cache = cache;
@@ -68,7 +61,7 @@ final class Watermark {
 
   /** Makes the cache claim nothing about later TIDs, which the next server's history may lack. */
   @Nullable HistoryPosition prepareHandshake() {
-    clearSummary();
+    summary = null;
     cache.clampTo(tid);
     return getPosition();
   }
@@ -91,20 +84,12 @@ final class Watermark {
 
   void applySummaryPart(ChangeSummary part) {
     checkContinuity(part.previousTid(), part.lastTid());
-    Roaring64NavigableMap partOids = new Roaring64NavigableMap();
-    try {
-      partOids.deserializePortable(new DataInputStream(new ByteArrayInputStream(part.oids())));
-    } catch (IOException e) {
-      throw new ProtocolViolation(
-          String.format("malformed change summary after TID %d: %s", tid, e));
+    if (summary == null) {
+      summary = new SummaryApplier(cache, tid);
     }
-    summaryOids.or(partOids);
-    summaryBytes += part.oids().length;
-    if (part.last() || summaryBytes >= MAX_MERGED_SUMMARY_BYTES) {
-      cache.applySummary(tid, summaryOids::contains);
-      clearSummary();
-    }
+    summary.applyPart(part.oids());
     if (part.last()) {
+      summary = null;
       epochId = part.epochId();
       tid = part.lastTid();
       observer.onSummary(part.previousTid(), part.lastTid());
@@ -131,11 +116,6 @@ final class Watermark {
     databaseId = position.databaseId();
     epochId = position.epochId();
     tid = position.tid();
-  }
-
-  private void clearSummary() {
-    summaryOids = new Roaring64NavigableMap();
-    summaryBytes = 0;
   }
 
   private void checkContinuity(long previousTid, long lastTid) {

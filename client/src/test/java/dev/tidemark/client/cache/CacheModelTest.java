@@ -87,7 +87,12 @@ class CacheModelTest {
       cache.invalidate(changedOids.get((int) watermark), watermark);
     } else if (choice < 855) {
       List<Integer> missedOids = changedOids.subList((int) watermark + 1, changedOids.size());
-      cache.applySummary(watermark, oid -> missedOids.contains((int) oid) || oid % 7 == 0);
+      cache.clampTo(watermark);
+      for (long oid : cache.listOpenOids()) {
+        if (missedOids.contains((int) oid) || oid % 7 == 0) {
+          cache.invalidate(oid, watermark + 1);
+        }
+      }
       watermark = changedOids.size() - 1L;
     } else if (choice < 970) {
       Optional.ofNullable(diskTasks.poll()).ifPresent(Runnable::run);

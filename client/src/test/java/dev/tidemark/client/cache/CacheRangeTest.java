@@ -89,12 +89,11 @@ class CacheRangeTest {
   }
 
   @Test
-  void summaryClosesMatchingEntriesJustAboveTheWatermark() {
-    installRange(cache, 0, 2, 10);
-    cache.applySummary(5, oid -> oid == 1);
+  void listedOidsAreThoseOfOpenEntries() {
+    installRange(cache, 0, 3, 10);
+    cache.invalidate(1, 6);
 
-    assertThat(cache.get(0, 9).endTid()).isEqualTo(Version.OPEN);
-    assertThat(cache.get(1, 5).endTid()).isEqualTo(6);
+    assertThat(cache.listOpenOids()).containsExactlyInAnyOrder(0, 2);
   }
 
   @Test

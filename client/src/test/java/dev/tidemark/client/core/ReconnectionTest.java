@@ -132,6 +132,22 @@ class ReconnectionTest extends ScriptedSession {
   }
 
   @Test
+  void summaryLargerThanTheCacheIsIntersectedWithIt() throws IOException {
+    cacheVersion(X, 5);
+    cacheVersion(Y, 5);
+    cacheVersion(1L << 35, 5);
+    breakConnection();
+    welcome(Verdict.RESUME, START_TID);
+    summarize(90, false, X, 70, 71, 72, 73);
+    summarize(90, true, 1L << 34, 1L << 35);
+    server.answerLastPing();
+
+    expectMiss(begin(), X, 50);
+    expectHit(begin(), Y, 5);
+    expectMiss(begin(), 1L << 35, 50);
+  }
+
+  @Test
   void summaryAfterTheFirstPongDropsTheConnection() throws IOException {
     ScriptedConnection first = server;
     summarize(90, true, X);
