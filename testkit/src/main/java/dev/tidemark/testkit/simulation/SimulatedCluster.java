@@ -128,7 +128,7 @@ final class SimulatedCluster {
     long tid = history.getLastTid();
     for (SimulatedServer server : servers) {
       for (long oid : history.getOids()) {
-        history.checkRead(
+        history.checkStoredVersion(
             "the store of " + server.member.clientAddress(),
             oid,
             tid,

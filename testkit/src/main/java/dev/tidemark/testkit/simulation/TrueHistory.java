@@ -1,5 +1,6 @@
 package dev.tidemark.testkit.simulation;
 
+import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
 import java.util.ArrayList;
@@ -121,6 +122,20 @@ final class TrueHistory {
                 .formatted(reader, Traces.describeValue(version), oid, snapshotTid, expectedTid));
   }
 
+  private static byte @Nullable [] expandEnvelope(byte @Nullable [] envelope) {
+    return envelope == null ? null : Compression.expand(envelope);
+  }
+
+  /** Checks a version as a server stores it, which may be compressed. */
+  void checkStoredVersion(String reader, long oid, long snapshotTid, Version stored) {
+    checkRead(
+        reader,
+        oid,
+        snapshotTid,
+        new Version(
+            stored.oid(), stored.startTid(), stored.endTid(), expandEnvelope(stored.envelope())));
+  }
+
   /** Checks a commit that some server applies, for the first time or again. */
   void recordCommit(long tid, List<Write> writes) {
     byte[] envelope =
@@ -132,7 +147,8 @@ final class TrueHistory {
                 .allMatch(
                     write ->
                         attempt.writes.containsKey(write.oid())
-                            && Arrays.equals(write.envelope(), attempt.writes.get(write.oid()))),
+                            && Arrays.equals(
+                                expandEnvelope(write.envelope()), attempt.writes.get(write.oid()))),
         () -> "P1: TID %d does not hold exactly the writes of %s".formatted(tid, attempt));
     if (findSavedTid(attempt) == tid) {
       return;
