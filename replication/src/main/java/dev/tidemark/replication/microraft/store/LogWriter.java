@@ -175,6 +175,11 @@ final class LogWriter implements AutoCloseable {
     marker.recordLogWrite(segment.getWriteCounter(offset));
     if (point.index() <= batch.getLastIndex()) {
       durablePoint = point;
+    } else if (point.membersIndex() <= batch.getLastIndex()) {
+      // The disk lags behind the commits. Without a recent point, no segment could be purged.
+      durablePoint =
+          new CommitPoint(
+              batch.getLastIndex(), batch.getLastTerm(), point.membersIndex(), point.members());
     }
     durableTerm = batch.getLastTerm();
     durableIndex = batch.getLastIndex();

@@ -149,6 +149,21 @@ class DurableLogTest {
     assertThat(readTerms()).hasSize(70);
   }
 
+  @Test
+  void purgesWhileTheDiskLagsBehindTheCommitIndex() throws IOException {
+    for (long index = 2; index <= 100; index++) {
+      log.appendEntry(new Entry(index, 1, Entry.Kind.COMMAND, new byte[10_000]));
+    }
+    log.commitThrough(100);
+    log.awaitDurable();
+
+    log.purgeThrough(100, 0);
+
+    assertThat(log.getBaseIndex()).isGreaterThan(80);
+    reopenLog();
+    assertThat(log.getTail().getCommitPoint()).isEqualTo(new CommitPoint(100, 1, 1, MEMBERS));
+  }
+
   private void reopenLog() throws IOException {
     if (log != null) {
       log.close();
