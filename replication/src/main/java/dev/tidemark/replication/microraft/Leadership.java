@@ -31,6 +31,9 @@ final class Leadership {
   private final int term;
   private final Map<Integer, FollowerStream> streams = new HashMap<>();
 
+  /** The highest index that each voter has acknowledged while it was verified. */
+  private final Map<Integer, Long> matchIndexes = new HashMap<>();
+
   /** Proposals that the library cannot take yet. The server bounds the entries in flight. */
   private final Deque<Object> proposals = new ArrayDeque<>();
 
@@ -119,10 +122,40 @@ final class Leadership {
     }
     boolean verified = reply.nonce() == PeerMessage.VERIFIED;
     if (verified && reply.accepted() && reply.index() > state.commitIndex()) {
-      node.handle(LibraryModels.convertMessage(sender, reply));
-    } else if (verified || gate.isExempt(id)) {
+      matchIndexes.merge(id, reply.index(), Math::max);
+      reportMatches();
+    }
+    if (verified || gate.isExempt(id)) {
       leaderState.getFollowerState(sender).responseReceived(0, node.getClock().millis());
     }
+  }
+
+  /**
+   * Passes on the acknowledgments, as far as a majority has made them. Of an even number of voters,
+   * the library would commit on half, which need not overlap the electors of a server that holds an
+   * uncommitted membership change (journal/assumptions.md).
+   */
+  private void reportMatches() {
+    long maxIndex = state.votingMemberCount() % 2 == 0 ? findMajorityIndex() : Long.MAX_VALUE;
+    for (RaftEndpoint voter : state.remoteVotingMembers()) {
+      long index = Math.min(getMatchIndex(voter), maxIndex);
+      if (index > Math.max(state.commitIndex(), leaderState.getFollowerState(voter).matchIndex())) {
+        AppendReply match = new AppendReply(term, 0, true, index, 0, PeerMessage.VERIFIED);
+        node.handle(LibraryModels.convertMessage((Endpoint) voter, match));
+      }
+    }
+  }
+
+  private long findMajorityIndex() {
+    long[] indexes =
+        state.votingMembers().stream().mapToLong(this::getMatchIndex).sorted().toArray();
+    return indexes[indexes.length - state.leaderElectionQuorumSize()];
+  }
+
+  private long getMatchIndex(RaftEndpoint voter) {
+    return voter.equals(state.localEndpoint())
+        ? leaderState.flushedLogIndex()
+        : matchIndexes.getOrDefault(Endpoint.getMember(voter).id(), 0L);
   }
 
   /** Reports the leader's own durable entries and passes waiting proposals to the library. */
@@ -130,6 +163,7 @@ final class Leadership {
     long durableIndex = context.getLog().getDurableIndex();
     if (durableIndex > leaderState.flushedLogIndex()) {
       leaderState.flushedLogIndex(durableIndex);
+      reportMatches();
       node.tryAdvanceCommitIndex();
     }
     if (change != null) {
@@ -187,6 +221,7 @@ final class Leadership {
     streamsMembersIndex = membersIndex;
     for (int id : List.copyOf(streams.keySet())) {
       if (!state.isKnownMember(Endpoint.forId(id))) {
+        matchIndexes.remove(id);
         context.runOnRaftThread(Objects.requireNonNull(streams.remove(id))::close);
       }
     }

@@ -2,6 +2,7 @@ package dev.tidemark.replication.microraft;
 
 import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.LeaderState;
 import io.microraft.impl.task.FlushTask;
 import io.microraft.impl.task.HeartbeatTask;
 import io.microraft.impl.task.LeaderElectionTimeoutTask;
@@ -57,6 +58,7 @@ final class LibraryExecutor implements RaftNodeExecutor {
    */
   private void runHeartbeat(Runnable task, long delay, TimeUnit unit) {
     RaftNodeImpl node = context.getNode();
+    stepDownWithoutMajority(node);
     boolean followsLeader =
         node.state().leaderState() == null
             && node.state().leader() != null
@@ -65,6 +67,19 @@ final class LibraryExecutor implements RaftNodeExecutor {
       schedule(task, delay, unit);
     } else {
       task.run();
+    }
+  }
+
+  /** The library keeps a leader that reaches half of the voters, which cannot commit. */
+  private void stepDownWithoutMajority(RaftNodeImpl node) {
+    LeaderState leaderState = node.state().leaderState();
+    if (leaderState != null) {
+      long nowMillis = clock.millis();
+      long majorityMillis =
+          leaderState.quorumResponseTimestamp(node.state().leaderElectionQuorumSize(), nowMillis);
+      if (nowMillis - majorityMillis >= TimeUnit.SECONDS.toMillis(ScaledClock.TIMEOUT_SECONDS)) {
+        node.toFollower(node.state().term());
+      }
     }
   }
 

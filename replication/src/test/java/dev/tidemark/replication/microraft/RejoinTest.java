@@ -4,11 +4,13 @@ import static dev.tidemark.replication.LogCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.replication.LogCluster;
 import dev.tidemark.replication.LogCluster.Node;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.FaultyCluster.Backup;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -311,5 +313,23 @@ class RejoinTest {
     voters.stream().filter(node -> !node.equals(leader)).forEach(cluster::stop);
     waitUntil("the leader steps down", () -> leader.getLedTerm() < 0);
     cluster.assertNoLeaderIsElected();
+  }
+
+  /** Half of the voters need not overlap an election under an uncommitted membership change. */
+  @Test
+  void commitsNothingOnTwoOfFourVoters() {
+    List<Node> nodes = startCluster(4);
+    Node leader = nodes.getFirst();
+    cluster.stop(nodes.get(2));
+    cluster.stop(nodes.get(3));
+
+    leader.getLog().append(leader.getLedTerm(), ByteBuffer.allocate(16).putLong(-1).array());
+    LogCluster.waitUntil(
+        "the leader steps down or applies the entry",
+        () -> leader.getLedTerm() < 0 || leader.getState().values().contains(-1L));
+
+    assertThat(leader.getState().values()).doesNotContain(-1L);
+    nodes.get(2).start(false);
+    cluster.commit();
   }
 }
