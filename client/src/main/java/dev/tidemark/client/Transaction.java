@@ -31,7 +31,10 @@ public interface Transaction extends ReadTransaction {
    */
   Transaction storeIfCurrent(long oid, long readTid, byte[] data, long... referencedOids);
 
-  /** Deletes an object. The commit conflicts if the object changed after the snapshot. */
+  /**
+   * Deletes an object. The commit conflicts if the object changed after the snapshot. A deletion is
+   * permanent: a later commit that writes {@code oid} fails with a {@link TidemarkException}.
+   */
   Transaction delete(long oid);
 
   /** Deletes an object under the condition of {@link #storeIfCurrent}. */

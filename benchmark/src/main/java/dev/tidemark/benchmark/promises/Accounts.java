@@ -1,0 +1,62 @@
+package dev.tidemark.benchmark.promises;
+
+import dev.tidemark.client.ObjectVersion;
+import dev.tidemark.client.ReadTransaction;
+import dev.tidemark.client.TidemarkClient;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+
+/**
+ * The database: groups of consecutive OIDs whose balances add up to 0. A group's last object has
+ * balance 0, and is written without being read. The root's balance is the first OID.
+ */
+record Accounts(long firstOid) {
+  static final int GROUP_COUNT = 4096;
+  static final int GROUP_SIZE = 6;
+  static final int OBJECT_COUNT = GROUP_COUNT * GROUP_SIZE;
+  private static final int HEADER_BYTES = 2 * Long.BYTES;
+
+  static Accounts loadFromRoot(ReadTransaction transaction) {
+    return new Accounts(decodeVersion(transaction.loadVersion(TidemarkClient.ROOT_OID)).balance());
+  }
+
+  /** Returns a log-uniform group index: a few groups are contended, and most stay cached. */
+  static int chooseGroup(RandomGenerator random) {
+    return (int) Math.pow(GROUP_COUNT, random.nextDouble()) - 1;
+  }
+
+  LongStream listOids(int groupIndex) {
+    long groupOid = firstOid + (long) groupIndex * GROUP_SIZE;
+    return LongStream.range(groupOid, groupOid + GROUP_SIZE);
+  }
+
+  /** Returns 24 bytes to 20 KB, half of them compressible, that follow from the arguments. */
+  static byte[] encodePayload(long oid, long attemptId, long balance) {
+    SplittableRandom random = new SplittableRandom(31 * (31 * oid + attemptId) + balance);
+    int wordCount = 1 + random.nextInt(random.nextInt(100) == 0 ? 2500 : 60);
+    ByteBuffer payload = ByteBuffer.allocate(HEADER_BYTES + wordCount * Long.BYTES);
+    payload.putLong(attemptId).putLong(balance);
+    for (int index = 0; index <= wordCount / 2 && payload.hasRemaining(); index++) {
+      payload.putLong(random.nextLong());
+    }
+    return payload.array();
+  }
+
+  static Event.Version decodeVersion(ObjectVersion version) {
+    byte[] data = version.data();
+    long attemptId = data == null ? Event.NONE : -1;
+    long balance = 0;
+    if (data != null && data.length >= HEADER_BYTES) {
+      ByteBuffer header = ByteBuffer.wrap(data);
+      balance = header.getLong(Long.BYTES);
+      if (Arrays.equals(data, encodePayload(version.oid(), header.getLong(0), balance))) {
+        attemptId = header.getLong(0);
+      }
+    }
+    return new Event.Version(
+        version.oid(), version.startTid(), version.endTid(), attemptId, balance);
+  }
+}

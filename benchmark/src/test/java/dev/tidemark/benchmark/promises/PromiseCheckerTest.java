@@ -1,0 +1,170 @@
+package dev.tidemark.benchmark.promises;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.benchmark.promises.Event.Attempt;
+import dev.tidemark.benchmark.promises.Event.Begin;
+import dev.tidemark.benchmark.promises.Event.Conflict;
+import dev.tidemark.benchmark.promises.Event.Failure;
+import dev.tidemark.benchmark.promises.Event.Invalidation;
+import dev.tidemark.benchmark.promises.Event.Outcome;
+import dev.tidemark.benchmark.promises.Event.Reads;
+import dev.tidemark.benchmark.promises.Event.Source;
+import dev.tidemark.benchmark.promises.Event.Statistics;
+import dev.tidemark.benchmark.promises.Event.Version;
+import dev.tidemark.benchmark.promises.PromiseChecker.Outage;
+import dev.tidemark.benchmark.promises.PromiseChecker.Rule;
+import dev.tidemark.client.ObjectVersion;
+import dev.tidemark.testkit.EmbeddedServer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import picocli.CommandLine;
+
+class PromiseCheckerTest {
+  private static final long SECOND = 1_000_000;
+  private static final long OPEN = ObjectVersion.OPEN;
+  private static final List<Long> EMPTY = List.of();
+  private static final Version OLD = new Version(1, 10, 20, 100, 0);
+  private static final Version NEW = new Version(1, 20, OPEN, 200, 0);
+
+  /** Object 1 is created at TID 10 and second 1, and changed at TID 20 and second 2. */
+  private static final List<Event> VALID_EVENTS =
+      List.of(
+          new Attempt(100, 0, 5, List.of(1L), List.of(1L), EMPTY, EMPTY),
+          new Outcome(100, 10, SECOND, "commit"),
+          new Attempt(200, SECOND, 10, List.of(1L), EMPTY, EMPTY, EMPTY),
+          new Outcome(200, 20, 2 * SECOND, "commit"),
+          new Attempt(300, SECOND, 10, List.of(1L), EMPTY, EMPTY, EMPTY),
+          new Conflict(300, List.of(1L), 20),
+          new Outcome(300, Event.NONE, 2 * SECOND, "commit"),
+          new Invalidation(10, 20, List.of(1L)),
+          createReads(Source.BEGIN, 4, 10, 10, OLD),
+          createReads(Source.BEGIN, 52, 20, 20, NEW),
+          createReads(Source.FINAL, 70, 0, 20, NEW),
+          createReads(Source.RESTORED, 80, 0, 15, OLD));
+
+  @Test
+  void acceptsValidRecord() {
+    assertThat(findViolatedRules(List.of())).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void findsPlantedViolation(Rule rule) {
+    for (List<Event> events : createViolations(rule)) {
+      assertThat(findViolatedRules(events)).as("%s", events).containsExactly(rule);
+    }
+  }
+
+  @Test
+  void marksPayloadWithWrongByte() {
+    byte[] data = Accounts.encodePayload(1, 100, 7);
+    ObjectVersion version = new ObjectVersion(1, 10, OPEN, data, new long[0]);
+    assertThat(Accounts.decodeVersion(version)).isEqualTo(new Version(1, 10, OPEN, 100, 7));
+    data[data.length - 1] ^= 1;
+    assertThat(Accounts.decodeVersion(version).attemptId()).isEqualTo(-1);
+  }
+
+  @Test
+  void acceptsRecordOfRealServerAndRejectsItWithPlantedOutage(@TempDir Path directory) {
+    try (EmbeddedServer server = EmbeddedServer.start()) {
+      for (String step :
+          List.of("create", "load --clients 2 --duration PT2S", "resolve", "read", "check")) {
+        assertThat(runStep(server, directory, step)).as(step).isZero();
+      }
+      assertThat(runStep(server, directory, "check --outage 0=9e9")).isEqualTo(8);
+    }
+  }
+
+  private static int runStep(EmbeddedServer server, Path directory, String step) {
+    Stream<String> options =
+        Stream.of("--record", directory.toString(), "--servers", server.getAddress());
+    return new CommandLine(new PromiseCheck())
+        .execute(Stream.concat(options, Stream.of(step.split(" "))).toArray(String[]::new));
+  }
+
+  private static List<List<Event>> createViolations(Rule rule) {
+    return switch (rule) {
+      case P1_SAVED_COMMIT_SURVIVES -> listEach(createReads(Source.FINAL, 70, 0, 25, OLD));
+      case P2_READ_MATCHES_SNAPSHOT ->
+          listEach(
+              createReads(Source.BEGIN, 3, 0, 20, new Version(1, 10, OPEN, 100, 0)),
+              createReads(Source.BEGIN, 3, 0, 10, NEW),
+              createReads(Source.BEGIN, 3, 0, 20, new Version(1, 20, OPEN, 300, 0)),
+              createReads(Source.BEGIN, 3, 0, 10, new Version(1, 10, 21, 100, 0)));
+      case P2_BALANCES_ADD_UP ->
+          listEach(createReads(Source.BEGIN, 3, 0, 10, new Version(1, 10, 20, 100, 1)));
+      case P3_SNAPSHOT_INCLUDES_KNOWN_COMMITS ->
+          listEach(createReads(Source.BEGIN, 3, 20, 10, OLD));
+      case P4_NO_LOST_UPDATE -> createCommit(30, 10, List.of(1L), EMPTY, EMPTY);
+      case P4_CONFLICT_HAS_RECEIVED_WINNER -> listEach(new Conflict(300, List.of(1L), 19));
+      case P5_NO_READ_WITHOUT_LEASE ->
+          listEach(
+              createReads(Source.BEGIN, 54, 0, 20, NEW),
+              new Reads(
+                  new Begin(Source.BEGIN, SECOND, 0, 10),
+                  6 * SECOND,
+                  6 * SECOND,
+                  10,
+                  List.of(OLD)));
+      case P6_SNAPSHOT_WITHIN_LEASE -> listEach(createReads(Source.BEGIN, 6, 0, 10, OLD));
+      case P6_LATEST_INCLUDES_ALL -> listEach(createReads(Source.LATEST, 3, 0, 10, OLD));
+      case P7_ONE_TRUE_OUTCOME ->
+          listEach(
+              new Outcome(300, 30, 9 * SECOND, "resolveCommit"),
+              new Outcome(200, 30, 9 * SECOND, "resolveCommit"),
+              new Attempt(400, SECOND, 10, List.of(1L), EMPTY, EMPTY, EMPTY));
+      case TIDS_INCREASE -> createCommit(8, 5, List.of(2L), EMPTY, EMPTY);
+      case OIDS_ARE_NEW -> createCommit(30, 20, List.of(1L), List.of(1L), EMPTY);
+      case CHECKED_OBJECTS_UNCHANGED -> createCommit(30, 10, List.of(2L), EMPTY, List.of(1L));
+      case BEGIN_AT_IS_EXACT -> listEach(createReads(Source.AT, 3, 10, 20, NEW));
+      case INVALIDATIONS_MATCH_COMMITS ->
+          listEach(
+              new Invalidation(5, 20, List.of(1L)),
+              new Invalidation(20, 20, List.of(1L)),
+              new Invalidation(10, 20, EMPTY),
+              new Invalidation(20, 30, List.of(1L)));
+      case RESTORE_IS_EXACT -> listEach(createReads(Source.RESTORED, 80, 0, 15, NEW));
+      case CACHE_IS_KEPT ->
+          listEach(new Statistics(0, 0, 0, 0, 0, 1, 0), new Statistics(0, 0, 0, 0, 0, 0, 1));
+      case ONLY_EXPECTED_EXCEPTIONS -> listEach(new Failure("HistoryDivergedException", 0, ""));
+    };
+  }
+
+  private static List<List<Event>> listEach(Event... events) {
+    return Stream.of(events).map(List::of).toList();
+  }
+
+  private static List<List<Event>> createCommit(
+      long tid,
+      long snapshotTid,
+      List<Long> storedOids,
+      List<Long> createdOids,
+      List<Long> checkedOids) {
+    return List.of(
+        List.of(
+            new Attempt(400, 90 * SECOND, snapshotTid, storedOids, createdOids, EMPTY, checkedOids),
+            new Outcome(400, tid, 91 * SECOND, "commit")));
+  }
+
+  private static Reads createReads(
+      Source source, long second, long minimumTid, long snapshotTid, Version version) {
+    long micros = second * SECOND;
+    return new Reads(
+        new Begin(source, micros, minimumTid, snapshotTid), micros, micros, 20, List.of(version));
+  }
+
+  private static Set<Rule> findViolatedRules(List<Event> plantedEvents) {
+    return new PromiseChecker(
+            consumer ->
+                Stream.concat(VALID_EVENTS.stream(), plantedEvents.stream()).forEach(consumer),
+            List.of(new Outage(50 * SECOND, 60 * SECOND)))
+        .getViolatedRules();
+  }
+}
