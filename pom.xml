@@ -312,6 +312,13 @@
         <skipTests>true</skipTests>
       </properties>
     </profile>
+    <!-- Adds the comparison with other databases, which is no part of the product; peers/run uses it. -->
+    <profile>
+      <id>peers</id>
+      <modules>
+        <module>peers</module>
+      </modules>
+    </profile>
     <!-- Adds sources and Javadoc to the deployed artifacts; bin/package uses it. -->
     <profile>
       <id>release</id>

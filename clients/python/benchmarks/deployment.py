@@ -13,8 +13,8 @@ _LAUNCHER = str(Path(__file__).resolve().parents[3] / "bin" / "tidemark")
 def find_free_port() -> int:
     """Return the first of 300 free loopback ports below the ephemeral range."""
     first_slot = os.getpid()
-    for slot in range(first_slot, first_slot + 30):
-        first_port = 21_000 + slot % 30 * 300
+    for slot in range(first_slot, first_slot + 20):
+        first_port = 10_000 + slot % 20 * 300
         try:
             for port in range(first_port, first_port + 300):
                 with socket.socket() as probe:
@@ -22,7 +22,7 @@ def find_free_port() -> int:
         except OSError:
             continue
         return first_port
-    raise OSError("No range of free ports between 21000 and 30000")
+    raise OSError("No range of free ports between 10000 and 16000")
 
 
 class Deployment:
