@@ -25,6 +25,8 @@ final class Watermark {
   private final ObjectCache cache;
   private final SessionObserver observer;
   private final Counters counters;
+  private final long[] decodedOids = new long[64];
+  private final long[] decodedTids = new long[decodedOids.length];
   private volatile long tid;
   private volatile Generation generation = new Generation(0);
   private volatile @Nullable UUID databaseId;
@@ -71,6 +73,7 @@ final class Watermark {
     BatchApplier applier = new BatchApplier(batch, fills);
     try {
       InvalidationRecords.decode(batch.records(), applier);
+      applier.applyDecoded();
     } catch (BufferUnderflowException | IllegalArgumentException e) {
       throw new ProtocolViolation(
           String.format("malformed invalidations after TID %d: %s", tid, e));
@@ -131,6 +134,7 @@ final class Watermark {
     private final PendingFills fills;
     private @Nullable UUID lastEpochId = epochId;
     private long oidCount;
+    private int decodedCount;
 
     BatchApplier(Invalidations batch, PendingFills fills) {
       this.batch = batch;
@@ -142,9 +146,23 @@ final class Watermark {
       if (commitTid <= batch.previousTid() || commitTid > batch.lastTid()) {
         throw new IllegalArgumentException("TID " + commitTid + " is outside its batch");
       }
-      cache.invalidate(oid, commitTid);
-      fills.noteInvalidation(oid, commitTid);
-      oidCount++;
+      decodedOids[decodedCount] = oid;
+      decodedTids[decodedCount] = commitTid;
+      if (++decodedCount == decodedOids.length) {
+        applyDecoded();
+      }
+    }
+
+    /** Without the decoder's unpredictable branches between them, the probes' misses overlap. */
+    void applyDecoded() {
+      for (int index = 0; index < decodedCount; index++) {
+        cache.invalidate(decodedOids[index], decodedTids[index]);
+      }
+      for (int index = 0; index < decodedCount; index++) {
+        fills.noteInvalidation(decodedOids[index], decodedTids[index]);
+      }
+      oidCount += decodedCount;
+      decodedCount = 0;
     }
 
     @Override
