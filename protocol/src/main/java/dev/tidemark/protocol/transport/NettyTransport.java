@@ -104,7 +104,7 @@ public final class NettyTransport implements Connector, AutoCloseable {
         new MultiThreadIoEventLoopGroup(
             threadCount,
             new DefaultThreadFactory(threadName, true),
-            EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+            EPOLL ? EpollIoHandler.newFactory(0, PollingStrategy::new) : NioIoHandler.newFactory());
     List<Scheduler> created = new ArrayList<>();
     for (EventExecutor loop : group) {
       created.add(new EventLoopScheduler((EventLoop) loop, failureHandler));
