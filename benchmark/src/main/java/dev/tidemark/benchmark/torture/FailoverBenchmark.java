@@ -2,6 +2,7 @@ package dev.tidemark.benchmark.torture;
 
 import dev.tidemark.benchmark.command.ClusterOptions;
 import dev.tidemark.benchmark.command.WorkDirectory;
+import dev.tidemark.benchmark.micro.HardwareFloors;
 import dev.tidemark.benchmark.torture.ProxyNetwork.Direction;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.TidemarkException;
@@ -86,7 +87,11 @@ public final class FailoverBenchmark implements Callable<Integer> {
     return 0;
   }
 
-  private void measureIdleCommits(LocalCluster cluster) {
+  private void measureIdleCommits(LocalCluster cluster) throws IOException {
+    System.out.printf(
+        "bare round trip: %s%nbare fsync: %s%n",
+        HardwareFloors.formatPercentiles(HardwareFloors.measureRoundTrips(objectBytes)),
+        HardwareFloors.formatPercentiles(HardwareFloors.measureSyncs()));
     int primary = cluster.findPrimary().orElseThrow();
     int standby = (primary + 1) % cluster.getServerCount();
     for (int trial = 0; trial <= trialCount; trial++) {
