@@ -2,11 +2,52 @@
 
 The first version that ran end to end: commit `2b9b7a0`, three servers, Apache Ratis and RocksDB.
 
-**It did not sustain the load in any of four runs.** The machine was shared and its hypervisor took
-up to 69% of the CPU time, so these runs say little about that version's capacity. Measure it again
-on a quiet machine before quoting a ratio.
+It is tagged `baseline`. **It gave no wrong answer, but does not sustain the load at scale 1.**
 
-## Method
+## On a machine of its own
+
+A KVM guest with 32 AMD EPYC cores, Java 25, almost no steal. One run, on a new database.
+
+```sh
+J=--server-jvm-option
+TIDEMARK_JAVA_OPTIONS="-Xms16g -Xmx16g -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages" \
+  taskset -c 14-31 bin/tidemark bench --clients 400 --scale 1 --duration 300 --server-cpus 0-13 \
+  $J=-Xms6g $J=-Xmx6g $J=-XX:+AlwaysPreTouch $J=-XX:+UseTransparentHugePages
+```
+
+| Figure | Measured | Limit |
+|---|---|---|
+| Render p99 | 1,321 ms | 5 ms |
+| Edit p99 | 28,328 ms | 20 ms |
+| Re-index p50, p99 | 79 ms, 7,877 ms | 250 ms at p99 |
+| Visibility p50, p99 | 6.2 ms, 40.7 ms | 50 ms at p99 |
+| Failed transactions | 2.9%, mostly refused as overloaded | 0.01% |
+| Commits | 321,901 of about 360,000 offered | |
+| Cache hits, conflicts | 70.9%, 13.2% | |
+| CPU cores | clients 4.7; servers 3.5, 3.4, 3.2 | |
+| Violations | 0 in 32,329,087 loads and 354,648 commits, warm-up and population included | 0 |
+
+The start of the report, with the load rate and the other medians, was not captured.
+
+Commit `84ce0c4` (MicroRaft, `--set storage.engine=segments`) ran next on the same machine, once, for
+only 20 s at each scale, with no violation in 54,837,658 loads and 664,734 commits. Latencies are
+p50 / p99 in ms. Up to scale 3 it exceeded only the render limit.
+
+| Scale | Loads/s | Commits/s | Render | Edit | Re-index | Visibility | Conflicts | Client cores | Server cores |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 78,994 | 1,192 | 1.1 / 6.4 | 2.4 / 5.8 | 14 / 34 | 9.5 / 23 | 2.6% | 3.7 | 3.0 |
+| 2 | 158,834 | 2,342 | 1.1 / 6.8 | 2.5 / 6.6 | 14 / 40 | 8.8 / 24 | 2.4% | 6.3 | 4.4 |
+| 3 | 238,305 | 3,510 | 1.2 / 8.6 | 3.0 / 11 | 17 / 53 | 8.2 / 25 | 2.6% | 8.8 | 5.6 |
+| 5 | 396,162 | 5,717 | 1.6 / 23 | 4.4 / 96 | 24 / 483 | 6.7 / 25 | 4.4% | 11.7 | 6.7 |
+| 7 | 391,099 | 5,665 | 2.9 / 73 | 7.2 / 868 | 4,284 / 18,055 | 5.2 / 25 | 11% | 10.5 | 6.0 |
+| 10 | 313,602 | 4,583 | 7.3 / 628 | 235 / 24,805 | 27,705 / 35,291 | 3.6 / 89 | 26% | 10.0 | 6.1 |
+
+At scales 7 and 10 the rates and cores are averaged over 29 and 47 s, because the backlog had to
+drain. At scale 10, 60,889 transactions failed.
+
+## Earlier attempts on a shared machine
+
+Its hypervisor took up to 69% of the CPU time, so these four runs say little about capacity.
 
 ```sh
 bin/tidemark bench --populate-only --directory D
@@ -16,8 +57,6 @@ taskset -c 20-31 bin/tidemark bench --clients 400 --scale 1 --duration 300 --ser
 A KVM guest with 32 AMD EPYC cores, 125 GB of memory and one virtual disk (ext4), Java 25. Builds and
 tests ran on it at the same time. Populating 2 million objects (9.2 GiB) took 171 s, and reading them
 all back 38 s, with no violation.
-
-## Runs
 
 | Run | Scale | Conditions | Steal | Result |
 |---|---|---|---|---|
@@ -39,7 +78,7 @@ transactions failed.
 
 The clients used 2.35 cores and the servers 1.25, 2.37 and 1.19, of the 24 that they had.
 
-## What went wrong
+### What went wrong
 
 **Steal.** In runs 2 to 4 each collapse coincided with steal of 40% or more. The first guess was
 that the host has too few cores, but spinning is nearly free, and touching memory is not:
