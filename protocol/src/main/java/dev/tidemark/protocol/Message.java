@@ -172,9 +172,10 @@ public sealed interface Message {
    * Between servers: asks the primary to log {@code nonce}. The server that then applies it holds
    * every commit saved before it asked. Answered by {@link Done} once proposed.
    *
-   * @param diskFull whether the sender is a voter that has too little space for more commits
+   * @param availableBytes the disk space that commits may still take on the sender; {@code
+   *     Long.MAX_VALUE} if it is no voter
    */
-  record Barrier(int memberId, long nonce, long oldestSnapshotTid, boolean diskFull)
+  record Barrier(int memberId, long nonce, long oldestSnapshotTid, long availableBytes)
       implements PrimaryRequest {}
 
   record Voted() implements PrimaryReply {}

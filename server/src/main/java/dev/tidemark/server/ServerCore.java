@@ -44,7 +44,6 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class ServerCore {
-  private final ServerSettings settings;
   private final ServerEnvironment environment;
   private final GuardedScheduler scheduler;
   private final ServerCounters counters = new ServerCounters();
@@ -53,6 +52,7 @@ public final class ServerCore {
   private final List<SessionGroup> groups = new CopyOnWriteArrayList<>();
   private final StateMachine stateMachine;
   private final Barriers barriers;
+  private final CommitContext commitContext;
   private final PrimaryRouter router;
   private final Maintenance maintenance;
   private final SessionContext sessionContext;
@@ -66,7 +66,6 @@ public final class ServerCore {
    */
   public ServerCore(
       ServerSettings settings, ServerEnvironment environment, ReplicatedState checkpoint) {
-    this.settings = settings;
     this.environment = environment;
     scheduler = new GuardedScheduler(environment.commitScheduler(), environment.failureHandler());
     stateMachine =
@@ -80,11 +79,10 @@ public final class ServerCore {
     Supplier<ReplicatedState> state = stateMachine::getState;
     Executor catchUpExecutor = scheduler.guard(environment.catchUpExecutor());
     barriers = new Barriers(scheduler, environment.random().nextLong(), this::sendBarrier);
-    router =
-        new PrimaryRouter(
-            new CommitContext(
-                settings, environment, scheduler, catchUpExecutor, state, counters, conflicts),
-            () -> barriers.request(true));
+    commitContext =
+        new CommitContext(
+            settings, environment, scheduler, catchUpExecutor, state, counters, conflicts);
+    router = new PrimaryRouter(commitContext, () -> barriers.request(true));
     maintenance =
         new Maintenance(
             settings, environment, stateMachine, () -> findMinimum(SessionGroup::getNeededTid));
@@ -121,7 +119,11 @@ public final class ServerCore {
 
   /** See {@link LogListener#onLeaderChanged}. */
   public void onLeaderChanged(long term, @Nullable Member leader) {
+    Member previous = this.leader;
     this.leader = leader;
+    if (leader != null || (previous != null && previous.id() == environment.memberId())) {
+      barriers.setDeposed(leader == null);
+    }
     router.onLeaderChanged(term, leader);
   }
 
@@ -144,9 +146,14 @@ public final class ServerCore {
     return draining;
   }
 
-  /** Returns whether this server has recently confirmed that it is current, and takes clients. */
+  /** Returns whether this server has recently confirmed that it has every saved commit. */
+  public boolean isCurrent() {
+    return barriers.isCurrent();
+  }
+
+  /** Returns whether this server is current and takes clients. */
   public boolean isServing() {
-    return barriers.isCurrent() && !draining;
+    return isCurrent() && !draining;
   }
 
   public boolean isPrimary() {
@@ -224,12 +231,15 @@ public final class ServerCore {
 
   private void sendBarrier(long nonce) {
     int memberId = environment.memberId();
-    boolean diskFull =
-        environment.diskSpace().get().freeBytes() < settings.minFreeBytes()
-            && environment.log().getMembers().stream()
-                .anyMatch(member -> member.id() == memberId && member.voter());
+    boolean voter =
+        environment.log().getMembers().stream()
+            .anyMatch(member -> member.id() == memberId && member.voter());
     router.submitBarrier(
-        new Barrier(memberId, nonce, findMinimum(SessionGroup::getPinnedTid), diskFull));
+        new Barrier(
+            memberId,
+            nonce,
+            findMinimum(SessionGroup::getPinnedTid),
+            voter ? commitContext.getAvailableBytes() : Long.MAX_VALUE));
   }
 
   private long findMinimum(ToLongFunction<SessionGroup> tid) {

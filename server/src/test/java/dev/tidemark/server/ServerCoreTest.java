@@ -324,6 +324,37 @@ class ServerCoreTest {
     assertThat(first.commit(write(1, tid))).isGreaterThan(tid);
   }
 
+  @Test
+  void burstOfCommitsCannotTakeMoreThanTheAvailableSpace() {
+    byte[] envelope = Envelope.encode(new byte[1 << 20], new long[0]);
+    server.freeBytes = ServerSettings.DEFAULTS.minFreeBytes() + (7 << 20);
+    runFor(Duration.ofSeconds(2));
+    for (long oid = 1; oid <= 3; oid++) {
+      first.commit(new Write(oid, Write.CREATE, envelope));
+      // This report does not include the commit yet.
+      first.submit(new Ping(oid, first.watermark, first.watermark, true));
+    }
+    Write fourth = new Write(4, Write.CREATE, envelope);
+    assertRefused(first.call(first.createCommit(fourth)), ErrorCode.DISK_FULL);
+
+    runFor(Duration.ofSeconds(4));
+    assertThat(first.call(first.createCommit(fourth))).isInstanceOf(Saved.class);
+  }
+
+  @Test
+  void deposedPrimaryKeepsItsClientsOnlyIfItLearnsOfASuccessor() {
+    server.core.onLeaderChanged(1, null);
+    runFor(Duration.ofMillis(100));
+    server.startNextTerm();
+    runFor(Duration.ofSeconds(1));
+    assertThat(first.received).noneMatch(Goodbye.class::isInstance);
+
+    server.setCommitting(false);
+    server.core.onLeaderChanged(2, null);
+    runFor(Duration.ofMillis(500));
+    assertThat(first.received.getLast()).isInstanceOf(Goodbye.class);
+  }
+
   private void runFor(Duration duration) {
     server.scheduler.runFor(duration);
   }

@@ -97,7 +97,7 @@ final class MessageDecoder {
       case QUERY_OUTCOME -> new QueryOutcome(in.getCommitId());
       case RESERVE -> new Reserve(in.getLong(), in.getLongs(MAX_ELEMENTS));
       case ALLOCATE_OIDS -> new AllocateOids(in.getInt(), in.getLong());
-      case BARRIER -> new Barrier(in.getInt(), in.getLong(), in.getLong(), in.getBoolean());
+      case BARRIER -> new Barrier(in.getInt(), in.getLong(), in.getLong(), in.getLong());
       case VOTED -> new Voted();
       case SAVED -> new Saved(in.getLong());
       case CONFLICT -> {

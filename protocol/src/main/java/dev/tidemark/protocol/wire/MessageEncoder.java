@@ -119,7 +119,7 @@ final class MessageEncoder {
               .putInt(m.memberId())
               .putLong(m.nonce())
               .putLong(m.oldestSnapshotTid())
-              .putBoolean(m.diskFull());
+              .putLong(m.availableBytes());
       case Voted _ -> out.putEnum(MessageType.VOTED);
       case Conflict m ->
           out.putEnum(MessageType.CONFLICT)

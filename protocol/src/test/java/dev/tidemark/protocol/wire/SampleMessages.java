@@ -86,7 +86,7 @@ public final class SampleMessages {
         new QueryOutcome(commitId),
         new Reserve(1, oids),
         new AllocateOids(1, 2),
-        new Barrier(1, 2, 3, true),
+        new Barrier(1, 2, 3, 4),
         new Voted(),
         new Saved(1),
         new Conflict(oids, tids, true, 12),

@@ -16,4 +16,10 @@ public record CommitContext(
     Executor catchUpExecutor,
     Supplier<ReplicatedState> state,
     ServerCounters counters,
-    ConflictStatistics conflicts) {}
+    ConflictStatistics conflicts) {
+
+  /** Returns the free disk space above the minimum that the settings require. */
+  public long getAvailableBytes() {
+    return Math.max(0, environment.diskSpace().get().freeBytes() - settings.minFreeBytes());
+  }
+}

@@ -39,20 +39,16 @@ final class CommitCoordinator implements PrimaryEndpoint {
   static final Refused DEPOSED = new Refused(ErrorCode.UNAVAILABLE, "The primary has changed");
   private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** How long one report of a full disk refuses commits; servers report every second. */
-  private static final long DISK_FULL_NANOS = TimeUnit.SECONDS.toNanos(3);
-
   private final long term;
   private final CommitContext context;
   private final Scheduler scheduler;
   private final Proposer proposer;
+  private final DiskBudget diskBudget = new DiskBudget();
   private final Votes votes;
   private final HorizonPolicy horizonPolicy;
   private boolean ready;
   private long nextOid;
   private long lastTickNanos;
-  private long diskFullUntilNanos;
-  private int fullMemberId;
 
   CommitCoordinator(long term, CommitContext context, Runnable onReady) {
     this.term = term;
@@ -61,9 +57,8 @@ final class CommitCoordinator implements PrimaryEndpoint {
     this.proposer =
         new Proposer(
             term, context.environment(), scheduler, context.settings().maxInlineCommitBytes());
-    this.votes = new Votes(context, proposer);
+    this.votes = new Votes(context, proposer, diskBudget);
     this.lastTickNanos = scheduler.getNanos();
-    this.diskFullUntilNanos = lastTickNanos;
     this.horizonPolicy = new HorizonPolicy(context.settings(), lastTickNanos);
     RandomGenerator random = context.environment().random();
     proposer.proposeEpoch(
@@ -84,12 +79,6 @@ final class CommitCoordinator implements PrimaryEndpoint {
   @Override
   public void submit(PrimaryRequest request, Consumer<PrimaryReply> reply) {
     switch (request) {
-      case Vote _ when scheduler.getNanos() - diskFullUntilNanos < 0 ->
-          reply.accept(
-              new Refused(
-                  ErrorCode.DISK_FULL,
-                  "The disk of server %d is nearly full; commits resume when it has space"
-                      .formatted(fullMemberId)));
       case Vote vote -> votes.vote(vote, reply);
       case Finish finish -> votes.finish(finish.commitId(), reply);
       case Abort abort -> {
@@ -121,6 +110,8 @@ final class CommitCoordinator implements PrimaryEndpoint {
     ReplicatedState state = context.state().get();
     proposer.continueAfter(state.getLastTid());
     nextOid = state.getNextOid();
+    diskBudget.recordReport(
+        context.environment().memberId(), context.getAvailableBytes(), scheduler.getNanos());
     ready = true;
     scheduler.schedule(TICK_NANOS, this::tick);
     onReady.run();
@@ -163,10 +154,7 @@ final class CommitCoordinator implements PrimaryEndpoint {
   private void logBarrier(Barrier barrier) {
     long nowNanos = scheduler.getNanos();
     horizonPolicy.pin(barrier.oldestSnapshotTid(), nowNanos);
-    if (barrier.diskFull()) {
-      diskFullUntilNanos = nowNanos + DISK_FULL_NANOS;
-      fullMemberId = barrier.memberId();
-    }
+    diskBudget.recordReport(barrier.memberId(), barrier.availableBytes(), nowNanos);
     proposer.propose(new Command.Confirm(barrier.memberId(), barrier.nonce()), null);
   }
 
@@ -177,6 +165,7 @@ final class CommitCoordinator implements PrimaryEndpoint {
     long nowNanos = scheduler.getNanos();
     long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - lastTickNanos);
     lastTickNanos = nowNanos;
+    diskBudget.advanceTick();
     ServerEnvironment environment = context.environment();
     Timeline timeline = context.state().get().getTimeline();
     long horizonTid =

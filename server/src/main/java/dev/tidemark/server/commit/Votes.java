@@ -35,9 +35,11 @@ final class Votes {
   private final Reservations reservations;
   private final CommitContext context;
   private final Proposer proposer;
+  private final DiskBudget diskBudget;
   private long grantedBytes;
 
-  Votes(CommitContext context, Proposer proposer) {
+  Votes(CommitContext context, Proposer proposer, DiskBudget diskBudget) {
+    this.diskBudget = diskBudget;
     this.context = context;
     this.proposer = proposer;
     this.reservations =
@@ -111,6 +113,7 @@ final class Votes {
 
   private final class PendingCommit implements Proposer.Completion {
     final Vote vote;
+    final int sizeBytes;
     final LockTable.Request locks;
     final long arrivalNanos = context.scheduler().getNanos();
     Consumer<PrimaryReply> reply;
@@ -118,6 +121,7 @@ final class Votes {
 
     PendingCommit(Vote vote, long ticket, boolean reserved, Consumer<PrimaryReply> reply) {
       this.vote = vote;
+      this.sizeBytes = EntryCodec.getSize(vote.writes());
       this.reply = reply;
       this.locks =
           new LockTable.Request(
@@ -133,7 +137,12 @@ final class Votes {
       if (rejectIfInvalid()) {
         return;
       }
-      if (vote.finish()) {
+      // Granted votes count too, because a finish is never refused for lack of space.
+      Refused diskFull =
+          diskBudget.findRefusal(grantedBytes + sizeBytes, context.scheduler().getNanos());
+      if (diskFull != null && !vote.writes().isEmpty()) {
+        end(diskFull);
+      } else if (vote.finish()) {
         finish();
       } else {
         grant();
@@ -179,7 +188,7 @@ final class Votes {
         return;
       }
       stage = Stage.GRANTED;
-      grantedBytes += EntryCodec.getSize(vote.writes());
+      grantedBytes += sizeBytes;
       expireLater(vote.commitId());
       reply.accept(new Voted());
     }
@@ -189,12 +198,13 @@ final class Votes {
         return false;
       }
       stage = Stage.FINISHING;
-      grantedBytes -= EntryCodec.getSize(vote.writes());
+      grantedBytes -= sizeBytes;
       return true;
     }
 
     void finish() {
       stage = Stage.FINISHING;
+      diskBudget.recordAdmitted(sizeBytes);
       if (vote.writes().isEmpty()) {
         // Read checks alone change nothing, but they hold only if this is still the primary.
         proposer.propose(new Command.Confirm(-1, 0), this);
@@ -205,6 +215,7 @@ final class Votes {
 
     @Override
     public void onApplied(long tid) {
+      diskBudget.recordApplied(sizeBytes);
       if (vote.writes().isEmpty()) {
         end(new Saved(context.state().get().getLastTid()));
       } else if (tid == 0) {

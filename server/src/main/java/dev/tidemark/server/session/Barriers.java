@@ -21,6 +21,12 @@ public final class Barriers {
   /** Longer than an election, and short enough that clients move before their leases end. */
   private static final long STALL_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
+  /**
+   * A primary that hands over learns of its successor within this time. One that does not is cut
+   * off from the majority, which is already electing, so its clients gain nothing by waiting.
+   */
+  private static final long SUCCESSOR_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   /** Rounds up to {@code round} are complete, and covered by the commits up to {@code tid}. */
   record Confirmation(long round, long tid) {}
 
@@ -33,6 +39,8 @@ public final class Barriers {
   private long lastStartNanos;
   private long waitingSinceNanos;
   private boolean startScheduled;
+  private boolean deposed;
+  private long deposedSinceNanos;
 
   /** {@code sender} submits a barrier with the given nonce; {@code nonceBase} is random. */
   public Barriers(Scheduler scheduler, long nonceBase, LongConsumer sender) {
@@ -72,10 +80,18 @@ public final class Barriers {
     return confirmation;
   }
 
+  /** Sets whether this server has lost the primary role and knows no successor. */
+  public synchronized void setDeposed(boolean deposed) {
+    this.deposed = deposed;
+    deposedSinceNanos = scheduler.getNanos();
+  }
+
   /** Returns whether rounds have stopped completing, so that clients should use another server. */
   public synchronized boolean isStalled() {
-    return startedRound > confirmation.round()
-        && scheduler.getNanos() - waitingSinceNanos > STALL_TIMEOUT_NANOS;
+    long nowNanos = scheduler.getNanos();
+    return (deposed && nowNanos - deposedSinceNanos > SUCCESSOR_TIMEOUT_NANOS)
+        || (startedRound > confirmation.round()
+            && nowNanos - waitingSinceNanos > STALL_TIMEOUT_NANOS);
   }
 
   public boolean isCurrent() {
