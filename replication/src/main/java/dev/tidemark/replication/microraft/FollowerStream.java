@@ -120,7 +120,7 @@ final class FollowerStream {
     return connected && !isReadingOldEntries() ? sentIndex : Long.MAX_VALUE;
   }
 
-  boolean isReadingOldEntries() {
+  private boolean isReadingOldEntries() {
     return connected && sentIndex < log.getTail().getBaseIndex();
   }
 

@@ -247,10 +247,6 @@ final class Leadership {
         .orElse(Long.MAX_VALUE);
   }
 
-  boolean isSendingOldEntries() {
-    return streams.values().stream().anyMatch(FollowerStream::isReadingOldEntries);
-  }
-
   /** Returns a voter that could take over, or null. */
   @Nullable RaftEndpoint findSuccessor() {
     return state.remoteVotingMembers().stream()

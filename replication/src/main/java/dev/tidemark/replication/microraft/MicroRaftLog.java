@@ -50,12 +50,16 @@ public final class MicroRaftLog implements ReplicatedLog {
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private volatile @Nullable Parts parts;
 
+  /** Holds end with the process, so a start leaves their owners time to acquire them again. */
+  private static final int PURGE_DELAY_TIMEOUTS = 8;
+
   private record Parts(
       RaftThread thread, DurableLog log, Applier applier, Retention retention, RaftDriver driver) {}
 
   // Owned by the Raft thread.
   private long lastDurableIndex;
   private int stalledTimeoutCount;
+  private long maintenanceCount;
 
   public MicroRaftLog(LogSettings settings) {
     this(settings, getDefaultMarkerDirectory());
@@ -173,7 +177,9 @@ public final class MicroRaftLog implements ReplicatedLog {
   /** Runs once per election timeout, on the Raft thread. */
   private void maintainLog(Parts started) throws IOException {
     RaftDriver driver = started.driver();
-    purgeEntries(started);
+    if (++maintenanceCount > PURGE_DELAY_TIMEOUTS) {
+      purgeEntries(started);
+    }
     maintainSpareFiles();
     if (started.applier().needsCopy()) {
       replaceOutdatedState(started);
@@ -218,9 +224,7 @@ public final class MicroRaftLog implements ReplicatedLog {
         .retention()
         .purgeEntries(
             started.applier().getStateIndex(),
-            leadership == null ? Long.MAX_VALUE : leadership.getReplicatedIndex(),
-            leadership != null && leadership.isSendingOldEntries(),
-            System.nanoTime());
+            leadership == null ? Long.MAX_VALUE : leadership.getReplicatedIndex());
   }
 
   private void maintainSpareFiles() {

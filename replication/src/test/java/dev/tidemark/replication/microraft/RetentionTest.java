@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -23,7 +22,6 @@ import org.junit.jupiter.api.io.TempDir;
 class RetentionTest {
   private static final int RETAINED_SEGMENTS = 16;
   private static final long RETAINED_BYTES = RETAINED_SEGMENTS * (64L << 10);
-  private static final long ONE_MINUTE = TimeUnit.MINUTES.toNanos(1);
 
   @TempDir Path directory;
   private DurableLog log;
@@ -57,24 +55,22 @@ class RetentionTest {
 
   @Test
   void keepsFullAmountOnlyForLaggingMember() throws IOException {
-    assertThat(purgeAndCount(0, false, 0)).isBetween(16L, 19L);
-    assertThat(purgeAndCount(Long.MAX_VALUE, false, 0)).isBetween(2L, 5L);
+    assertThat(purgeAndCount(0)).isBetween(16L, 19L);
+    assertThat(purgeAndCount(Long.MAX_VALUE)).isBetween(2L, 5L);
   }
 
   @Test
-  void keepsSizeOfHeldLogUntilFollowerStopsCatchingUp() throws IOException {
+  void keepsHeldEntriesUntilRelease() throws IOException {
     Runnable release = retention.holdFrom(2);
-    assertThat(purgeAndCount(0, false, 0)).isEqualTo(40);
-    release.run();
-    assertThat(purgeAndCount(0, false, 1)).isEqualTo(40);
+    assertThat(purgeAndCount(0)).isEqualTo(40);
     appendEntries(10);
-    assertThat(purgeAndCount(0, true, ONE_MINUTE)).isEqualTo(40);
-    assertThat(purgeAndCount(0, false, 2 * ONE_MINUTE)).isBetween(16L, 19L);
+    assertThat(purgeAndCount(Long.MAX_VALUE)).isEqualTo(50);
+    release.run();
+    assertThat(purgeAndCount(0)).isBetween(16L, 19L);
   }
 
-  private long purgeAndCount(long replicatedIndex, boolean catchingUp, long nowNanos)
-      throws IOException {
-    retention.purgeEntries(log.getDurableIndex(), replicatedIndex, catchingUp, nowNanos);
+  private long purgeAndCount(long replicatedIndex) throws IOException {
+    retention.purgeEntries(log.getDurableIndex(), replicatedIndex);
     return log.getDurableIndex() - log.getBaseIndex();
   }
 

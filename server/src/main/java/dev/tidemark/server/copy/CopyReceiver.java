@@ -21,6 +21,7 @@ public final class CopyReceiver {
   private final int memberId;
   private final CopyDirectories directories;
   private final PeerConnections connections;
+  private final RemoteLogHolds logHolds;
   private final LongSupplier availableBytes;
 
   private volatile boolean cancelled;
@@ -31,7 +32,9 @@ public final class CopyReceiver {
       int memberId,
       CopyDirectories directories,
       PeerConnections connections,
+      RemoteLogHolds logHolds,
       LongSupplier availableBytes) {
+    this.logHolds = logHolds;
     this.memberId = memberId;
     this.directories = directories;
     this.connections = connections;
@@ -42,6 +45,7 @@ public final class CopyReceiver {
   public UUID downloadState(Member peer, long minimumIndex) throws IOException {
 
     CopySource source = new RemoteCopySource(connections, peer);
+    logHolds.acquireInitialHolds();
     Export export = source.createExport(new ExportRequest(memberId, minimumIndex));
     long totalBytes = export.files().stream().mapToLong(ExportedFile::sizeBytes).sum();
     CopyDownload download =
@@ -54,10 +58,12 @@ public final class CopyReceiver {
         peer.id(),
         totalBytes - missingBytes);
     if (missingBytes > availableBytes.getAsLong()) {
+      logHolds.releaseHolds();
       throw new IOException(
           "The copy needs %d more bytes of disk space, but only %d are available"
               .formatted(missingBytes, availableBytes.getAsLong()));
     }
+    logHolds.acquireHolds(export.position().index());
     lastProgressNanos = System.nanoTime();
     download.copyFiles();
     directories.markComplete();

@@ -13,7 +13,9 @@ import dev.tidemark.server.copy.CopyReceiver;
 import dev.tidemark.server.copy.CopySource;
 import dev.tidemark.server.copy.CopySource.ChunkRequest;
 import dev.tidemark.server.copy.CopySource.ExportRequest;
+import dev.tidemark.server.copy.LogHolds;
 import dev.tidemark.server.copy.PeerConnections;
+import dev.tidemark.server.copy.RemoteLogHolds;
 import dev.tidemark.server.copy.RepairingStore;
 import dev.tidemark.server.state.ReplicatedState;
 import java.io.IOException;
@@ -38,12 +40,15 @@ import org.slf4j.LoggerFactory;
 final class ReplicaHolder implements LogListener, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaHolder.class);
   private static final Duration COPY_REQUEST_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration HOLD_REQUEST_TIMEOUT = Duration.ofMillis(500);
   private static final Duration EXPORT_IDLE_TIMEOUT = Duration.ofMinutes(5);
 
   private final NodeResources node;
   private final Resources resources = new Resources();
   private final CopyDirectories directories;
   private final CopyExports exports;
+  private final LogHolds logHolds;
+  private final RemoteLogHolds remoteLogHolds;
   private final CopyReceiver receiver;
 
   /** Runs installations and the deletion of their leftovers, so that those never overlap. */
@@ -65,9 +70,19 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
     replica = DamageRecovery.openReplica(node);
     resources.add(() -> replica.close());
     PeerConnections connections = resources.add(node.createPeerConnections(COPY_REQUEST_TIMEOUT));
+    logHolds = new LogHolds(node.log()::retainFrom);
+    remoteLogHolds =
+        new RemoteLogHolds(
+            node.config().getSelf().id(),
+            resources.add(node.createPeerConnections(HOLD_REQUEST_TIMEOUT)),
+            node::listPeers);
     receiver =
         new CopyReceiver(
-            node.config().getSelf().id(), directories, connections, this::getAvailableBytes);
+            node.config().getSelf().id(),
+            directories,
+            connections,
+            remoteLogHolds,
+            this::getAvailableBytes);
     installer =
         resources.add(
             Executors.newSingleThreadExecutor(
@@ -159,6 +174,9 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
     try {
       // An export holds files and log entries that would otherwise be deleted.
       exports.releaseIdleExports(getAvailableBytes() < 0 ? Duration.ZERO : EXPORT_IDLE_TIMEOUT);
+      // Holds yield before commits would be refused, because they grow on every voter at once.
+      logHolds.releaseIdleHolds(canHoldLog() ? EXPORT_IDLE_TIMEOUT : Duration.ZERO);
+      remoteLogHolds.renewHolds(getPosition().index(), replica.getCore().isCurrent());
       if (replica.getCore().isServing() && cleanupQueued.compareAndSet(false, true)) {
         installer.execute(this::deleteLeftovers);
       }
@@ -179,6 +197,10 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
     }
   }
 
+  private boolean canHoldLog() {
+    return getAvailableBytes() > node.config().get(Settings.MIN_FREE_SPACE);
+  }
+
   private long getAvailableBytes() {
     return node.diskSpace().get().freeBytes() - node.config().get(Settings.MIN_FREE_SPACE);
   }
@@ -197,6 +219,15 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
         Role.ADMIN,
         body -> {
           exports.releaseExport(Json.decode(body, UUID.class));
+          return new byte[0];
+        });
+    commands.register(
+        LogHolds.COMMAND,
+        Role.SERVER,
+        body -> {
+          if (canHoldLog()) {
+            logHolds.replaceHold(Json.decode(body, LogHolds.HoldRequest.class));
+          }
           return new byte[0];
         });
     commands.register(

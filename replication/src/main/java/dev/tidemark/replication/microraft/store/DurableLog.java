@@ -316,10 +316,6 @@ public final class DurableLog implements AutoCloseable {
     return fileStore.getUsableSpace();
   }
 
-  public long countObsoleteBytes(long index) {
-    return files.countObsoleteBytes(index);
-  }
-
   /** Prepares files for future segments. Blocks; one background thread calls it. */
   public void maintainSpareFiles() throws IOException {
     files.maintainSpareFiles();

@@ -84,7 +84,7 @@ final class SegmentFiles {
     releaseSegments((int) Math.max(0, (countObsoleteBytes(index) - retainedBytes) / segmentBytes));
   }
 
-  synchronized long countObsoleteBytes(long index) {
+  private long countObsoleteBytes(long index) {
     CommitPoint point = list.findCommitPoint(index);
     return point == null || point.index() > index
         ? 0
