@@ -78,6 +78,59 @@ class DiskFaultTest {
   }
 
   @Test
+  void copiesStateOnceAlthoughThePrimaryChanges() throws IOException {
+    try (LocalCluster cluster =
+            TestCluster.configure(directory)
+                .setting("replication.copy_rate", "4MiB")
+                .create()
+                .start();
+        CheckedLoad load = new CheckedLoad(cluster.getServers())) {
+      int primary = TestCluster.waitForPrimary(cluster);
+      int target = (primary + 1) % 3;
+      Path data = cluster.getDataDirectory(target);
+      cluster.killServer(target);
+      FileTrees.deleteTree(data);
+      List<Long> oids = createObjects(cluster, 24);
+      load.waitForCommits(200);
+
+      cluster.startServer(target);
+      waitUntil("the copy has begun", () -> countBytes(data.resolve("copy/incoming")) > 0);
+      TestCluster.runMember(
+          ExitCode.SUCCESS,
+          "transfer-primary",
+          (primary + 2) % 3,
+          "--servers",
+          cluster.getServers());
+      createObjects(cluster, 4);
+      cluster.awaitServing(target);
+      assertThat(readLog(cluster, target)).containsOnlyOnce("Installed the copy");
+      checkObjects(cluster, target, oids);
+    }
+  }
+
+  @Test
+  void replacesStateWhoseDamageAppearsOnlyWhileRunning() throws IOException {
+    try (LocalCluster cluster = TestCluster.configure(directory).create().start()) {
+      List<Long> oids = createObjects(cluster, 2);
+      checkObjects(cluster, 0, oids);
+      cluster.stopServer(0);
+      for (Path file : FileTrees.listFiles(cluster.getDataDirectory(0).resolve("state/objects"))) {
+        if (file.toString().endsWith(".index")) {
+          Files.write(file, new byte[(int) Files.size(file)]);
+        }
+      }
+      cluster.startServer(0);
+      waitUntil(
+          "the damage stops the server",
+          () -> cluster.getProcess(0).filter(ProcessHandle::isAlive).isEmpty());
+
+      restartServer(cluster, 0);
+      assertThat(readLog(cluster, 0)).containsPattern("Moved the damaged state.*Index file");
+      checkObjects(cluster, 0, oids);
+    }
+  }
+
+  @Test
   void repairsRecordFromPeerAndRefusesOneThatNobodyHas() throws IOException {
     try (LocalCluster cluster = TestCluster.configure(directory).create().start()) {
       List<Long> oids = createObjects(cluster, 2);

@@ -3,8 +3,11 @@ package dev.tidemark.server.node;
 import dev.tidemark.protocol.io.DurableFiles;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.server.command.Failures;
 import dev.tidemark.storage.DamagedRecordException;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.UUID;
@@ -22,24 +25,54 @@ final class DamageRecovery {
   private DamageRecovery() {}
 
   static Replica openReplica(NodeResources node) throws IOException {
+    Path report = node.directory().getState().getDamageReportFile();
+    if (Files.exists(report)) {
+      if (hasPeerWithData(node)) {
+        moveStateAside(node, Files.readString(report));
+      } else {
+        // The state may serve until the damage is met again, which is better than not starting.
+        Files.delete(report);
+      }
+    }
     try {
       return new Replica(node);
     } catch (DamagedRecordException damage) {
+      if (!hasPeerWithData(node)) {
+        throw new CommandException(
+            ExitCode.CORRUPTION,
+            "%s is damaged: %s. No other member with data answers, so nothing was changed. Start the other members first, or use 'tidemark restore'"
+                .formatted(node.directory().getState().path(), damage.getMessage()));
+      }
       moveStateAside(node, String.valueOf(damage.getMessage()));
       return new Replica(node);
     }
   }
 
-  /** Requires a member with data, so that a defect which hits every server never empties all. */
+  /**
+   * If damage caused {@code failure}, has the next start replace the state instead of meeting it
+   * again.
+   */
+  static void recordDamage(StateDirectory state, Throwable failure) {
+    CommandException expected = Failures.classify(failure);
+    if (expected != null && expected.getExitCode() == ExitCode.CORRUPTION) {
+      try {
+        DurableFiles.replaceFile(
+            state.getDamageReportFile(),
+            String.valueOf(expected.getMessage()).getBytes(StandardCharsets.UTF_8));
+      } catch (IOException writeFailure) {
+        failure.addSuppressed(writeFailure);
+      }
+    }
+  }
+
+  /** A precondition for replacing a state, so that a defect in every server never empties all. */
+  private static boolean hasPeerWithData(NodeResources node) {
+    return node.fetchStatuses(node.listPeers(), STATUS_TIMEOUT).stream()
+        .anyMatch(peer -> peer.lastTid() > 0);
+  }
+
   private static void moveStateAside(NodeResources node, String damage) throws IOException {
     Path state = node.directory().getState().path();
-    if (node.fetchStatuses(node.listPeers(), STATUS_TIMEOUT).stream()
-        .noneMatch(peer -> peer.lastTid() > 0)) {
-      throw new CommandException(
-          ExitCode.CORRUPTION,
-          "%s is damaged: %s. No other member with data answers, so nothing was changed. Start the other members first, or use 'tidemark restore'"
-              .formatted(state, damage));
-    }
     DurableFiles.createDirectories(node.directory().getDamagedDirectory());
     Path target = node.directory().getDamagedDirectory().resolve(UUID.randomUUID().toString());
     DurableFiles.moveAtomically(state, target);

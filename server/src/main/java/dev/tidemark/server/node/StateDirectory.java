@@ -23,6 +23,11 @@ public record StateDirectory(Path path) {
     return path.resolve("checkpoint");
   }
 
+  /** Returns the file that describes damage which stopped the last process, if there was any. */
+  Path getDamageReportFile() {
+    return path.resolve("damage-report");
+  }
+
   /** Returns the stored checkpoint, or the state of a new database if there is none. */
   public ReplicatedState readCheckpoint(UUID databaseId) throws IOException {
     return Files.exists(getCheckpointFile())

@@ -17,7 +17,9 @@ import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
+import dev.tidemark.storage.segment.SpaceReserve;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.net.BindException;
 import java.net.ServerSocket;
@@ -47,7 +49,8 @@ public final class TidemarkServer implements AutoCloseable {
     }
   }
 
-  private static final Duration DISK_SPACE_INTERVAL = Duration.ofMillis(200);
+  private static final Duration DISK_SPACE_INTERVAL = Duration.ofMillis(20);
+  private static final int SPACE_RESERVE_DIVISOR = 4;
 
   private final Resources resources = new Resources();
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
@@ -98,9 +101,9 @@ public final class TidemarkServer implements AutoCloseable {
               log,
               commitTransport.createConnector(credentials),
               commitTransport.getNextScheduler(),
-              sampleDiskSpace(() -> interceptor.adjustDiskSpace(directory.getDiskSpace())),
+              sampleDiskSpace(config, directory, interceptor),
               new AdminCommands(),
-              failure::complete);
+              cause -> reportFailure(directory, cause));
       replicaHolder = replicaSlot.add(new ReplicaHolder(node));
       memberCommands = new MemberCommands(node, this::getCore);
       memberCommands.register();
@@ -155,6 +158,13 @@ public final class TidemarkServer implements AutoCloseable {
     resources.close();
   }
 
+  private synchronized void reportFailure(DataDirectory directory, Throwable cause) {
+    if (!failure.isDone() && !closed.get()) {
+      DamageRecovery.recordDamage(directory.getState(), cause);
+    }
+    failure.complete(cause);
+  }
+
   private static @Nullable TlsCredentials loadCredentials(ServerConfig config) {
     Path directory = config.findCertificateDirectory().orElse(null);
     TlsCredentials credentials = ConnectionOptions.loadCredentials(directory);
@@ -195,7 +205,22 @@ public final class TidemarkServer implements AutoCloseable {
   }
 
   /** Keeps the system calls off the commit path. */
-  private Supplier<DiskSpace> sampleDiskSpace(Supplier<DiskSpace> source) {
+  private Supplier<DiskSpace> sampleDiskSpace(
+      ServerConfig config, DataDirectory directory, Interceptor interceptor) {
+    SpaceReserve reserve =
+        resources.add(
+            new SpaceReserve(
+                directory.getPath(), config.get(Settings.MIN_FREE_SPACE) / SPACE_RESERVE_DIVISOR));
+    Supplier<DiskSpace> source =
+        () -> {
+          DiskSpace actual = directory.getDiskSpace();
+          try {
+            reserve.updateAllocation(actual.freeBytes());
+          } catch (UncheckedIOException allocationFailure) {
+            failure.complete(allocationFailure);
+          }
+          return interceptor.adjustDiskSpace(actual);
+        };
     AtomicReference<DiskSpace> latest = new AtomicReference<>(source.get());
     ScheduledExecutorService sampler =
         resources.add(

@@ -21,6 +21,7 @@ import java.util.Arrays;
 final class Libc {
   static final int ENOENT = 2;
   static final int EINTR = 4;
+  static final int ENOSPC = 28;
 
   private static final Linker LINKER = Linker.nativeLinker();
   private static final MemoryLayout CALL_STATE = Linker.Option.captureStateLayout();

@@ -6,6 +6,8 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * A file descriptor with non-blocking reads and explicit write-back. Unlike a channel, it is not
@@ -19,6 +21,7 @@ final class NativeFile implements AutoCloseable {
   private static final CFunction PWRITE = CFunction.findFunction("pwrite", false);
   private static final CFunction FDATASYNC = CFunction.findFunction("fdatasync", true);
   private static final CFunction FTRUNCATE = CFunction.findFunction("ftruncate", true);
+  private static final CFunction FALLOCATE = CFunction.findFunction("fallocate", true);
   private static final CFunction FADVISE = CFunction.findFunction("posix_fadvise", true);
   private static final CFunction SYNC_FILE_RANGE = CFunction.findFunction("sync_file_range", true);
 
@@ -30,6 +33,11 @@ final class NativeFile implements AutoCloseable {
   private static final int RWF_NOWAIT = 8;
   private static final int SYNC_FILE_RANGE_WRITE = 2;
   private static final int SYNC_FILE_RANGE_WAIT_AFTER = 4;
+
+  /** A write that finds the disk full waits this long for the {@link SpaceReserve}'s release. */
+  private static final int MAX_FULL_DISK_RETRIES = 200;
+
+  private static final long FULL_DISK_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final Path path;
   private final long descriptor;
@@ -59,6 +67,11 @@ final class NativeFile implements AutoCloseable {
 
   void truncateFile(long sizeBytes) {
     FTRUNCATE.checkResult(FTRUNCATE.call(descriptor, sizeBytes), path);
+  }
+
+  /** Allocates blocks without writing them, if the file system supports that and has them. */
+  void tryAllocate(long sizeBytes) {
+    FALLOCATE.call(descriptor, 0, 0, sizeBytes);
   }
 
   void disableReadahead() {
@@ -95,6 +108,7 @@ final class NativeFile implements AutoCloseable {
   }
 
   void writeBytes(MemorySegment source, long offset) {
+    int retryCount = 0;
     for (long byteCount = 0; byteCount < source.byteSize(); ) {
       long result =
           PWRITE.call(
@@ -102,7 +116,11 @@ final class NativeFile implements AutoCloseable {
               source.address() + byteCount,
               source.byteSize() - byteCount,
               offset + byteCount);
-      byteCount += PWRITE.checkResult(result, path);
+      if (result == -Libc.ENOSPC && retryCount++ < MAX_FULL_DISK_RETRIES) {
+        LockSupport.parkNanos(FULL_DISK_RETRY_NANOS);
+      } else {
+        byteCount += PWRITE.checkResult(result, path);
+      }
     }
   }
 
