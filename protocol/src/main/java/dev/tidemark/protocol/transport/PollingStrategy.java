@@ -22,6 +22,7 @@ final class PollingStrategy implements SelectStrategy {
   private boolean handledEvents;
 
   @Override
+  @SuppressWarnings("ThreadPriorityCheck") // The yield only lends the core; nothing relies on it.
   public int calculateStrategy(IntSupplier poller, boolean hasTasks) throws Exception {
     long nowNanos = System.nanoTime();
     if (handledEvents || hasTasks) {
