@@ -38,6 +38,7 @@ public final class TidemarkClientBuilder {
   private @Nullable Path certificateDirectory;
   private Duration checkpointInterval = Duration.ofMinutes(1);
   private Duration auditInterval = Duration.ofSeconds(30);
+  private Duration rebalanceInterval = Duration.ofMinutes(1);
   private LongConsumer watermarkObserver = _ -> {};
 
   TidemarkClientBuilder() {}
@@ -98,6 +99,18 @@ public final class TidemarkClientBuilder {
   /** Sets how often a server checks a small sample of the cache. Default: 30 s. */
   public TidemarkClientBuilder cacheAuditInterval(Duration interval) {
     auditInterval = checkRange("cacheAuditInterval", interval, Duration.ofMillis(10));
+    return this;
+  }
+
+  /**
+   * Sets how often, on average, a client that has left its preferred server tries to return to it.
+   * Zero keeps it on its current server until that fails. Default: 1 min.
+   */
+  public TidemarkClientBuilder rebalanceInterval(Duration interval) {
+    rebalanceInterval =
+        interval.isZero()
+            ? interval
+            : checkRange("rebalanceInterval", interval, Duration.ofMillis(10));
     return this;
   }
 
@@ -185,7 +198,8 @@ public final class TidemarkClientBuilder {
             unavailableTimeout,
             commitTimeout,
             checkpointInterval,
-            auditInterval);
+            auditInterval,
+            rebalanceInterval);
     TlsCredentials credentials =
         certificateDirectory == null ? null : TlsCredentials.load(certificateDirectory);
     ObjectCache cache = openCache();

@@ -73,7 +73,7 @@ public sealed interface Message {
    * part. Summaries are sent only before a connection's first {@link Pong}.
    *
    * @param epochId the epoch of {@code lastTid}
-   * @param oids a {@code Roaring64NavigableMap} in its portable serialization
+   * @param oids one part of an {@link OidSet}
    */
   record ChangeSummary(long previousTid, long lastTid, UUID epochId, byte[] oids, boolean last)
       implements Message {}

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.tidemark.protocol.InvalidationRecords;
 import dev.tidemark.protocol.Message.Invalidations;
+import dev.tidemark.protocol.OidSet;
 import dev.tidemark.storage.ChangeLog.Summary;
 import java.util.List;
 import java.util.stream.Stream;
@@ -115,7 +116,7 @@ final class ChangeSummaries {
         }
         return null;
       }
-      oids.addParts(parts);
+      parts.forEach(oids::addPart);
     }
     return oids.serializeParts();
   }

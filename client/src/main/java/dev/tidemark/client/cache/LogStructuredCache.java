@@ -5,7 +5,6 @@ import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.Invariant;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Version;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
@@ -20,6 +19,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -189,16 +189,8 @@ final class LogStructuredCache implements ObjectCache {
   }
 
   @Override
-  public long[] listOpenOids() {
-    RangeTable table = index.getTable();
-    LongArrayList oids = new LongArrayList();
-    for (int slot = 0; slot < table.getSlotCount(); slot++) {
-      IndexEntry entry = table.readSlot(slot);
-      if (entry != null && entry.isOpen()) {
-        oids.add(entry.oid());
-      }
-    }
-    return oids.toLongArray();
+  public void forEachOpenOid(LongConsumer action) {
+    index.getTable().forEachOpenOid(action);
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.tidemark.client.cache;
 import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.Version;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,8 +55,11 @@ public interface ObjectCache extends AutoCloseable {
   /** Closes at {@code tid} each open entry of {@code oid} that starts below {@code tid}. */
   void invalidate(long oid, long tid);
 
-  /** Returns the OIDs of the open entries, in no particular order. It scans the whole index. */
-  long[] listOpenOids();
+  /**
+   * Passes the OID of each open entry to {@code action}, in no particular order. It scans the whole
+   * index.
+   */
+  void forEachOpenOid(LongConsumer action);
 
   /** Drops entries that start above {@code watermark} and ends closed ones by the TID after it. */
   void clampTo(long watermark);

@@ -3,6 +3,7 @@ package dev.tidemark.client.cache;
 import dev.tidemark.protocol.Version;
 import java.lang.invoke.VarHandle;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -181,6 +182,15 @@ final class RangeTable implements AutoCloseable {
     entryCount--;
     // No range starts below TID 0, so this only recomputes the filter.
     closeRanges(removedOid, 0);
+  }
+
+  void forEachOpenOid(LongConsumer action) {
+    for (int slot = 0; slot < slotCount; slot++) {
+      // The end of an empty slot is 0.
+      if (getField(slot, END_OFFSET) == Version.OPEN) {
+        action.accept(getOid(slot));
+      }
+    }
   }
 
   /** Replaces or, for null, removes each entry. {@code update} may see an entry twice. */

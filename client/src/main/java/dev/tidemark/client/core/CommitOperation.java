@@ -45,6 +45,9 @@ final class CommitOperation extends Operation<Long> implements Link.ReplyHandler
 
   @Override
   void start(Link link) {
+    if (grant != null) {
+      grant.link().removeGrantedVote(grant.commitId());
+    }
     if (failIfEnded(request.point().generation())) {
       return;
     }

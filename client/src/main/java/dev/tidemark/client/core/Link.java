@@ -1,10 +1,13 @@
 package dev.tidemark.client.core;
 
+import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.transport.Connection;
 import dev.tidemark.protocol.transport.ConnectionHandler;
 import dev.tidemark.protocol.transport.Connector;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * One connection with its outstanding requests and fills. They end with it, so a reply from an
@@ -24,6 +27,7 @@ final class Link {
   final PendingFills fills = new PendingFills();
   private final Long2ObjectLinkedOpenHashMap<ReplyHandler> requests =
       new Long2ObjectLinkedOpenHashMap<>();
+  private final Set<CommitId> grantedVotes = new HashSet<>();
   private final Connection connection;
   private long lastRequestId;
   private boolean flushNeeded;
@@ -72,6 +76,20 @@ final class Link {
   void sendAndForget(Message message) {
     connection.send(++lastRequestId, message);
     flushNeeded = true;
+  }
+
+  /** Notes a vote that only this connection can finish or abort. */
+  void addGrantedVote(CommitId commitId) {
+    grantedVotes.add(commitId);
+  }
+
+  void removeGrantedVote(CommitId commitId) {
+    grantedVotes.remove(commitId);
+  }
+
+  /** Returns whether closing the connection now would interrupt nothing. */
+  boolean isIdle() {
+    return requests.isEmpty() && grantedVotes.isEmpty();
   }
 
   /** Discards any later reply to the request. */

@@ -67,6 +67,7 @@ final class Session {
   final Heartbeat heartbeat;
   private final Connector connector;
   private final ServerSelector servers;
+  private final Rebalancer rebalancer;
   private final CacheMaintenance maintenance = new CacheMaintenance(this);
   private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
@@ -95,6 +96,7 @@ final class Session {
     this.watermark = new Watermark(cache, observer, counters);
     this.heartbeat = new Heartbeat(options.lease(), scheduler.getNanos());
     this.servers = new ServerSelector(options, random);
+    this.rebalancer = new Rebalancer(this, servers, connector);
     this.clientId = random.nextLong();
   }
 
@@ -172,6 +174,7 @@ final class Session {
     connect();
     tick();
     maintenance.start();
+    rebalancer.start();
   }
 
   void close() {
@@ -192,6 +195,11 @@ final class Session {
 
   void flush() {
     runGuarded(operations::startQueuedLockRequests);
+    if (state instanceof Serving(Link link)
+        && rebalancer.findTarget(link) instanceof String address) {
+      servers.selectFirst(address);
+      runGuarded(() -> disconnect(link, "moving to " + address));
+    }
     if (state instanceof Linked linked) {
       if (heartbeat.isUrgentPingRequested()) {
         sendPing(linked.link());
@@ -266,12 +274,13 @@ final class Session {
       return;
     }
     if (state instanceof Serving) {
-      LOG.info("Client {} lost its connection to {}: {}", options.name(), link.address, reason);
+      LOG.info("Client {} ended its connection to {}: {}", options.name(), link.address, reason);
     }
     lease = null;
     state = new Disconnected();
     lastFailure = link.address + ": " + reason;
     oidPool.clear();
+    rebalancer.cancelAttempt();
     link.close();
     schedule(servers.computeDelayNanos(), this::connect);
   }
@@ -395,6 +404,7 @@ final class Session {
     if (previous instanceof Linked linked) {
       linked.link().close();
     }
+    rebalancer.cancelAttempt();
     operations.stopAll(cause);
   }
 }

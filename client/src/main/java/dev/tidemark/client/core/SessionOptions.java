@@ -16,4 +16,5 @@ public record SessionOptions(
     Duration unavailableTimeout,
     Duration commitTimeout,
     Duration checkpointInterval,
-    Duration auditInterval) {}
+    Duration auditInterval,
+    Duration rebalanceInterval) {}

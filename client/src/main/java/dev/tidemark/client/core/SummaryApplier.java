@@ -1,12 +1,8 @@
 package dev.tidemark.client.core;
 
 import dev.tidemark.client.cache.ObjectCache;
-import java.io.ByteArrayInputStream;
-import java.io.DataInputStream;
-import java.io.IOException;
-import java.util.Arrays;
+import dev.tidemark.protocol.OidSet;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /**
  * Closes the cache entries that the parts of one change summary name. Confined to the session's
@@ -17,37 +13,38 @@ import org.roaringbitmap.longlong.Roaring64NavigableMap;
  * the index, and no part is kept (journal/failure-scenarios.md).
  */
 final class SummaryApplier {
+  /** A random probe costs more than twice as much as one entry of a scan. */
+  private static final int ENTRIES_PER_PROBE = 4;
+
   private final ObjectCache cache;
   private final long endTid;
   private long remainingProbeCount;
-  private @Nullable Roaring64NavigableMap cachedOids;
+  private @Nullable OidSet cachedOids;
 
   SummaryApplier(ObjectCache cache, long watermark) {
     this.cache = cache;
     this.endTid = watermark + 1;
-    this.remainingProbeCount = cache.getUsage().entryCount();
+    this.remainingProbeCount = cache.getUsage().entryCount() / ENTRIES_PER_PROBE;
   }
 
   void applyPart(byte[] serializedOids) {
-    Roaring64NavigableMap changedOids = new Roaring64NavigableMap();
+    OidSet changedOids = new OidSet();
     try {
-      changedOids.deserializePortable(
-          new DataInputStream(new ByteArrayInputStream(serializedOids)));
-    } catch (IOException e) {
-      throw new ProtocolViolation("malformed change summary: " + e);
+      changedOids.addPart(serializedOids);
+    } catch (IllegalArgumentException e) {
+      throw new ProtocolViolation("malformed change summary: " + e.getMessage());
     }
-    remainingProbeCount -= changedOids.getLongCardinality();
+    remainingProbeCount -= changedOids.getCount();
     if (remainingProbeCount < 0) {
-      changedOids.and(getCachedOids());
+      changedOids.retainOids(getCachedOids());
     }
-    changedOids.forEach(oid -> cache.invalidate(oid, endTid));
+    changedOids.forEachOid(oid -> cache.invalidate(oid, endTid));
   }
 
-  private Roaring64NavigableMap getCachedOids() {
+  private OidSet getCachedOids() {
     if (cachedOids == null) {
-      long[] oids = cache.listOpenOids();
-      Arrays.sort(oids);
-      cachedOids = Roaring64NavigableMap.bitmapOf(oids);
+      cachedOids = new OidSet();
+      cache.forEachOpenOid(cachedOids::addOid);
     }
     return cachedOids;
   }

@@ -13,7 +13,12 @@ import org.jspecify.annotations.Nullable;
 /** The first phase of a two-phase commit. It saves nothing, so any failure allows a new vote. */
 final class VoteOperation extends Operation<VoteOperation.Grant> implements Link.ReplyHandler {
   /** A vote, which can be finished or aborted only on the connection that carried it. */
-  record Grant(Link link, CommitId commitId, CommitRequest request) {}
+  record Grant(Link link, CommitId commitId, CommitRequest request) {
+    void abort() {
+      link.removeGrantedVote(commitId);
+      link.sendAndForget(new Abort(commitId));
+    }
+  }
 
   private final CommitRequest request;
   private @Nullable Grant pending;
@@ -40,8 +45,11 @@ final class VoteOperation extends Operation<VoteOperation.Grant> implements Link
   public boolean onReply(Message reply) {
     Grant grant = Objects.requireNonNull(pending);
     switch (reply) {
-      case Voted _ when result.isDone() -> grant.link().sendAndForget(new Abort(grant.commitId()));
-      case Voted _ -> complete(grant);
+      case Voted _ when result.isDone() -> grant.abort();
+      case Voted _ -> {
+        grant.link().addGrantedVote(grant.commitId());
+        complete(grant);
+      }
       case Conflict conflict -> fail(request.reportConflict(session, conflict));
       case Refused refused -> handleRefusal(refused);
       case OutcomeUnknown _ -> restart();

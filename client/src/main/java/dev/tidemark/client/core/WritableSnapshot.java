@@ -5,7 +5,6 @@ import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Limits;
-import dev.tidemark.protocol.Message.Abort;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -179,7 +178,7 @@ public final class WritableSnapshot extends Snapshot {
     VoteOperation.Grant granted = grant;
     grant = null;
     if (granted != null) {
-      session.execute(() -> granted.link().sendAndForget(new Abort(granted.commitId())));
+      session.execute(granted::abort);
     }
   }
 

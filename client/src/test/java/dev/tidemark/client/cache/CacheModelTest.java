@@ -88,7 +88,9 @@ class CacheModelTest {
     } else if (choice < 855) {
       List<Integer> missedOids = changedOids.subList((int) watermark + 1, changedOids.size());
       cache.clampTo(watermark);
-      for (long oid : cache.listOpenOids()) {
+      LongStream.Builder openOids = LongStream.builder();
+      cache.forEachOpenOid(openOids);
+      for (long oid : openOids.build().toArray()) {
         if (missedOids.contains((int) oid) || oid % 7 == 0) {
           cache.invalidate(oid, watermark + 1);
         }

@@ -93,7 +93,9 @@ class CacheRangeTest {
     installRange(cache, 0, 3, 10);
     cache.invalidate(1, 6);
 
-    assertThat(cache.listOpenOids()).containsExactlyInAnyOrder(0, 2);
+    LongStream.Builder openOids = LongStream.builder();
+    cache.forEachOpenOid(openOids);
+    assertThat(openOids.build().toArray()).containsExactlyInAnyOrder(0, 2);
   }
 
   @Test

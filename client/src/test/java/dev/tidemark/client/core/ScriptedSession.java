@@ -86,7 +86,8 @@ abstract class ScriptedSession {
             UNAVAILABLE_TIMEOUT,
             COMMIT_TIMEOUT,
             Duration.ofHours(8),
-            AUDIT_INTERVAL);
+            AUDIT_INTERVAL,
+            getRebalanceInterval());
     Connector connector =
         (address, _, handler) -> {
           server = new ScriptedConnection(address, scheduler, handler);
@@ -107,6 +108,10 @@ abstract class ScriptedSession {
         };
     core = new ClientCore(options, scheduler, connector, new Random(1), cache, observer);
     scheduler.runDueTasks();
+  }
+
+  Duration getRebalanceInterval() {
+    return Duration.ZERO;
   }
 
   void welcome(Verdict verdict, long tid) {

@@ -9,6 +9,7 @@ import dev.tidemark.protocol.Message.ChangeSummary;
 import dev.tidemark.protocol.Message.Conflict;
 import dev.tidemark.protocol.Message.Hello;
 import dev.tidemark.protocol.Message.Invalidations;
+import dev.tidemark.protocol.Message.Ping;
 import dev.tidemark.protocol.Message.Pong;
 import dev.tidemark.protocol.Message.QueryOutcome;
 import dev.tidemark.protocol.Message.Verdict;
@@ -88,9 +89,6 @@ final class ClientMonitor implements Connector, SessionObserver {
 
   @Override
   public Connection connect(String address, Scheduler scheduler, ConnectionHandler handler) {
-    if (verifiedTap != null) {
-      verifiedTap.closed = true;
-    }
     Tap tap = new Tap(handler, cluster.getHistory());
     return new TappedConnection(cluster.network.connect(address, scheduler, tap), tap);
   }
@@ -113,6 +111,9 @@ final class ClientMonitor implements Connector, SessionObserver {
     private @Nullable HistoryPosition presentedPosition;
     private boolean closed;
 
+    /** False for the connection with which a client probes its preferred server. */
+    private boolean pinged;
+
     Tap(ConnectionHandler handler, TrueHistory serverHistory) {
       this.handler = handler;
       this.serverHistory = serverHistory;
@@ -126,6 +127,12 @@ final class ClientMonitor implements Connector, SessionObserver {
             checkCacheIsClamped(presentedPosition.tid());
           }
         }
+        case Ping _ -> {
+          pinged = true;
+          if (verifiedTap != null && verifiedTap != this) {
+            verifiedTap.closed = true;
+          }
+        }
         case QueryOutcome _ -> world.count(Coverage.OUTCOME_QUERY);
         default -> {}
       }
@@ -134,6 +141,7 @@ final class ClientMonitor implements Connector, SessionObserver {
     @Override
     public void onMessage(long requestId, Message message) {
       switch (message) {
+        case Welcome _ when !pinged -> world.count(Coverage.REBALANCE);
         case Welcome welcome -> {
           if (presentedPosition != null) {
             checkVerdict(welcome.verdict(), presentedPosition);

@@ -90,7 +90,8 @@ record Scenario(
         Duration.ofMillis(dice.choose(1000, 10_000)),
         Duration.ofMillis(dice.choose(1500, 30_000)),
         Duration.ofMillis(dice.choose(300, 2000)),
-        Duration.ofMillis(dice.choose(700, 5000)));
+        Duration.ofMillis(dice.choose(700, 5000)),
+        Duration.ofMillis(dice.choose(0, 300, 2000)));
   }
 
   private Duration chooseRetention(Dice dice, Duration normal) {
