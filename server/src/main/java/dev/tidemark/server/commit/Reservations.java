@@ -24,17 +24,23 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A request in the lock table delays every later one that shares an object with it. A queue of
  * reservations for one contended object would therefore stall the writers of all their other
- * objects. So a reservation is admitted to the table only when no admitted one overlaps it. Later
- * reservations can overtake it meanwhile, but at most {@link #MAX_OVERTAKES} times, so none starves
- * (journal/reservations.md).
+ * objects. So a reservation is admitted to the table only when no admitted one overlaps it. Smaller
+ * and later reservations can overtake it meanwhile. None starves, because the oldest is admitted
+ * regardless once it has been overtaken {@link #MAX_OVERTAKES} times (journal/reservations.md).
  */
 final class Reservations {
   private static final int MAX_OVERTAKES = 4;
+  private static final int MAX_SMALL_OIDS = 8;
 
   /**
    * A queue behind this many expiries is refused, since it may consist of clients that are gone.
    */
   private static final int MAX_AWAITED_EXPIRIES = 2;
+
+  /** Small transactions go first, since they hold their objects only briefly. */
+  private static final Comparator<Reservation> ADMISSION_ORDER =
+      Comparator.<Reservation, Boolean>comparing(waiter -> waiter.oids.length > MAX_SMALL_OIDS)
+          .thenComparingLong(waiter -> waiter.arrivalIndex);
 
   private final class Reservation {
     final long id;
@@ -136,7 +142,7 @@ final class Reservations {
     for (long oid : reservation.oids) {
       admittedByOid.remove(oid, reservation);
     }
-    reservation.waiters.sort(Comparator.comparingLong(waiter -> waiter.arrivalIndex));
+    reservation.waiters.sort(ADMISSION_ORDER);
     for (Reservation waiter : reservation.waiters) {
       if (waiter.isPending()) {
         admitOrQueue(waiter);
@@ -161,9 +167,7 @@ final class Reservations {
 
   private void admitOrQueue(Reservation reservation) {
     Reservation blocker = findBlocker(reservation);
-    if (blocker != null
-        && (blocker.arrivalIndex < reservation.arrivalIndex
-            || ++reservation.overtakeCount < MAX_OVERTAKES)) {
+    if (blocker != null && !isStarving(reservation, blocker)) {
       blocker.waiters.add(reservation);
       return;
     }
@@ -180,6 +184,12 @@ final class Reservations {
             () -> {});
     reservation.locks = locks;
     lockTable.acquire(locks);
+  }
+
+  private boolean isStarving(Reservation reservation, Reservation blocker) {
+    return blocker.arrivalIndex > reservation.arrivalIndex
+        && ++reservation.overtakeCount >= MAX_OVERTAKES
+        && reservation.equals(reservations.values().iterator().next());
   }
 
   private @Nullable Reservation findBlocker(Reservation reservation) {
