@@ -6,6 +6,7 @@ import dev.tidemark.server.copy.CopySource.ChunkRequest;
 import dev.tidemark.server.copy.CopySource.Export;
 import dev.tidemark.server.copy.CopySource.ExportedFile;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -16,6 +17,8 @@ import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
 
 /**
  * Makes a directory a durable copy of an {@link Export}. It keeps no record of its progress: each
@@ -25,6 +28,12 @@ import java.util.function.LongConsumer;
 final class CopyDownload {
   /** Bounds the dirty pages, whose write-back would delay the fsyncs of the log. */
   private static final int CHUNKS_PER_SYNC = 8;
+
+  /** Overlaps the source's reads, the network, the digests and the syncs (journal/scale.md). */
+  private static final int CHUNKS_IN_FLIGHT = 4;
+
+  /** A verified chunk; {@code missingBytes} is empty if the file already holds it. */
+  private record Chunk(long offset, long length, ByteBuffer missingBytes) {}
 
   private final CopySource source;
   private final Export export;
@@ -74,32 +83,56 @@ final class CopyDownload {
   }
 
   private void copyFile(int fileIndex, FileChannel channel) throws IOException {
+    long fileBytes = export.files().get(fileIndex).sizeBytes();
+    channel.truncate(fileBytes);
+    try {
+      LongStream.range(0, Math.ceilDiv(fileBytes, CopySource.CHUNK_BYTES))
+          .mapToObj(chunkIndex -> chunkIndex * CopySource.CHUNK_BYTES)
+          .gather(
+              Gatherers.mapConcurrent(
+                  CHUNKS_IN_FLIGHT, offset -> fetchChunk(fileIndex, channel, offset)))
+          .forEachOrdered(chunk -> writeChunk(channel, chunk));
+    } catch (UncheckedIOException failure) {
+      throw failure.getCause();
+    }
+    channel.force(true);
+  }
+
+  /** Runs on a virtual thread, and only reads {@code channel}. */
+  private Chunk fetchChunk(int fileIndex, FileChannel channel, long offset) {
     ExportedFile file = export.files().get(fileIndex);
-    channel.truncate(file.sizeBytes());
-    for (long offset = 0; offset < file.sizeBytes(); offset += CopySource.CHUNK_BYTES) {
+    long length = Math.min(CopySource.CHUNK_BYTES, file.sizeBytes() - offset);
+    try {
       byte[] present = Chunks.readChunk(channel, offset, file.sizeBytes());
       byte[] presentDigest = present == null ? null : Chunks.computeDigest(present, 0);
       byte[] reply =
           source.readChunk(new ChunkRequest(export.id(), fileIndex, offset, presentDigest));
-      long length = Math.min(CopySource.CHUNK_BYTES, file.sizeBytes() - offset);
-      if (!Arrays.equals(reply, presentDigest)) {
-        if (reply.length != Chunks.DIGEST_BYTES + length
-            || !Arrays.equals(
-                Arrays.copyOf(reply, Chunks.DIGEST_BYTES),
-                Chunks.computeDigest(reply, Chunks.DIGEST_BYTES))) {
-          throw new IOException(
-              "The chunk at offset " + offset + " of " + file.path() + " fails its digest");
-        }
-        DurableFiles.writeFully(
-            channel, ByteBuffer.wrap(reply).position(Chunks.DIGEST_BYTES).slice(), offset);
+      if (!Arrays.equals(reply, presentDigest)
+          && (reply.length != Chunks.DIGEST_BYTES + length
+              || !Arrays.equals(
+                  Arrays.copyOf(reply, Chunks.DIGEST_BYTES),
+                  Chunks.computeDigest(reply, Chunks.DIGEST_BYTES)))) {
+        throw new IOException(
+            "The chunk at offset " + offset + " of " + file.path() + " fails its digest");
       }
-      if ((offset / CopySource.CHUNK_BYTES + 1) % CHUNKS_PER_SYNC == 0) {
+      return new Chunk(
+          offset, length, ByteBuffer.wrap(reply).position(Chunks.DIGEST_BYTES).slice());
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private void writeChunk(FileChannel channel, Chunk chunk) {
+    try {
+      DurableFiles.writeFully(channel, chunk.missingBytes(), chunk.offset());
+      if ((chunk.offset() / CopySource.CHUNK_BYTES + 1) % CHUNKS_PER_SYNC == 0) {
         channel.force(false);
       }
-      copiedBytes += length;
-      progressListener.accept(copiedBytes);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
     }
-    channel.force(true);
+    copiedBytes += chunk.length();
+    progressListener.accept(copiedBytes);
   }
 
   private Path resolvePath(ExportedFile file) throws IOException {
