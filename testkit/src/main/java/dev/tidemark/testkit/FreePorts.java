@@ -3,13 +3,17 @@ package dev.tidemark.testkit;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Finds loopback ports for servers that must get the same port again after a restart. */
 public final class FreePorts {
   // Below the kernel's ephemeral range, where an outgoing connection could take a port meanwhile.
   private static final int FIRST_PORT = 10_000;
-  private static final int END_PORT = 32_000;
+  private static final int MIN_END_PORT = 12_000;
+  private static final int MAX_END_PORT = 32_000;
+  private static final int END_PORT = findEndPort();
 
   private static int nextPort = ThreadLocalRandom.current().nextInt(FIRST_PORT, END_PORT);
 
@@ -41,6 +45,19 @@ public final class FreePorts {
 
   public static String findAddress() {
     return formatAddress(findPort());
+  }
+
+  private static int findEndPort() {
+    try {
+      String range = Files.readAllLines(Path.of("/proc/sys/net/ipv4/ip_local_port_range")).getFirst();
+      int firstEphemeralPort = Integer.parseInt(range.split("\\s+", 2)[0]);
+      // A range that starts lower leaves too few ports to avoid it.
+      return firstEphemeralPort < MIN_END_PORT
+          ? MAX_END_PORT
+          : Math.min(firstEphemeralPort, MAX_END_PORT);
+    } catch (IOException _) {
+      return MAX_END_PORT;
+    }
   }
 
   static String formatAddress(int port) {
