@@ -51,8 +51,9 @@ Five runs of 50 to 100 s, with 1, 3 and 5 voters, on a machine so loaded that a 
 
 - **Seed 3, three voters: a false P7 violation.** A restarting client had to resolve its unknown
   outcomes within a minute, while other faults kept the cluster down for longer. P7 holds only once
-  the client reaches the cluster. A restart now asks once, and the reads decide what stays unknown.
-  The requirement still applies after the last fault.
+  the client reaches the cluster. A restart now asks once, and the next instance inherits what stays
+  unknown and must resolve it after the last fault. (The first version of this change dropped those
+  outcomes and let the reads decide, which a review found less strict than the original.)
 - **Seed 5, five voters: a server did not serve within two minutes.** Each store copy took longer
   than the 1 MiB of retained log covered, so the server copied the whole store again and again. No
   answer was wrong. The same happens to any store whose copy outlasts the retained log.

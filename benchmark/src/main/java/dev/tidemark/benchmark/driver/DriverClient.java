@@ -2,7 +2,6 @@ package dev.tidemark.benchmark.driver;
 
 import java.util.OptionalLong;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * One client of the database under test. Thread-safe. A body may run several times, each time in a
@@ -28,16 +27,8 @@ public interface DriverClient extends AutoCloseable {
 
   /** The commit may or may not be saved. */
   final class OutcomeUnknownException extends RuntimeException {
-    private final Supplier<OptionalLong> resolver;
-
-    public OutcomeUnknownException(RuntimeException cause, Supplier<OptionalLong> resolver) {
+    public OutcomeUnknownException(RuntimeException cause) {
       super(cause.toString(), cause);
-      this.resolver = resolver;
-    }
-
-    /** Returns the commit's TID, or empty if it was not saved. Throws if it is still unknown. */
-    public OptionalLong resolveOutcome() {
-      return resolver.get();
     }
   }
 
@@ -48,6 +39,14 @@ public interface DriverClient extends AutoCloseable {
 
   /** Commits what {@code body} writes, retrying conflicts, and returns the commit's TID. */
   long write(Consumer<Snapshot.Writable> body);
+
+  /**
+   * Returns the TID of a commit that any client of this driver sent, or empty if it was not saved.
+   * Throws if the outcome is still unknown.
+   */
+  default OptionalLong resolveOutcome(OutcomeUnknownException unknown) {
+    throw unknown;
+  }
 
   /** Returns the first of {@code count} consecutive unused OIDs. OID 0 is never issued. */
   long allocateOids(int count);

@@ -16,6 +16,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -100,6 +102,12 @@ public final class TidemarkDriver implements Driver {
     }
 
     @Override
+    public OptionalLong resolveOutcome(OutcomeUnknownException unknown) {
+      var cause = (CommitOutcomeUnknownException) Objects.requireNonNull(unknown.getCause());
+      return client.resolveCommit(cause.getCommitId());
+    }
+
+    @Override
     public long allocateOids(int count) {
       if (count <= Limits.MAX_COMMIT_OBJECTS) {
         return client.allocateOids(count);
@@ -130,8 +138,7 @@ public final class TidemarkDriver implements Driver {
 
     private RuntimeException translateException(TidemarkException exception) {
       return switch (exception) {
-        case CommitOutcomeUnknownException unknown ->
-            new OutcomeUnknownException(unknown, () -> client.resolveCommit(unknown.getCommitId()));
+        case CommitOutcomeUnknownException unknown -> new OutcomeUnknownException(unknown);
         case HistoryDivergedException diverged -> new DivergedException(diverged);
         default -> new NotSavedException(exception);
       };

@@ -90,7 +90,9 @@ public final class Fleet implements FaultableClients, AutoCloseable {
   public void connectClient(int slot) {
     String name = getClientName(slot);
     DriverClient client = driver.connect(name, cacheBytes);
-    clients.set(slot, new RecordingClient(name, client, recorder.openHistory(name), dataset));
+    clients.set(
+        slot,
+        new RecordingClient(name, client, recorder.openHistory(name), dataset, clients.get(slot)));
   }
 
   /**

@@ -17,13 +17,17 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One client instance whose every read, write and outcome goes to its history. Thread-safe. */
 public final class RecordingClient implements AutoCloseable {
   /** How a transaction ended; {@code tid} is 0 if it wrote nothing. */
   public record Completion(long tid, int attemptCount) {}
 
-  private record UnknownOutcome(long writeId, DriverClient.OutcomeUnknownException exception) {}
+  private record UnknownOutcome(
+      long writeId,
+      DriverClient.OutcomeUnknownException exception,
+      Consumer<HistoryEvent> history) {}
 
   private static final Duration RESOLUTION_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration RESOLUTION_RETRY_DELAY = Duration.ofMillis(100);
@@ -32,10 +36,17 @@ public final class RecordingClient implements AutoCloseable {
   private final DriverClient client;
   private final Consumer<HistoryEvent> history;
   private final Dataset dataset;
-  private final Queue<UnknownOutcome> unknownOutcomes = new ConcurrentLinkedQueue<>();
+  private final Queue<UnknownOutcome> unknownOutcomes;
 
+  /** Takes over the unknown outcomes of {@code predecessor}, so that a restart drops none. */
   RecordingClient(
-      String name, DriverClient client, Consumer<HistoryEvent> history, Dataset dataset) {
+      String name,
+      DriverClient client,
+      Consumer<HistoryEvent> history,
+      Dataset dataset,
+      @Nullable RecordingClient predecessor) {
+    unknownOutcomes =
+        predecessor == null ? new ConcurrentLinkedQueue<>() : predecessor.unknownOutcomes;
     this.name = name;
     this.client = client;
     this.history = history;
@@ -97,7 +108,7 @@ public final class RecordingClient implements AutoCloseable {
       execution.recordNotSaved();
       throw e;
     } catch (DriverClient.OutcomeUnknownException e) {
-      unknownOutcomes.add(new UnknownOutcome(execution.pendingWriteId, e));
+      unknownOutcomes.add(new UnknownOutcome(execution.pendingWriteId, e, history));
       throw e;
     } catch (DriverClient.DivergedException e) {
       throw noteDivergence(e);
@@ -118,8 +129,8 @@ public final class RecordingClient implements AutoCloseable {
   Optional<RuntimeException> tryResolveOutcomes() {
     for (UnknownOutcome unknown : List.copyOf(unknownOutcomes)) {
       try {
-        OptionalLong tid = unknown.exception.resolveOutcome();
-        history.accept(
+        OptionalLong tid = client.resolveOutcome(unknown.exception);
+        unknown.history.accept(
             tid.isPresent()
                 ? new HistoryEvent.Saved(unknown.writeId, tid.getAsLong(), System.nanoTime())
                 : new HistoryEvent.NotSaved(unknown.writeId));
