@@ -7,6 +7,7 @@ but not in Python's memory. Every value read is checked.
 
 import argparse
 import contextlib
+import logging
 import multiprocessing
 import os
 import shutil
@@ -30,6 +31,7 @@ from ZODB.interfaces import IStorage
 from tidemark_zodb import TidemarkStorage
 
 _PAYLOAD_BYTES = 1024
+_BARRIER_TIMEOUT_SECONDS = 600
 _barrier: Barrier
 
 # An operation count, with the monotonic times of the first start and the last end.
@@ -44,7 +46,7 @@ class System:
 
 def _open_zeo(address: tuple[str, int], cache_directory: Path, index: int) -> IStorage:
     return ZEO.client(
-        address, client=f"c{index}", var=str(cache_directory), cache_size=32 << 20, wait_timeout=300
+        address, client=f"c{index}", var=str(cache_directory), cache_size=64 << 20, wait_timeout=300
     )
 
 
@@ -77,7 +79,7 @@ def start_tidemark(directory: Path) -> Iterator[System]:
 
 
 def _repeat(operation: Callable[[], int], seconds: float) -> Measurement:
-    _barrier.wait()
+    _barrier.wait(_BARRIER_TIMEOUT_SECONDS)
     start = time.monotonic()
     count = operation()
     while time.monotonic() < start + seconds:
@@ -111,9 +113,10 @@ def _write(
             transaction.commit()
             return 1
 
-        mappings = create(min(20_000, 100_000 // options.client_count))
+        mappings = create(2 * min(10_000, 100_000 // options.client_count))
         _repeat(update, options.seconds)  # Warms the servers up.
         measurements = [_repeat(add, options.seconds), _repeat(update, options.seconds)]
+        _barrier.wait(_BARRIER_TIMEOUT_SECONDS)  # Disconnections must not slow the other clients.
         return measurements, [mapping._p_oid for mapping in mappings]
 
 
@@ -123,14 +126,16 @@ def _read(
     with contextlib.closing(ZODB.DB(open_storage(index))) as database:
         connection = database.open()
 
-        def read_all() -> int:
+        def read_all(selected_oids: list[bytes]) -> int:
             connection.cacheMinimize()
-            for oid in oids:
+            for oid in selected_oids:
                 if connection.get(oid)["owner"] != index:
                     raise AssertionError(f"Object {oid!r} belongs to another client")
-            return len(oids)
+            return len(selected_oids)
 
-        return [_repeat(read_all, 0), _repeat(read_all, seconds)]
+        # Clearing the cache restarted the agent; half of the objects warm its JIT compiler up.
+        _repeat(partial(read_all, oids[::2]), seconds)
+        return [_repeat(partial(read_all, oids[1::2]), duration) for duration in (0, seconds)]
 
 
 def _set_barrier(barrier: Barrier) -> None:
@@ -190,6 +195,7 @@ def main() -> None:
     parser.add_argument("--objects-per-commit", type=int, default=5)
     parser.add_argument("--seconds", type=float, default=5)
     options = parser.parse_args()
+    logging.disable()  # ZEO would log every wait for its commit lock.
     print("clients system    add commits/s  update commits/s  cold reads/s  warm reads/s")
     for client_count in options.clients:
         options.client_count = client_count

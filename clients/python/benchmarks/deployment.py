@@ -8,20 +8,21 @@ import subprocess
 from pathlib import Path
 
 _LAUNCHER = str(Path(__file__).resolve().parents[3] / "bin" / "tidemark")
+_PORT_COUNT = 300
 
 
-def find_free_port() -> int:
-    """Return the first of 300 free loopback ports below the ephemeral range."""
-    first_slot = os.getpid()
-    for slot in range(first_slot, first_slot + 20):
-        first_port = 10_000 + slot % 20 * 300
+def _reserve_ports() -> socket.socket:
+    """Return a socket on the last of 300 free loopback ports; it keeps other deployments out."""
+    for first_port in range(10_000, 16_000, _PORT_COUNT):
+        reservation = socket.socket()
         try:
-            for port in range(first_port, first_port + 300):
+            reservation.bind(("127.0.0.1", first_port + _PORT_COUNT - 1))
+            for port in range(first_port, first_port + _PORT_COUNT - 1):
                 with socket.socket() as probe:
                     probe.bind(("127.0.0.1", port))
+            return reservation
         except OSError:
-            continue
-        return first_port
+            reservation.close()
     raise OSError("No range of free ports between 10000 and 16000")
 
 
@@ -31,7 +32,8 @@ class Deployment:
     def __init__(self, directory: Path, server_count: int = 1) -> None:
         self._directory = directory
         self._server_count = server_count
-        self._first_port = find_free_port()
+        self._port_reservation = _reserve_ports()
+        self._first_port = self._port_reservation.getsockname()[1] + 1 - _PORT_COUNT
         self._agent: subprocess.Popen[bytes] | None = None
         self.socket_path = str(directory / "agent.sock")
         self.servers = ",".join(
@@ -50,6 +52,7 @@ class Deployment:
     def __exit__(self, *_: object) -> None:
         self.kill_agent()
         self.stop_servers()
+        self._port_reservation.close()
 
     def run(self, *arguments: object) -> str:
         return subprocess.check_output([_LAUNCHER, *map(str, arguments)], text=True)

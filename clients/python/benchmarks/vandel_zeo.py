@@ -6,6 +6,7 @@ pickling. Arrivals are open loop, and every loaded record's OID and checksum are
 
 import argparse
 import contextlib
+import logging
 import multiprocessing
 import os
 import pickle
@@ -152,10 +153,11 @@ def _compute_p99(samples: list[Sample], kind: str) -> float:
     return latencies[len(latencies) * 99 // 100] if latencies else 0
 
 
-def _measure(pipes: list[Connection], scales: list[float], seconds: float) -> None:
-    for scale in scales:
+def _measure(pipes: list[Connection], options: argparse.Namespace) -> None:
+    seconds = options.seconds
+    for scale in options.scale:
         rates = {
-            kind: rate * (1 if kind == "hot" else scale) / len(pipes)
+            kind: (options.hot_rate if kind == "hot" else rate * scale) / len(pipes)
             for kind, rate in RATES.items()
         }
         samples = _call_all(pipes, Client.offer_load, rates, time.monotonic() + 0.5, seconds)
@@ -180,10 +182,14 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--clients", type=int, default=400)
     parser.add_argument("--objects", type=int, default=500_000)
-    parser.add_argument("--scale", type=float, nargs="+", default=[0.005, 0.01, 0.02, 0.05, 0.1])
+    parser.add_argument(
+        "--scale", type=float, nargs="+", default=[0.005, 0.01, 0.02, 0.03, 0.05, 0.1]
+    )
+    parser.add_argument("--hot-rate", type=float, default=RATES["hot"], help="updates a second")
     parser.add_argument("--seconds", type=float, default=20)
     parser.add_argument("--server-cpus", type=int, nargs="+", default=[0, 1, 2, 3])
     options = parser.parse_args()
+    logging.disable()  # ZEO would log every wait for its commit lock.
     workload = Workload(options.objects)
     with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as cleanup:
         path = os.path.join(directory, "Data.fs")
@@ -211,7 +217,7 @@ def main() -> None:
             child_pipe.close()
             pipes.append(pipe)
         _call_all(pipes, Client.warm_cache, cache_bytes)
-        _measure(pipes, options.scale, options.seconds)
+        _measure(pipes, options)
 
 
 if __name__ == "__main__":

@@ -1,5 +1,6 @@
 """One connection to ``tidemark agent``. docs/agent.md describes the protocol."""
 
+import io
 import socket
 import struct
 import threading
@@ -58,7 +59,8 @@ class AgentConnection:
 
     def __init__(self, socket_path: str, timeout: float) -> None:
         self._socket = _connect(socket_path, timeout)
-        self._replies = self._socket.makefile("rb", 1 << 16)
+        # Unlike socket.makefile, this reader runs no Python code.
+        self._replies = io.BufferedReader(io.FileIO(self._socket.fileno(), closefd=False), 1 << 16)
         self._lock = threading.Lock()
         self._commit_id = b""
         self.is_open = True

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
+import java.util.concurrent.Semaphore;
 
 /** The framing of one worker's socket, as docs/agent.md describes it. */
 final class WorkerChannel {
@@ -25,6 +26,12 @@ final class WorkerChannel {
   private static final int COMMIT_ID_BYTES = 24;
   private static final int HEADER_BYTES = Integer.BYTES + 1;
 
+  private static final long POLL_NANOS = 1000 * Long.getLong("tidemark.agentPollMicros", 200);
+
+  /** Polling is for idle cores, so at most a quarter of them do it. */
+  private static final Semaphore POLLERS =
+      new Semaphore(Runtime.getRuntime().availableProcessors() / 4);
+
   private final SocketChannel socket;
   final DataInputStream in;
 
@@ -32,6 +39,25 @@ final class WorkerChannel {
     this.socket = socket;
     this.in =
         new DataInputStream(new BufferedInputStream(Channels.newInputStream(socket), 32 << 10));
+  }
+
+  /**
+   * Returns the first byte of the next request, or -1 at the end. It polls briefly before it
+   * blocks, because waking this thread takes longer than a load from the cache (journal/zodb.md).
+   */
+  @SuppressWarnings("ThreadPriorityCheck") // The worker may be waiting for this core.
+  int readOpcode() throws IOException {
+    if (POLLERS.tryAcquire()) {
+      try {
+        long startNanos = System.nanoTime();
+        while (System.nanoTime() - startNanos < POLL_NANOS && in.available() == 0) {
+          Thread.yield();
+        }
+      } finally {
+        POLLERS.release();
+      }
+    }
+    return in.read();
   }
 
   /** Reads a count or length, and refuses it before anything is allocated for it. */

@@ -58,7 +58,7 @@ final class WorkerSession implements AutoCloseable {
   void run() throws IOException, InterruptedException {
     channel.send(createReply(GREETING));
     try {
-      for (int code; (code = channel.in.read()) >= 0; ) {
+      for (int code; (code = channel.readOpcode()) >= 0; ) {
         if (code >= OPCODES.length) {
           throw new ProtocolException("Unknown opcode " + code);
         }

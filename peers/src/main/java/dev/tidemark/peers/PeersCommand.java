@@ -61,7 +61,7 @@ public final class PeersCommand implements Callable<Integer> {
   private Database database = Database.TIDEMARK;
 
   @Option(names = "--scale", split = ",", description = "Multiples of the load, in order.")
-  private List<Double> scales = List.of(0.1, 0.25, 0.5, 0.75, 1.0, 1.5, 2.0, 3.0, 4.0, 6.0);
+  private List<Double> scales = List.of(0.1, 0.25, 0.5, 0.75, 1.0, 1.25, 1.5, 2.0, 2.5, 3.0, 4.0);
 
   @Option(names = "--duration", description = "Length of the warm-up and of each step.")
   private Duration duration = Duration.ofSeconds(20);

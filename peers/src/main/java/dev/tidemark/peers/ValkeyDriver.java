@@ -25,7 +25,7 @@ final class ValkeyDriver implements Driver {
           // No rewrite, and so no fork, happens while a run lasts.
           "auto-aof-rewrite-percentage", "0",
           "tracking-table-max-keys", "0",
-          "io-threads", "3");
+          "io-threads", "4");
 
   private final PeerServer server;
   private final RedisClient redis;
