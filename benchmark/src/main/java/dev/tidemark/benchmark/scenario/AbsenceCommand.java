@@ -103,13 +103,20 @@ public final class AbsenceCommand extends ScenarioCommand {
     caches.createCopies("returning", clientCount);
     commitFillers(testbed, firstOid);
 
-    try (Fleet residents = testbed.connectWarmFleet("resident", RESIDENT_CLIENTS)) {
+    // They stand for other hosts, so they share no event loop with the returning clients.
+    try (Fleet residents =
+        testbed.connectWarmFleet(
+            "resident", RESIDENT_CLIENTS, builder -> builder.dedicatedThread(true))) {
       testbed.runLoad(
           residents,
           testbed.workload(),
           scale,
           expireExact ? warmUp.plus(SHORT_RETENTION.multipliedBy(2)) : warmUp);
+      double earlierCpuSeconds = testbed.getServerCpuSeconds();
       StepReport calm = testbed.runLoad(residents, testbed.workload(), scale, warmUp);
+      report.addFigure(
+          "before: server cores",
+          (testbed.getServerCpuSeconds() - earlierCpuSeconds) / calm.seconds());
       report.addFigure(
           "before: others' edit p99, ms", Testbed.getP99Millis(calm, Measurement.Series.EDIT));
 
@@ -141,6 +148,7 @@ public final class AbsenceCommand extends ScenarioCommand {
     testbed.log().accept(clientCount + " clients return");
     Testbed.RunningLoad load = testbed.startLoad(residents, testbed.workload(), scale);
     long startNanos = System.nanoTime();
+    double earlierCpuSeconds = testbed.getServerCpuSeconds();
     List<Future<Fleet>> returns =
         IntStream.range(0, clientCount)
             .mapToObj(
@@ -151,6 +159,8 @@ public final class AbsenceCommand extends ScenarioCommand {
     report.addFigure(
         "mass return: until all serve, with opening the caches, s",
         Testbed.getSecondsSince(startNanos));
+    report.addFigure(
+        "mass return: server CPU, s", testbed.getServerCpuSeconds() - earlierCpuSeconds);
     report.addFigure(
         "mass return: others' edit p99, ms",
         Testbed.getP99Millis(load.stop(), Measurement.Series.EDIT));

@@ -55,7 +55,7 @@ public final class HotNodeCommand extends ScenarioCommand {
   void runScenario(Testbed testbed, ScenarioReport.Builder report) throws InterruptedException {
     // Every render reads the hot node, as those of the workload's client 0 do.
     Workload workload = (type, _, random) -> testbed.workload().createPlan(type, 0, random);
-    try (Fleet fleet = testbed.connectWarmFleet("client", clientCount)) {
+    try (Fleet fleet = testbed.connectWarmFleet("client", clientCount, _ -> {})) {
       testbed.runLoad(fleet, workload, scale, warmUp);
       StepReport direct = measureCrossings("direct", testbed, fleet, workload, report);
       report.addAtMost(

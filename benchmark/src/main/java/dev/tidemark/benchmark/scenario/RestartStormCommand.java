@@ -130,6 +130,7 @@ public final class RestartStormCommand extends ScenarioCommand {
           return waiting.isEmpty();
         });
 
+    report.addFigure(name + ": server CPU until all serve, s", testbed.getServerCpuSeconds());
     var seconds =
         returned.stream()
             .mapToDouble(

@@ -79,7 +79,7 @@ public final class SlowClientCommand extends ScenarioCommand {
         IntStream.range(0, slowClientCount)
             .mapToObj(index -> new ThrottledClient(testbed, index))
             .toList();
-    try (Fleet fleet = testbed.connectWarmFleet("client", clientCount)) {
+    try (Fleet fleet = testbed.connectWarmFleet("client", clientCount, _ -> {})) {
       testbed.runLoad(fleet, workload, scale, warmUp);
       double[] p99Ratios = new double[roundCount];
       for (int round = 0; round < roundCount; round++) {

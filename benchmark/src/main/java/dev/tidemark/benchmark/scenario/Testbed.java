@@ -77,8 +77,8 @@ record Testbed(
   }
 
   /** Connects ordinary clients with small, warm caches. */
-  Fleet connectWarmFleet(String name, int count) {
-    Fleet fleet = connectFleet(name, 0, count, Fleet.MIN_CACHE_BYTES, _ -> {});
+  Fleet connectWarmFleet(String name, int count, Consumer<TidemarkClientBuilder> settings) {
+    Fleet fleet = connectFleet(name, 0, count, Fleet.MIN_CACHE_BYTES, settings);
     fleet.warmCaches(workload, SEED, log);
     return fleet;
   }
@@ -111,6 +111,15 @@ record Testbed(
     RunningLoad load = startLoad(fleet, plans, scale);
     Thread.sleep(duration);
     return load.stop();
+  }
+
+  /** Returns the CPU time that the running servers have used since their start. */
+  double getServerCpuSeconds() {
+    return cluster.getServerIndexes().stream()
+        .flatMap(index -> cluster.getProcess(index).stream())
+        .flatMap(process -> process.info().totalCpuDuration().stream())
+        .mapToDouble(duration -> duration.toNanos() / 1e9)
+        .sum();
   }
 
   private TidemarkClientBuilder createBuilder() {

@@ -86,6 +86,19 @@ public final class TidemarkServer implements AutoCloseable {
           resources.add(
               new NettyTransport(
                   "tidemark-io", config.get(Settings.EVENT_LOOPS), failure::complete));
+      CompletableFuture<Function<Connection, ConnectionHandler>> acceptor =
+          new CompletableFuture<>();
+      Supplier<NettyTransport.Listener> listen =
+          () ->
+              clientTransport.listen(
+                  config.getListenAddress(),
+                  credentials,
+                  getConnectionLimit(config),
+                  connection -> DeferredHandler.accept(connection, acceptor));
+      // Clients that have no other server gather during recovery and share the first barrier. Later
+      // ones would queue behind the backlog of the first (journal/failure-scenarios.md).
+      NettyTransport.Listener earlyListener =
+          config.getMembers().size() == 1 ? resources.add(listen.get()) : null;
       NettyTransport commitTransport =
           resources.add(new NettyTransport("tidemark-commit", 1, failure::complete));
       Resources replicaSlot = resources.add(new Resources());
@@ -112,12 +125,9 @@ public final class TidemarkServer implements AutoCloseable {
       status.register();
       log.start(replicaHolder, replicaHolder.getPosition());
       directory.completeBootstrap();
-      resources.add(
-          clientTransport.listen(
-              config.getListenAddress(),
-              credentials,
-              getConnectionLimit(config),
-              connection -> interceptor.accept(connection, getCore()::accept)));
+      acceptor.complete(connection -> interceptor.accept(connection, getCore()::accept));
+      // The port closes before the core does.
+      resources.add(earlyListener == null ? listen.get() : earlyListener);
       if (metricsAddress != null) {
         resources.add(
             new MonitoringServer(metricsAddress, credentials, status::getStatus, this::getCore));
