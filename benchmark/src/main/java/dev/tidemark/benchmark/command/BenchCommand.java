@@ -6,6 +6,7 @@ import dev.tidemark.benchmark.report.BenchmarkReport;
 import dev.tidemark.benchmark.scenario.AbsenceCommand;
 import dev.tidemark.benchmark.scenario.HotNodeCommand;
 import dev.tidemark.benchmark.scenario.RestartStormCommand;
+import dev.tidemark.benchmark.scenario.RollingRestartCommand;
 import dev.tidemark.benchmark.scenario.SlowClientCommand;
 import dev.tidemark.server.command.OutputOptions;
 import java.io.IOException;
@@ -31,6 +32,7 @@ import picocli.CommandLine.Spec;
       CheckCommand.class,
       HotNodeCommand.class,
       RestartStormCommand.class,
+      RollingRestartCommand.class,
       AbsenceCommand.class,
       SlowClientCommand.class
     })

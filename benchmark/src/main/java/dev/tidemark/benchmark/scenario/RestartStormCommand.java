@@ -83,9 +83,7 @@ public final class RestartStormCommand extends ScenarioCommand {
         measureRestart("restart " + restart, testbed, clients, report);
       }
       Thread.sleep(warmUp.dividedBy(3));
-      report.addFigure(
-          "failed transactions",
-          (double) load.stop().failures().values().stream().mapToLong(Long::longValue).sum());
+      report.addFigure("failed transactions", (double) Testbed.countFailures(load.stop()));
       List<ClientStatistics> statistics =
           Testbed.getClients(fleet).stream().map(TidemarkClient::getStatistics).toList();
       report.addAtMost(

@@ -138,6 +138,10 @@ record Testbed(
         .p99();
   }
 
+  static long countFailures(StepReport report) {
+    return report.failures().values().stream().mapToLong(Long::longValue).sum();
+  }
+
   static double getSecondsSince(long startNanos) {
     return (System.nanoTime() - startNanos) / 1e9;
   }

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 /** Runs each scenario at a tiny size, and checks that it really meets its failure. */
 class ScenarioCommandsTest {
   private static final String COMMON_OPTIONS =
-      " --server-count=1 --clients=4 --objects=5000 --scale=0.02 --warm-up=1 --format=json";
+      " --objects=5000 --scale=0.02 --warm-up=1 --format=json";
 
   @Test
   void delayedRepliesCrossInvalidationsWithoutAStaleRead() {
@@ -52,7 +52,19 @@ class ScenarioCommandsTest {
         .isGreaterThanOrEqualTo(200);
   }
 
+  @Test
+  void clientsReturnToTheServerThatRestartedLast() {
+    ScenarioReport report =
+        runCommand(new RollingRestartCommand(), "--clients=40 --rebalance-interval=1s");
+
+    assertThat(getFigure(report, "period 3: clients of server 2 at the end")).isPositive();
+  }
+
   private static ScenarioReport runScenario(ScenarioCommand command, String options) {
+    return runCommand(command, options + " --server-count=1 --clients=4");
+  }
+
+  private static ScenarioReport runCommand(ScenarioCommand command, String options) {
     StringWriter output = new StringWriter();
     int exitCode =
         Commands.createCommandLine(command)
