@@ -53,9 +53,9 @@ class ClusterCommandTest {
   @Test
   void startLaunchesOnlyTheServersThatAreDown() throws IOException {
     long survivorId = readProcessId(0);
-    ProcessHandle victim = ProcessHandle.of(readProcessId(1)).orElseThrow();
-    victim.destroyForcibly();
-    victim.onExit().join();
+    ProcessHandle target = ProcessHandle.of(readProcessId(1)).orElseThrow();
+    target.destroyForcibly();
+    target.onExit().join();
     assertThat(runCommand("status", "--servers", servers).output())
         .startsWith("Degraded")
         .contains("unreachable");
@@ -63,7 +63,7 @@ class ClusterCommandTest {
     assertThat(startServers().processIds())
         .hasSize(3)
         .contains(survivorId, readProcessId(1))
-        .doesNotContain(victim.pid());
+        .doesNotContain(target.pid());
     await().atMost(TIMEOUT).until(() -> fetchStatus().healthy());
   }
 

@@ -127,11 +127,6 @@ public final class ServerCore {
     router.onLeaderChanged(term, leader);
   }
 
-  /** Returns the primary as this server knows it, or null during an election. */
-  public @Nullable Member getLeader() {
-    return leader;
-  }
-
   /** Takes a checkpoint now, and returns its state. Blocks. */
   public ReplicatedState takeCheckpoint() {
     return maintenance.takeCheckpoint();

@@ -73,23 +73,23 @@ final class ScriptedServer {
             ServerSettings.DEFAULTS, environment, ReplicatedState.createEmpty(new UUID(1, 2)));
     core.start();
     core.onLeaderChanged(term, SELF);
-    settle();
+    runDueTasks();
   }
 
-  void settle() {
+  void runDueTasks() {
     scheduler.runFor(Duration.ZERO);
   }
 
   void setCommitting(boolean committing) {
     this.committing = committing;
     commitEntries();
-    settle();
+    runDueTasks();
   }
 
   /** Wins the next term; the uncommitted entries are then logged in it. */
   void startNextTerm() {
     core.onLeaderChanged(++term, SELF);
-    settle();
+    runDueTasks();
   }
 
   Client connect() {
@@ -123,7 +123,7 @@ final class ScriptedServer {
     long submit(Message request) {
       handler.onMessage(++lastRequestId, request);
       handler.onReadComplete();
-      settle();
+      runDueTasks();
       return lastRequestId;
     }
 
@@ -159,7 +159,7 @@ final class ScriptedServer {
       this.writable = writable;
       if (writable) {
         handler.onWritable();
-        settle();
+        runDueTasks();
       }
     }
 

@@ -158,7 +158,7 @@ class AccessControlTest {
   @Test
   void authoritiesAreAddedAndRemovedWithoutARestart() throws Exception {
     Path secondDirectory = Files.createTempDirectory(root, "second");
-    Path newcomer =
+    Path newCertificates =
         issueCertificate(
             CertificateAuthority.create(secondDirectory), Role.SERVER, Duration.ofDays(1));
     Path trustedFile =
@@ -167,13 +167,13 @@ class AccessControlTest {
 
     Files.writeString(trustedFile, original + Files.readString(secondDirectory.resolve("ca.crt")));
     for (Port port : Port.values()) {
-      await().atMost(TIMEOUT).until(() -> isAdmitted(port, newcomer));
+      await().atMost(TIMEOUT).until(() -> isAdmitted(port, newCertificates));
     }
     assertThat(isAdmitted(Port.CLIENT, cluster.getCertificates(Role.READ))).isTrue();
 
     Files.writeString(trustedFile, original);
     for (Port port : Port.values()) {
-      await().atMost(TIMEOUT).until(() -> !isAdmitted(port, newcomer));
+      await().atMost(TIMEOUT).until(() -> !isAdmitted(port, newCertificates));
     }
   }
 

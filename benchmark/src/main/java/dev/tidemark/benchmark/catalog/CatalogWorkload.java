@@ -52,7 +52,7 @@ public final class CatalogWorkload implements LoadTarget, FaultableClients, Auto
   private final ArticleGenerator generator;
   private final Ranking readRanking;
   private final Ranking writeRanking;
-  private final CatalogLedger ledger = new CatalogLedger();
+  private final CatalogOutcomes outcomes = new CatalogOutcomes();
   private final AtomicReferenceArray<@Nullable ObjectDatabase> databases;
   private final Catalog catalog;
 
@@ -82,7 +82,7 @@ public final class CatalogWorkload implements LoadTarget, FaultableClients, Auto
     }
     IntStream.range(0, articleCount)
         .mapToObj(ArticleGenerator::getArchivedSlug)
-        .forEach(ledger::recordSaved);
+        .forEach(outcomes::recordSaved);
     log.accept("connecting " + clientCount + " clients");
     databases = new AtomicReferenceArray<>(clientCount);
     try {
@@ -170,21 +170,21 @@ public final class CatalogWorkload implements LoadTarget, FaultableClients, Auto
   public CatalogVerdict verifyCatalog() {
     IntStream.range(0, getSize()).forEach(this::checkNoCacheFault);
     try (TidemarkClient client = connector.apply("checker")) {
-      ledger.resolveOutcomes(client);
+      outcomes.resolveOutcomes(client);
       try (ObjectSnapshot snapshot =
           ObjectDatabase.open(client, Catalog.class).wrap(client.beginLatest())) {
         CatalogCheck.Result result = CatalogCheck.checkCatalog(snapshot, catalog);
-        result.violations().forEach(ledger::recordViolation);
-        ledger.compareWithArticles(result.articles());
+        result.violations().forEach(outcomes::recordViolation);
+        outcomes.compareWithArticles(result.articles());
         return new CatalogVerdict(
             result.articles().size(),
             result.indexEntryCount(),
             result.nodeCount(),
-            ledger.getViolations());
+            outcomes.getViolations());
       }
     } catch (TidemarkException e) {
-      ledger.recordViolation("the final check failed: " + e);
-      return new CatalogVerdict(0, 0, 0, ledger.getViolations());
+      outcomes.recordViolation("the final check failed: " + e);
+      return new CatalogVerdict(0, 0, 0, outcomes.getViolations());
     }
   }
 
@@ -216,7 +216,7 @@ public final class CatalogWorkload implements LoadTarget, FaultableClients, Auto
                         && catalog.search(snapshot, word, SEARCH_LIMIT).stream()
                             .allMatch(found -> found.isIndexedUnder(word));
                 if (!consistent) {
-                  ledger.recordViolation(
+                  outcomes.recordViolation(
                       "client %d: the page of %s with the word %s contradicts an index at snapshot %d"
                           .formatted(slot, slug, word, snapshot.getSnapshotTid()));
                 }
@@ -265,7 +265,7 @@ public final class CatalogWorkload implements LoadTarget, FaultableClients, Auto
     } catch (RuntimeException e) {
       throw classifyFailure(slot, slug, e);
     }
-    ledger.recordSaved(slug);
+    outcomes.recordSaved(slug);
     return Objects.requireNonNull(result.get());
   }
 
@@ -273,11 +273,11 @@ public final class CatalogWorkload implements LoadTarget, FaultableClients, Auto
   private RuntimeException classifyFailure(int slot, String slug, RuntimeException failure) {
     switch (failure) {
       case CommitOutcomeUnknownException unknown ->
-          ledger.recordUnknown(slug, unknown.getCommitId());
+          outcomes.recordUnknown(slug, unknown.getCommitId());
       case UnavailableException _, ConflictException _, SnapshotTooOldException _ -> {}
       case IllegalStateException closed
           when "The client is closed".equals(closed.getMessage()) -> {}
-      default -> ledger.recordViolation("client " + slot + ", " + slug + ": " + failure);
+      default -> outcomes.recordViolation("client " + slot + ", " + slug + ": " + failure);
     }
     return new DriverClient.NotSavedException(failure);
   }
@@ -285,7 +285,7 @@ public final class CatalogWorkload implements LoadTarget, FaultableClients, Auto
   private void checkNoCacheFault(int slot) {
     long faultCount = getClient(slot).getStatistics().cacheFaultCount();
     if (faultCount > 0) {
-      ledger.recordViolation(
+      outcomes.recordViolation(
           "client " + slot + ": a server disproved " + faultCount + " cached versions");
     }
   }

@@ -133,8 +133,8 @@ public final class CatalogTortureCommand implements Callable<Integer> {
     FutureTask<Measurement> running =
         new FutureTask<>(() -> generator.run(scale, Duration.ofDays(365), log));
     Thread.ofPlatform().name("load").daemon().start(running);
-    Nemesis.Result faults =
-        Nemesis.run(
+    FaultRunner.Result faults =
+        FaultRunner.run(
             List.of(
                 ServerFaults.createGroup(cluster),
                 NetworkFaults.createGroup(cluster),

@@ -1,7 +1,7 @@
 package dev.tidemark.benchmark.torture;
 
 import dev.tidemark.benchmark.load.FaultableClients;
-import dev.tidemark.benchmark.torture.Nemesis.Fault;
+import dev.tidemark.benchmark.torture.FaultRunner.Fault;
 import dev.tidemark.benchmark.torture.ProxyNetwork.Direction;
 import java.nio.file.Files;
 import java.nio.file.Path;

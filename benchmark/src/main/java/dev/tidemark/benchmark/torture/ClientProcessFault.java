@@ -12,7 +12,7 @@ import java.util.List;
  * Runs two more clients in a process of their own and kills it under load. Each run resumes from
  * the caches that the previous one left.
  */
-final class ClientProcessFault implements Nemesis.Injection {
+final class ClientProcessFault implements FaultRunner.Injection {
   private static final String NAME = "process";
 
   private final ProxiedCluster cluster;

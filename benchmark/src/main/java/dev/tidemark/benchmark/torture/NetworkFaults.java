@@ -1,6 +1,6 @@
 package dev.tidemark.benchmark.torture;
 
-import dev.tidemark.benchmark.torture.Nemesis.Fault;
+import dev.tidemark.benchmark.torture.FaultRunner.Fault;
 import dev.tidemark.benchmark.torture.ProxyNetwork.Direction;
 import java.util.List;
 

@@ -1,6 +1,6 @@
 package dev.tidemark.benchmark.torture;
 
-import dev.tidemark.benchmark.torture.Nemesis.Fault;
+import dev.tidemark.benchmark.torture.FaultRunner.Fault;
 import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.testkit.LocalCluster;
 import java.io.IOException;
@@ -67,10 +67,10 @@ public final class ServerFaults {
   }
 
   private void stopOne(Choices choices) throws InterruptedException {
-    int victim = cluster.pickServers(choices).getFirst();
+    int target = cluster.pickServers(choices).getFirst();
     cluster.requireAllRunning();
-    choices.log().accept("SIGTERM to server " + victim);
-    servers.stopServer(victim);
+    choices.log().accept("SIGTERM to server " + target);
+    servers.stopServer(target);
     restoreCluster(choices);
   }
 
@@ -93,7 +93,7 @@ public final class ServerFaults {
     victims.forEach(cluster::saveDisk);
     choices.sleepMillis(200, 4000);
     kill(killAll ? cluster.getServerIndexes() : victims, choices);
-    victims.forEach(victim -> damageDisk(victim, choices));
+    victims.forEach(target -> damageDisk(target, choices));
     restoreCluster(choices);
   }
 
@@ -115,19 +115,19 @@ public final class ServerFaults {
       kill(quorum, choices);
       cluster.getNetwork().resetConnections(ProxiedCluster.listBothDirections(quorum, lagging));
     }
-    victims.forEach(victim -> damageDisk(victim, choices));
+    victims.forEach(target -> damageDisk(target, choices));
     victims.forEach(servers::startServer);
     choices.sleepMillis(4000, 8000);
     restoreCluster(choices);
   }
 
-  private void damageDisk(int victim, Choices choices) {
+  private void damageDisk(int target, Choices choices) {
     boolean wipe = choices.random().nextInt(3) == 0;
-    choices.log().accept((wipe ? "wiping" : "rolling back") + " the disk of server " + victim);
+    choices.log().accept((wipe ? "wiping" : "rolling back") + " the disk of server " + target);
     if (wipe) {
-      FileTrees.deleteTree(servers.getDataDirectory(victim));
+      FileTrees.deleteTree(servers.getDataDirectory(target));
     } else {
-      cluster.restoreDisk(victim);
+      cluster.restoreDisk(target);
     }
   }
 
@@ -136,11 +136,11 @@ public final class ServerFaults {
     cluster.requireAllRunning();
     boolean reboot = choices.random().nextInt(3) == 0;
     choices.log().accept("SIGKILL to servers " + victims + (reboot ? ", with a reboot" : ""));
-    victims.forEach(victim -> servers.getProcess(victim).ifPresent(ProcessHandle::destroyForcibly));
+    victims.forEach(target -> servers.getProcess(target).ifPresent(ProcessHandle::destroyForcibly));
     victims.forEach(servers::killServer);
     if (reboot) {
-      for (int victim : victims) {
-        cluster.deleteMarker(victim);
+      for (int target : victims) {
+        cluster.deleteMarker(target);
       }
     }
   }

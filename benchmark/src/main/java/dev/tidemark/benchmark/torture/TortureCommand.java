@@ -129,7 +129,7 @@ public final class TortureCommand implements Callable<Integer> {
       throws IOException, InterruptedException, ExecutionException {
     Driver driver = TortureLoad.createDriver(cluster::getProxiedAddresses, work.resolve("caches"));
     Dataset dataset;
-    Nemesis.Result faults;
+    FaultRunner.Result faults;
     Measurement measurement;
     try (HistoryRecorder recorder = new HistoryRecorder(work.resolve("record"), false)) {
       dataset = load.populate(driver, recorder, log);
@@ -137,12 +137,12 @@ public final class TortureCommand implements Callable<Integer> {
       try (Fleet fleet =
           new Fleet(
               driver, recorder, dataset, CLIENT_NAME, 0, load.clientCount, Fleet.MIN_CACHE_BYTES)) {
-        List<List<Nemesis.Fault>> groups = selectFaults(work, cluster, fleet);
+        List<List<FaultRunner.Fault>> groups = selectFaults(work, cluster, fleet);
         LoadGenerator generator = load.createGenerator(driver, fleet, workload, CLIENT_NAME);
         FutureTask<Measurement> running =
             new FutureTask<>(() -> generator.run(load.scale, Duration.ofDays(365), log));
         Thread.ofPlatform().name("load").daemon().start(running);
-        faults = Nemesis.run(groups, load.seed, load.duration, log);
+        faults = FaultRunner.run(groups, load.seed, load.duration, log);
         faults.problems().forEach(problem -> log.accept("Problem: " + problem));
         problems.addAll(faults.problems());
         generator.stop();
@@ -165,18 +165,18 @@ public final class TortureCommand implements Callable<Integer> {
         check.isClean() && problems.isEmpty());
   }
 
-  private List<List<Nemesis.Fault>> selectFaults(
+  private List<List<FaultRunner.Fault>> selectFaults(
       WorkDirectory work, ProxiedCluster cluster, Fleet fleet) {
     List<String> loadArguments = List.of("--seed=" + load.seed, "--workload=" + load.workloadName);
-    List<List<Nemesis.Fault>> groups =
+    List<List<FaultRunner.Fault>> groups =
         List.of(
             ServerFaults.createGroup(cluster),
             NetworkFaults.createGroup(cluster),
             ClientFaults.createGroup(cluster, fleet, work.resolve("caches")),
             List.of(
-                new Nemesis.Fault(
+                new FaultRunner.Fault(
                     "kill-client-process", new ClientProcessFault(cluster, work, loadArguments))));
-    List<String> allNames = groups.stream().flatMap(List::stream).map(Nemesis.Fault::name).toList();
+    List<String> allNames = groups.stream().flatMap(List::stream).map(FaultRunner.Fault::name).toList();
     Options.require(
         allNames.containsAll(faultNames), "--faults must be among " + String.join(", ", allNames));
     return groups.stream()

@@ -112,11 +112,6 @@ public final class NettyTransport implements Connector, AutoCloseable {
     schedulers = List.copyOf(created);
   }
 
-  /** Returns one scheduler for each event loop. Connections report these same instances. */
-  public List<Scheduler> getSchedulers() {
-    return schedulers;
-  }
-
   /** Returns the schedulers in turn. */
   public Scheduler getNextScheduler() {
     return schedulers.get(Math.floorMod(nextSchedulerIndex.getAndIncrement(), schedulers.size()));

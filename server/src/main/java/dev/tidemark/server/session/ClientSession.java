@@ -145,7 +145,7 @@ final class ClientSession extends Session {
     if (confirmation.round() < awaitedRound) {
       return true;
     }
-    InvalidationCursor stream = cursor == null ? welcome() : cursor;
+    InvalidationCursor stream = cursor == null ? sendWelcome() : cursor;
     PendingPing answered = null;
     while (!pings.isEmpty() && pings.getFirst().round() <= confirmation.round()) {
       answered = pings.removeFirst();
@@ -158,7 +158,7 @@ final class ClientSession extends Session {
     return !pings.isEmpty();
   }
 
-  private InvalidationCursor welcome() {
+  private InvalidationCursor sendWelcome() {
     long lastTid = context.tail().getLastTid();
     ReplicatedState state = context.state().get();
     HistoryPosition position = hello.position();

@@ -130,7 +130,7 @@ final class Application {
     for (int count = dice.nextInt(1, 5); count > 0; count--) {
       reads =
           reads
-              .thenCompose(_ -> hesitate())
+              .thenCompose(_ -> sleepRandomly())
               .thenCompose(
                   _ -> {
                     if (dice.isHit(0.2)) {
@@ -166,9 +166,9 @@ final class Application {
               long[] readOids = Arrays.stream(oids).filter(_ -> dice.isHit(0.9)).toArray();
               return client
                   .load(transaction, begun.history(), readOids)
-                  .thenCompose(_ -> hesitate())
+                  .thenCompose(_ -> sleepRandomly())
                   .thenCompose(_ -> writeObjects(transaction, attempt, oids))
-                  .thenCompose(_ -> hesitate())
+                  .thenCompose(_ -> sleepRandomly())
                   .thenCompose(_ -> commit(transaction, attempt))
                   .thenRun(() -> savedSinceHealing = healed)
                   .whenCompleteAsync((_, _) -> transaction.close(), thread);
@@ -235,7 +235,7 @@ final class Application {
     return checkOutcome(
         transaction
             .vote()
-            .thenCompose(_ -> hesitate())
+            .thenCompose(_ -> sleepRandomly())
             .thenCompose(
                 _ -> {
                   if (dice.isHit(0.15)) {
@@ -322,7 +322,7 @@ final class Application {
   }
 
   /** Continues on this application's thread, usually at once but sometimes after seconds. */
-  private CompletableFuture<?> hesitate() {
+  private CompletableFuture<?> sleepRandomly() {
     return sleep(!world.isHealed() && dice.isHit(0.05) ? dice.nextDurationNanos(5, 4000) : 0);
   }
 

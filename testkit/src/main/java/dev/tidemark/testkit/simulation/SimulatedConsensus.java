@@ -85,7 +85,7 @@ final class SimulatedConsensus {
     }
     scheduleCommit();
     for (Replica replica : replicas) {
-      if (replica.hearsLeader()) {
+      if (replica.isLeaderReachable()) {
         replica.scheduleCatchUp();
       } else if (world.dice.isHit(0.05)) {
         replica.reportLeader(replica.knownTerm, null);
@@ -205,25 +205,25 @@ final class SimulatedConsensus {
           && network.isReachable(process.name, other.process.name);
     }
 
-    private boolean hearsLeader() {
+    private boolean isLeaderReachable() {
       return leader != null && canReach(leader);
     }
 
     private void scheduleCatchUp() {
-      if (catchUpScheduled || (nextIndex == committed.size() && knowsLeader())) {
+      if (catchUpScheduled || (nextIndex == committed.size() && isLeaderKnown())) {
         return;
       }
       catchUpScheduled = true;
       world.schedule(world.nextDelayNanos(world.scenario.latencyNanos()), this::catchUp);
     }
 
-    private boolean knowsLeader() {
+    private boolean isLeaderKnown() {
       return knownTerm == term && knownLeader != null;
     }
 
     private void catchUp() {
       catchUpScheduled = false;
-      if (leader == null || !hearsLeader()) {
+      if (leader == null || !isLeaderReachable()) {
         return;
       }
       reportLeader(term, leader.member);

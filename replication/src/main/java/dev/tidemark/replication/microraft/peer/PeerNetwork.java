@@ -122,7 +122,7 @@ public final class PeerNetwork {
     if (link == null || (link.closed && System.nanoTime() - link.createdNanos > REDIAL_NANOS)) {
       link = new Link(target);
       outboundLinks.put(target.id(), link);
-      dial(link, target);
+      openConnection(link, target);
     }
     return link.peer != null && !link.closed;
   }
@@ -154,7 +154,7 @@ public final class PeerNetwork {
     return message instanceof AppendReply || message instanceof VoteReply;
   }
 
-  private void dial(Link link, Member target) {
+  private void openConnection(Link link, Member target) {
     // Name resolution may block, which the event loop must not.
     var _ =
         CompletableFuture.supplyAsync(

@@ -16,7 +16,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  * What the clients were told, to compare with the final catalog: each saved write of a slug counts
  * once, and nothing else counts. Thread-safe.
  */
-final class CatalogLedger {
+final class CatalogOutcomes {
   private static final int MAX_VIOLATIONS = 20;
 
   private record UnknownOutcome(String slug, CommitId commitId) {}

@@ -18,7 +18,7 @@ import java.util.function.Consumer;
  * Injects faults at random. Each group of faults runs on its own thread, one fault at a time, so
  * faults of different groups overlap. The seed fixes each group's sequence, but not the timing.
  */
-public final class Nemesis {
+public final class FaultRunner {
   /** Injects one fault, and undoes it before it returns. */
   public interface Injection {
     void inject(Choices choices) throws IOException, InterruptedException;
@@ -39,7 +39,7 @@ public final class Nemesis {
   private final Map<String, Integer> faultCounts = new ConcurrentHashMap<>();
   private final List<String> problems = new CopyOnWriteArrayList<>();
 
-  private Nemesis(Duration duration, Consumer<String> log) {
+  private FaultRunner(Duration duration, Consumer<String> log) {
     this.duration = duration;
     this.log = log;
   }
@@ -48,21 +48,21 @@ public final class Nemesis {
   public static Result run(
       List<List<Fault>> groups, long seed, Duration duration, Consumer<String> log)
       throws InterruptedException {
-    Nemesis nemesis = new Nemesis(duration, log);
+    FaultRunner faultRunner = new FaultRunner(duration, log);
     SplittableRandom seeds = new SplittableRandom(seed);
     List<Thread> threads = new ArrayList<>();
     for (List<Fault> group : groups) {
       SplittableRandom random = seeds.split();
       threads.add(
           Thread.ofPlatform()
-              .name("nemesis")
+              .name("fault-runner")
               .daemon()
-              .start(() -> nemesis.runGroup(group, random)));
+              .start(() -> faultRunner.runGroup(group, random)));
     }
     for (Thread thread : threads) {
       thread.join();
     }
-    return new Result(new TreeMap<>(nemesis.faultCounts), List.copyOf(nemesis.problems));
+    return new Result(new TreeMap<>(faultRunner.faultCounts), List.copyOf(faultRunner.problems));
   }
 
   /** Runs the group in shuffled rounds, so that a short run repeats no fault. */
