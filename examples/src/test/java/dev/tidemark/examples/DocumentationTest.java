@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 class DocumentationTest {
   private static final String DOCUMENTED_ADDRESS = "127.0.0.1:7400";
   private static final Pattern JAVA_SNIPPET = Pattern.compile("```java\n(.*?)```", Pattern.DOTALL);
+  private static final Pattern TABLE_LINK = Pattern.compile("\\| \\[.*?]\\((.*?)\\)");
   private static final Pattern EXPECTED_LINE = Pattern.compile("// prints (.*)");
 
   @TempDir Path directory;
@@ -26,6 +28,15 @@ class DocumentationTest {
   @Test
   void readmeExampleRuns() throws Exception {
     runProgram(extractSnippets("README.md").getFirst());
+  }
+
+  @Test
+  void readmeListsEveryPage() throws IOException {
+    String readme = Files.readString(Path.of("../README.md"));
+    try (Stream<Path> pages = Files.list(Path.of("../docs"))) {
+      assertThat(pages.map(page -> "docs/" + page.getFileName()))
+          .isSubsetOf(findGroups(TABLE_LINK, readme));
+    }
   }
 
   @Test

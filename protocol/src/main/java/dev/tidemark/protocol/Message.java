@@ -166,7 +166,10 @@ public sealed interface Message {
    * Answered by an {@link OidBlock} that starts at or above {@code minimumOid}. A {@code count} of
    * 0 reports the lowest OID not issued yet.
    */
-  record AllocateOids(int count, long minimumOid) implements PrimaryRequest {}
+  record AllocateOids(int count, long minimumOid) implements PrimaryRequest {
+    /** Asks for the lowest unissued OID, and issues none. */
+    public static final AllocateOids QUERY = new AllocateOids(0, 0);
+  }
 
   /**
    * Between servers: asks the primary to log {@code nonce}. The server that then applies it holds

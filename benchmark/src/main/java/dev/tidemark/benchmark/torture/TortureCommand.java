@@ -176,7 +176,8 @@ public final class TortureCommand implements Callable<Integer> {
             List.of(
                 new FaultRunner.Fault(
                     "kill-client-process", new ClientProcessFault(cluster, work, loadArguments))));
-    List<String> allNames = groups.stream().flatMap(List::stream).map(FaultRunner.Fault::name).toList();
+    List<String> allNames =
+        groups.stream().flatMap(List::stream).map(FaultRunner.Fault::name).toList();
     Options.require(
         allNames.containsAll(faultNames), "--faults must be among " + String.join(", ", allNames));
     return groups.stream()

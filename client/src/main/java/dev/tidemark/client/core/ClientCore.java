@@ -101,7 +101,7 @@ public final class ClientCore {
   /** Issues every OID up to {@code highestOid}, and returns the lowest that was still unissued. */
   public CompletableFuture<Long> claimOids(long highestOid) {
     Snapshot.checkOid(highestOid);
-    return call(new AllocateOids(0, 0), OidBlock.class)
+    return call(AllocateOids.QUERY, OidBlock.class)
         .thenCompose(
             unissued -> {
               if (highestOid > 0) {

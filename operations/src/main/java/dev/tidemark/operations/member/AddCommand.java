@@ -22,7 +22,7 @@ import picocli.CommandLine.Parameters;
         "Add a read replica, and create its configuration. 'promote' or 'replace' then makes it a voter.")
 // Picocli sets the fields.
 @SuppressWarnings("NullAway.Init")
-final class AddCommand extends ClusterCommand {
+final class AddCommand extends OnlineCommand {
   @Parameters(paramLabel = "HOST:PORT", description = "The new server's client address.")
   private String address;
 

@@ -8,7 +8,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "drain",
     description = "Move a server's clients and primary role to the others, if it is safe to stop.")
-final class DrainCommand extends ClusterCommand {
+final class DrainCommand extends OnlineCommand {
   @Parameters(paramLabel = "ID", description = "The server to drain.")
   private int memberId;
 

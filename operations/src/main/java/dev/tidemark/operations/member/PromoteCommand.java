@@ -4,7 +4,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "promote", description = "Make a read replica a voter, once it has caught up.")
-final class PromoteCommand extends ClusterCommand {
+final class PromoteCommand extends OnlineCommand {
   @Parameters(paramLabel = "ID", description = "The read replica.")
   private int memberId;
 

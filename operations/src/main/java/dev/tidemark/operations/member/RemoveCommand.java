@@ -6,7 +6,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "remove",
     description = "Drain and remove a server, provided that the rest has a majority.")
-final class RemoveCommand extends ClusterCommand {
+final class RemoveCommand extends OnlineCommand {
   @Parameters(paramLabel = "ID", description = "The server to remove. It may be down.")
   private int memberId;
 

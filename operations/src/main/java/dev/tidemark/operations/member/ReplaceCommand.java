@@ -9,7 +9,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "replace",
     description = "Promote an added server once it has caught up, then remove a voter.")
-final class ReplaceCommand extends ClusterCommand {
+final class ReplaceCommand extends OnlineCommand {
   @Parameters(paramLabel = "ID", description = "The voter to remove. It may be down.")
   private int oldId;
 

@@ -7,7 +7,7 @@ import picocli.CommandLine.Parameters;
     name = "safe-to-stop",
     description =
         "Exit with 0 if a majority of the voters serves without this server, and with 3 if not.")
-final class SafeToStopCommand extends ClusterCommand {
+final class SafeToStopCommand extends OnlineCommand {
   @Parameters(paramLabel = "ID", description = "The server to check.")
   private int memberId;
 

@@ -7,7 +7,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "transfer-primary", description = "Make a voter the primary.")
-final class TransferPrimaryCommand extends ClusterCommand {
+final class TransferPrimaryCommand extends OnlineCommand {
   @Parameters(paramLabel = "ID", description = "The new primary.")
   private int memberId;
 

@@ -92,7 +92,7 @@ final class PrimaryLink implements PrimaryEndpoint {
     void start() {
       connection.send(0, new ControlHello("server " + environment.memberId()));
       forward(
-          new AllocateOids(0, 0),
+          AllocateOids.QUERY,
           reply -> {
             if (reply instanceof OidBlock) {
               ready = true;

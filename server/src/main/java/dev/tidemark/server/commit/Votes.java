@@ -161,7 +161,7 @@ final class Votes {
       if (rejection instanceof Refused refused && refused.code() == ErrorCode.INVALID_REQUEST) {
         // A deposed primary does not know the OIDs that its successor has issued.
         proposer.propose(
-            new Command.Confirm(-1, 0),
+            Command.Confirm.TERM_ONLY,
             CommitCoordinator.whenApplied(() -> reply.accept(refused), reply));
         release();
       } else if (rejection != null) {
@@ -207,7 +207,7 @@ final class Votes {
       diskBudget.recordAdmitted(sizeBytes);
       if (vote.writes().isEmpty()) {
         // Read checks alone change nothing, but they hold only if this is still the primary.
-        proposer.propose(new Command.Confirm(-1, 0), this);
+        proposer.propose(Command.Confirm.TERM_ONLY, this);
       } else {
         proposer.proposeCommit(vote.commitId(), vote.writes(), this);
       }

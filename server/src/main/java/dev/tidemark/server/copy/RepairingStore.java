@@ -4,14 +4,13 @@ import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Version;
-import dev.tidemark.protocol.Write;
 import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.DamagedRecordException;
+import dev.tidemark.storage.ForwardingObjectStore;
 import dev.tidemark.storage.ObjectStore;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
@@ -22,20 +21,19 @@ import org.slf4j.LoggerFactory;
 /**
  * A store whose blocking loads replace a damaged record with another server's copy. Thread-safe.
  */
-public final class RepairingStore implements ObjectStore {
+public final class RepairingStore extends ForwardingObjectStore {
   /** Takes {@code oid:8 snapshotTid:8}, and returns {@code startTid:8 endTid:8 envelope}. */
   public static final String COMMAND = "repair.read";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(RepairingStore.class);
   private static final int HEADER_BYTES = 2 * Long.BYTES;
 
-  private final ObjectStore store;
   private final PeerConnections connections;
   private final Supplier<List<Member>> peers;
 
   public RepairingStore(
       ObjectStore store, PeerConnections connections, Supplier<List<Member>> peers) {
-    this.store = store;
+    super(store);
     this.connections = connections;
     this.peers = peers;
   }
@@ -106,60 +104,5 @@ public final class RepairingStore implements ObjectStore {
       LOGGER.warn("Server {} cannot supply object {}: {}", peer.id(), oid, failure.getMessage());
       return null;
     }
-  }
-
-  @Override
-  public long getLastTid() {
-    return store.getLastTid();
-  }
-
-  @Override
-  public void apply(long tid, List<Write> writes) {
-    store.apply(tid, writes);
-  }
-
-  @Override
-  public @Nullable Version loadIfResident(long oid, long snapshotTid) {
-    return store.loadIfResident(oid, snapshotTid);
-  }
-
-  @Override
-  public long getCurrentTid(long oid) {
-    return store.getCurrentTid(oid);
-  }
-
-  @Override
-  public void setHorizon(long horizonTid) {
-    store.setHorizon(horizonTid);
-  }
-
-  @Override
-  public void repair(Version version) {
-    store.repair(version);
-  }
-
-  @Override
-  public void sync() {
-    store.sync();
-  }
-
-  @Override
-  public void exportTo(Path directory) {
-    store.exportTo(directory);
-  }
-
-  @Override
-  public long getSizeBytes() {
-    return store.getSizeBytes();
-  }
-
-  @Override
-  public long getHistoryBytes() {
-    return store.getHistoryBytes();
-  }
-
-  @Override
-  public void close() {
-    store.close();
   }
 }

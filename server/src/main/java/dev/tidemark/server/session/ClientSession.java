@@ -100,7 +100,7 @@ final class ClientSession extends Session {
               requestId,
               new Refused(ErrorCode.INVALID_REQUEST, "The vote names a TID above " + sentTid));
       case PrimaryRequest request -> {
-        boolean readOnly = request.equals(new AllocateOids(0, 0));
+        boolean readOnly = request.equals(AllocateOids.QUERY);
         if (checkRole(requestId, readOnly ? Role.READ : Role.WRITE)) {
           context.router().submit(request, openRequest(requestId));
         }

@@ -28,7 +28,10 @@ public sealed interface Command {
   record IssueOids(long nextOid) implements Command {}
 
   /** Changes nothing; tells the server that chose {@code nonce} that it is current. */
-  record Confirm(int memberId, long nonce) implements Command {}
+  record Confirm(int memberId, long nonce) implements Command {
+    /** Names no server. Once applied, it proves that its proposer was still the primary. */
+    public static final Confirm TERM_ONLY = new Confirm(-1, 0);
+  }
 
   /** Advances the database's age, and the floors that follow from it. */
   record Tick(long elapsedMillis, long horizonTid, long commitFloorTid) implements Command {}

@@ -23,7 +23,7 @@ import picocli.CommandLine.Option;
  */
 // Picocli sets the fields.
 @SuppressWarnings("NullAway.Init")
-abstract class ClusterCommand implements Callable<Integer> {
+abstract class OnlineCommand implements Callable<Integer> {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
   record Result(String message, int primaryId, List<Member> members) {}

@@ -1,0 +1,76 @@
+package dev.tidemark.storage;
+
+import dev.tidemark.protocol.Version;
+import dev.tidemark.protocol.Write;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Passes every call to another store. A decorator overrides the calls that it changes. */
+public abstract class ForwardingObjectStore implements ObjectStore {
+  protected final ObjectStore store;
+
+  protected ForwardingObjectStore(ObjectStore store) {
+    this.store = store;
+  }
+
+  @Override
+  public Version load(long oid, long snapshotTid) {
+    return store.load(oid, snapshotTid);
+  }
+
+  @Override
+  public long getLastTid() {
+    return store.getLastTid();
+  }
+
+  @Override
+  public void apply(long tid, List<Write> writes) {
+    store.apply(tid, writes);
+  }
+
+  @Override
+  public @Nullable Version loadIfResident(long oid, long snapshotTid) {
+    return store.loadIfResident(oid, snapshotTid);
+  }
+
+  @Override
+  public long getCurrentTid(long oid) {
+    return store.getCurrentTid(oid);
+  }
+
+  @Override
+  public void setHorizon(long horizonTid) {
+    store.setHorizon(horizonTid);
+  }
+
+  @Override
+  public void repair(Version version) {
+    store.repair(version);
+  }
+
+  @Override
+  public void sync() {
+    store.sync();
+  }
+
+  @Override
+  public void exportTo(Path directory) {
+    store.exportTo(directory);
+  }
+
+  @Override
+  public long getSizeBytes() {
+    return store.getSizeBytes();
+  }
+
+  @Override
+  public long getHistoryBytes() {
+    return store.getHistoryBytes();
+  }
+
+  @Override
+  public void close() {
+    store.close();
+  }
+}
