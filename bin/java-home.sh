@@ -1,4 +1,4 @@
-# Sourced by the other scripts. Exports JAVA_HOME as a JDK 25 or later, or exits.
+# Source this file to export JAVA_HOME as a JDK 25 or later. It fails if there is none.
 find_java_home() {
   local candidate version
   for candidate in "${JAVA_HOME:-}" /usr/lib/jvm/* \
@@ -13,5 +13,5 @@ find_java_home() {
   echo "tidemark: no JDK 25 in JAVA_HOME, /usr/lib/jvm or PATH; install one or set JAVA_HOME" >&2
   return 1
 }
-JAVA_HOME=$(find_java_home) || exit 1
+JAVA_HOME=$(find_java_home) || return 1
 export JAVA_HOME

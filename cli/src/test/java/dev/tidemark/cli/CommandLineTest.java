@@ -5,9 +5,9 @@ import static dev.tidemark.cli.CommandResult.runProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.protocol.tls.TlsCredentials;
+import dev.tidemark.protocol.transport.FreePorts;
 import dev.tidemark.protocol.transport.Role;
 import dev.tidemark.server.command.ExitCode;
-import dev.tidemark.testkit.FreePorts;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

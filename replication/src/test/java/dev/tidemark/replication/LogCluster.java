@@ -2,11 +2,9 @@ package dev.tidemark.replication;
 
 import static org.awaitility.Awaitility.await;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import dev.tidemark.protocol.transport.FreePorts;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -192,7 +190,7 @@ public final class LogCluster implements AutoCloseable {
   /** Creates a server that is neither started nor a member yet. */
   public Node addNode(boolean voter) {
     int id = nodes.size();
-    Node node = new Node(new Member(id, "client-" + id + ":1", "127.0.0.1:" + findPort(), voter));
+    Node node = new Node(new Member(id, "client-" + id + ":1", FreePorts.findAddress(), voter));
     nodes.add(node);
     return node;
   }
@@ -235,13 +233,5 @@ public final class LogCluster implements AutoCloseable {
   @Override
   public void close() {
     nodes.parallelStream().forEach(Node::stop);
-  }
-
-  private static int findPort() {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
   }
 }

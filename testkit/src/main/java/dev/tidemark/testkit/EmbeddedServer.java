@@ -4,6 +4,7 @@ import dev.tidemark.client.CommitOutcomeUnknownException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.TidemarkClientBuilder;
 import dev.tidemark.protocol.io.FileTrees;
+import dev.tidemark.protocol.transport.FreePorts;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;

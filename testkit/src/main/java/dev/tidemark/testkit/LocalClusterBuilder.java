@@ -1,5 +1,6 @@
 package dev.tidemark.testkit;
 
+import dev.tidemark.protocol.transport.FreePorts;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.node.ClusterDirectory;

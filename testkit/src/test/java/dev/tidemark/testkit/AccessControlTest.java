@@ -13,6 +13,7 @@ import dev.tidemark.protocol.tls.TlsCredentials;
 import dev.tidemark.protocol.transport.Addresses;
 import dev.tidemark.protocol.transport.ControlClient;
 import dev.tidemark.protocol.transport.ControlException;
+import dev.tidemark.protocol.transport.FreePorts;
 import dev.tidemark.protocol.transport.Role;
 import dev.tidemark.server.config.CertificateAuthority;
 import dev.tidemark.server.node.ServerStatus;

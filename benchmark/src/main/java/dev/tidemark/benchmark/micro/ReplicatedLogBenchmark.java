@@ -1,5 +1,6 @@
 package dev.tidemark.benchmark.micro;
 
+import dev.tidemark.protocol.transport.FreePorts;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.ReplicatedLog;
 import java.net.InetAddress;
@@ -31,9 +32,7 @@ public final class ReplicatedLogBenchmark {
     }
     List<String> ports = new ArrayList<>();
     for (int id = 0; id < SERVER_COUNT; id++) {
-      try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-        ports.add(Integer.toString(socket.getLocalPort()));
-      }
+      ports.add(Integer.toString(FreePorts.findPort()));
     }
     String databaseId = UUID.randomUUID().toString();
     List<Process> servers = new ArrayList<>();

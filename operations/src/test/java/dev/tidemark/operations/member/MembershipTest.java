@@ -9,8 +9,8 @@ import static dev.tidemark.server.command.ExitCode.UNAVAILABLE;
 import static dev.tidemark.server.command.ExitCode.USAGE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.protocol.transport.FreePorts;
 import dev.tidemark.replication.Member;
-import dev.tidemark.testkit.FreePorts;
 import dev.tidemark.testkit.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,5 +1,6 @@
 package dev.tidemark.replication.microraft;
 
+import dev.tidemark.protocol.transport.FreePorts;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -27,10 +28,8 @@ final class PeerProxy implements AutoCloseable {
     Thread.startVirtualThread(this::acceptConnections);
   }
 
-  static InetSocketAddress findFreeAddress() throws IOException {
-    try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return new InetSocketAddress(InetAddress.getLoopbackAddress(), probe.getLocalPort());
-    }
+  static InetSocketAddress findFreeAddress() {
+    return new InetSocketAddress(InetAddress.getLoopbackAddress(), FreePorts.findPort());
   }
 
   InetSocketAddress getTarget() {

@@ -1,4 +1,4 @@
-package dev.tidemark.testkit;
+package dev.tidemark.protocol.transport;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -60,7 +60,7 @@ public final class FreePorts {
     }
   }
 
-  static String formatAddress(int port) {
+  public static String formatAddress(int port) {
     return "127.0.0.1:" + port;
   }
 }
