@@ -195,10 +195,12 @@ final class Session {
 
   void flush() {
     runGuarded(operations::startQueuedLockRequests);
-    if (state instanceof Serving(Link link)
-        && rebalancer.findTarget(link) instanceof String address) {
-      servers.selectFirst(address);
-      runGuarded(() -> disconnect(link, "moving to " + address));
+    if (state instanceof Serving(Link link)) {
+      String address = rebalancer.findTarget(link);
+      if (address != null) {
+        servers.selectFirst(address);
+        runGuarded(() -> disconnect(link, "moving to " + address));
+      }
     }
     if (state instanceof Linked linked) {
       if (heartbeat.isUrgentPingRequested()) {
