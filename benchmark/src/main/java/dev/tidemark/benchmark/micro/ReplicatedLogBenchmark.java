@@ -3,8 +3,6 @@ package dev.tidemark.benchmark.micro;
 import dev.tidemark.protocol.transport.FreePorts;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.ReplicatedLog;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

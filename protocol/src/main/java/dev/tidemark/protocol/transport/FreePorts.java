@@ -49,7 +49,8 @@ public final class FreePorts {
 
   private static int findEndPort() {
     try {
-      String range = Files.readAllLines(Path.of("/proc/sys/net/ipv4/ip_local_port_range")).getFirst();
+      String range =
+          Files.readAllLines(Path.of("/proc/sys/net/ipv4/ip_local_port_range")).getFirst();
       int firstEphemeralPort = Integer.parseInt(range.split("\\s+", 2)[0]);
       // A range that starts lower leaves too few ports to avoid it.
       return firstEphemeralPort < MIN_END_PORT
