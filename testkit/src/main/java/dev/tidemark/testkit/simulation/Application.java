@@ -23,8 +23,8 @@ import java.util.concurrent.CompletableFuture;
  * resolve its unknown outcomes, save one more commit and read every object.
  */
 final class Application {
-  private final World world;
-  private final Dice dice;
+  private final Simulator simulator;
+  private final SeededRandom random;
   private final SimulatedCluster cluster;
   private final SimulatedClient host;
   private final ClientCore core;
@@ -36,17 +36,17 @@ final class Application {
   private boolean finished;
 
   Application(
-      World world,
+      Simulator simulator,
       SimulatedCluster cluster,
       SimulatedClient host,
       SimulatedClient.Incarnation incarnation) {
-    this.world = world;
-    this.dice = world.dice;
+    this.simulator = simulator;
+    this.random = simulator.random;
     this.cluster = cluster;
     this.host = host;
     core = incarnation.core();
     monitor = incarnation.monitor();
-    client = new CheckedClient(world, incarnation);
+    client = new CheckedClient(simulator, incarnation);
     thread = incarnation.process().createThread();
   }
 
@@ -54,10 +54,10 @@ final class Application {
     if (stopped || finished) {
       return;
     }
-    long thinkNanos = dice.nextLong(3 * world.scenario.meanThinkNanos());
-    if (world.isHealed()) {
-      thinkNanos = dice.nextDurationNanos(10, 400);
-    } else if (dice.isHit(0.3)) {
+    long thinkNanos = random.nextLong(3 * simulator.scenario.meanThinkNanos());
+    if (simulator.isHealed()) {
+      thinkNanos = random.nextDurationNanos(10, 400);
+    } else if (random.isHit(0.3)) {
       thinkNanos = 0;
     }
     var _ =
@@ -84,7 +84,7 @@ final class Application {
 
   /** Reads the cache at the instant of an invalidation, as a listener or another thread could. */
   void probeCache() {
-    if (stopped || !monitor.mayServe() || !dice.isHit(0.3)) {
+    if (stopped || !monitor.mayServe() || !random.isHit(0.3)) {
       return;
     }
     CheckedPoint begun = client.chooseSnapshot(false).getNow(null);
@@ -96,47 +96,49 @@ final class Application {
   }
 
   private CompletableFuture<?> runNextAction() {
-    if (!host.unknownOutcomes.isEmpty() && (world.isHealed() || dice.isHit(0.3))) {
+    if (!host.unknownOutcomes.isEmpty() && (simulator.isHealed() || random.isHit(0.3))) {
       return resolveOutcome(host.unknownOutcomes.remove());
     }
     if (savedSinceHealing) {
       return client.chooseSnapshot(true).thenComposeAsync(this::readEverything, thread);
     }
-    if (!world.isHealed() && dice.isHit(0.5)) {
-      return client.chooseSnapshot(dice.isHit(0.15)).thenComposeAsync(this::readObjects, thread);
+    if (!simulator.isHealed() && random.isHit(0.5)) {
+      return client.chooseSnapshot(random.isHit(0.15)).thenComposeAsync(this::readObjects, thread);
     }
     long[] oids = chooseOids();
-    if (!dice.isHit(0.15)) {
+    if (!random.isHit(0.15)) {
       return runWriteTransaction(oids, 0);
     }
-    world.count(Coverage.RESERVATION);
-    long reservationId = dice.nextLong(1, Long.MAX_VALUE);
+    simulator.count(Coverage.RESERVATION);
+    long reservationId = random.nextLong(1, Long.MAX_VALUE);
     return core.reserve(reservationId, oids)
         .thenComposeAsync(_ -> runWriteTransaction(oids, reservationId), thread);
   }
 
   private CompletableFuture<?> readObjects(CheckedPoint begun) {
     long pastTid =
-        dice.isHit(0.1)
-            ? begun.history().findLastTidBefore(world.getNanos() - dice.nextDurationNanos(1, 5000))
+        random.isHit(0.1)
+            ? begun
+                .history()
+                .findLastTidBefore(simulator.getNanos() - random.nextDurationNanos(1, 5000))
             : 0;
     Snapshot snapshot =
         core.openSnapshot(
             pastTid > 0 && pastTid < begun.point().tid()
                 ? new SnapshotPoint(begun.point().generation(), pastTid)
                 : begun.point());
-    snapshot.setCacheAdmission(dice.isHit(0.95));
+    snapshot.setCacheAdmission(random.isHit(0.95));
     CompletableFuture<?> reads = completedFuture(null);
-    for (int count = dice.nextInt(1, 5); count > 0; count--) {
+    for (int count = random.nextInt(1, 5); count > 0; count--) {
       reads =
           reads
               .thenCompose(_ -> sleepRandomly())
               .thenCompose(
                   _ -> {
-                    if (dice.isHit(0.2)) {
+                    if (random.isHit(0.2)) {
                       snapshot.prefetch(chooseOids());
                     }
-                    if (dice.isHit(0.3)) {
+                    if (random.isHit(0.3)) {
                       client.readCached(snapshot, begun.history(), chooseOid());
                     }
                     return client.load(snapshot, begun.history(), chooseOids());
@@ -155,15 +157,15 @@ final class Application {
   }
 
   private CompletableFuture<?> runWriteTransaction(long[] oids, long reservationId) {
-    boolean healed = world.isHealed();
+    boolean healed = simulator.isHealed();
     return client
-        .chooseSnapshot(dice.isHit(0.1))
+        .chooseSnapshot(random.isHit(0.1))
         .thenComposeAsync(
             begun -> {
               WritableSnapshot transaction = core.openTransaction(begun.point());
               transaction.setReservationId(reservationId);
               Attempt attempt = begun.history().createAttempt(begun.point().tid());
-              long[] readOids = Arrays.stream(oids).filter(_ -> dice.isHit(0.9)).toArray();
+              long[] readOids = Arrays.stream(oids).filter(_ -> random.isHit(0.9)).toArray();
               return client
                   .load(transaction, begun.history(), readOids)
                   .thenCompose(_ -> sleepRandomly())
@@ -181,12 +183,12 @@ final class Application {
       WritableSnapshot transaction, Attempt attempt, long[] oids) {
     boolean hasEnvelope = false;
     for (long oid : oids) {
-      if (attempt.history.isDeleted(oid, attempt.snapshotTid) || dice.isHit(0.15)) {
+      if (attempt.history.isDeleted(oid, attempt.snapshotTid) || random.isHit(0.15)) {
         attempt.checkedOids.add(oid);
         transaction.checkCurrent(oid, WritableSnapshot.AS_READ);
       } else if (oid != 0
           && attempt.history.findStartTid(oid, attempt.snapshotTid) != 0
-          && dice.isHit(0.05)) {
+          && random.isHit(0.05)) {
         attempt.writes.put(oid, null);
         transaction.write(oid, WritableSnapshot.AS_READ, null);
       } else {
@@ -195,7 +197,8 @@ final class Application {
       }
     }
     if (hasEnvelope
-        && !dice.isHit(cluster.knownOids.size() < world.scenario.objectCount() ? 0.7 : 0.05)) {
+        && !random.isHit(
+            cluster.knownOids.size() < simulator.scenario.objectCount() ? 0.7 : 0.05)) {
       return completedFuture(null);
     }
     return core.allocateOids(1)
@@ -216,29 +219,29 @@ final class Application {
   }
 
   private void writeObject(WritableSnapshot transaction, Attempt attempt, long oid, long readTid) {
-    byte[] envelope = attempt.createEnvelope(oid, dice.nextInt(choosePaddingLimit()));
+    byte[] envelope = attempt.createEnvelope(oid, random.nextInt(choosePaddingLimit()));
     attempt.writes.put(oid, envelope);
     transaction.write(oid, readTid, envelope);
   }
 
   /** Large objects bypass the cache, split load replies and take the paths of large votes. */
   private int choosePaddingLimit() {
-    return dice.isHit(0.9) ? 40 : dice.choose(600, 600, 600, 600, 20_000);
+    return random.isHit(0.9) ? 40 : random.choose(600, 600, 600, 600, 20_000);
   }
 
   private CompletableFuture<?> commit(WritableSnapshot transaction, Attempt attempt) {
-    if (dice.isHit(0.7)) {
+    if (random.isHit(0.7)) {
       attempt.finishRequested = true;
       return checkOutcome(transaction.commit(), attempt);
     }
-    world.count(Coverage.TWO_PHASE_COMMIT);
+    simulator.count(Coverage.TWO_PHASE_COMMIT);
     return checkOutcome(
         transaction
             .vote()
             .thenCompose(_ -> sleepRandomly())
             .thenCompose(
                 _ -> {
-                  if (dice.isHit(0.15)) {
+                  if (random.isHit(0.15)) {
                     return CompletableFuture.failedFuture(new CancellationException("aborted"));
                   }
                   attempt.finishRequested = true;
@@ -267,7 +270,7 @@ final class Application {
         .whenComplete(
             (_, failure) -> {
               if (failure != null
-                  && !world.scenario.retentionShort()
+                  && !simulator.scenario.retentionShort()
                   && !cluster.hasHistoryChanged()) {
                 host.unknownOutcomes.add(unknown);
               }
@@ -278,52 +281,53 @@ final class Application {
   private void checkFailure(Throwable failure) {
     switch (failure) {
       case CancellationException _ -> {}
-      case ConflictException _ -> world.count(Coverage.CONFLICT);
-      case UnavailableException _ -> world.count(Coverage.UNAVAILABLE);
-      case CommitOutcomeUnknownException _ -> world.count(Coverage.OUTCOME_UNKNOWN);
+      case ConflictException _ -> simulator.count(Coverage.CONFLICT);
+      case UnavailableException _ -> simulator.count(Coverage.UNAVAILABLE);
+      case CommitOutcomeUnknownException _ -> simulator.count(Coverage.OUTCOME_UNKNOWN);
       case SnapshotTooOldException _
-          when world.scenario.retentionShort() || cluster.hasHistoryChanged() ->
-          world.count(Coverage.SNAPSHOT_TOO_OLD);
+          when simulator.scenario.retentionShort() || cluster.hasHistoryChanged() ->
+          simulator.count(Coverage.SNAPSHOT_TOO_OLD);
       case HistoryDivergedException _ when cluster.hasHistoryChanged() -> {
-        world.count(Coverage.HISTORY_DIVERGED);
+        simulator.count(Coverage.HISTORY_DIVERGED);
         if (!String.valueOf(failure.getMessage()).contains("restored")) {
-          host.restart(dice.nextDurationNanos(1, 500));
+          host.restart(random.nextDurationNanos(1, 500));
         }
       }
       case TidemarkException _ when isExplainedRefusal(String.valueOf(failure.getMessage())) -> {}
-      default -> world.reportViolation(host.name + " failed with " + failure, failure);
+      default -> simulator.reportViolation(host.name + " failed with " + failure, failure);
     }
   }
 
   private boolean isExplainedRefusal(String message) {
     return (message.contains("DISK_FULL")
-            && world.scenario.faults().contains(Fault.FILL_SERVER_DISK))
+            && simulator.scenario.faults().contains(Fault.FILL_SERVER_DISK))
         || ((message.contains("never allocated") || message.contains("OBJECT_DELETED"))
             && cluster.hasHistoryChanged());
   }
 
   private void addKnownOid(long oid) {
-    if (cluster.knownOids.size() < world.scenario.objectCount()) {
+    if (cluster.knownOids.size() < simulator.scenario.objectCount()) {
       cluster.knownOids.add(oid);
     } else {
-      cluster.knownOids.set(dice.nextInt(1, cluster.knownOids.size()), oid);
+      cluster.knownOids.set(random.nextInt(1, cluster.knownOids.size()), oid);
     }
   }
 
   /** Prefers the objects at the start of the list. */
   private long chooseOid() {
-    return cluster.knownOids.get(dice.nextInt(dice.nextInt(cluster.knownOids.size()) + 1));
+    return cluster.knownOids.get(random.nextInt(random.nextInt(cluster.knownOids.size()) + 1));
   }
 
   private long[] chooseOids() {
-    long[] oids = new long[dice.nextInt(1, 5)];
+    long[] oids = new long[random.nextInt(1, 5)];
     Arrays.setAll(oids, _ -> chooseOid());
     return Arrays.stream(oids).distinct().sorted().toArray();
   }
 
   /** Continues on this application's thread, usually at once but sometimes after seconds. */
   private CompletableFuture<?> sleepRandomly() {
-    return sleep(!world.isHealed() && dice.isHit(0.05) ? dice.nextDurationNanos(5, 4000) : 0);
+    return sleep(
+        !simulator.isHealed() && random.isHit(0.05) ? random.nextDurationNanos(5, 4000) : 0);
   }
 
   private CompletableFuture<?> sleep(long nanos) {

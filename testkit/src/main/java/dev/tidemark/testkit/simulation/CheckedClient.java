@@ -20,13 +20,13 @@ final class CheckedClient {
   /** A snapshot and the history that it belongs to. */
   record CheckedPoint(SnapshotPoint point, TrueHistory history) {}
 
-  private final World world;
+  private final Simulator simulator;
   private final ClientCore core;
   private final ClientMonitor monitor;
   private final SimulatedProcess process;
 
-  CheckedClient(World world, SimulatedClient.Incarnation incarnation) {
-    this.world = world;
+  CheckedClient(Simulator simulator, SimulatedClient.Incarnation incarnation) {
+    this.simulator = simulator;
     core = incarnation.core();
     monitor = incarnation.monitor();
     process = incarnation.process();
@@ -41,13 +41,14 @@ final class CheckedClient {
   CompletableFuture<CheckedPoint> chooseSnapshot(boolean latest) {
     TrueHistory earlierHistory = monitor.getHistory();
     long observedTid = monitor.getObservedTid();
-    long savedBeforeNanos = world.getNanos() - (latest ? 0 : world.scenario.lease().toNanos());
+    long savedBeforeNanos =
+        simulator.getNanos() - (latest ? 0 : simulator.scenario.lease().toNanos());
     CompletableFuture<SnapshotPoint> chosen =
         latest ? core.chooseLatestSnapshot() : core.chooseSnapshot();
     return chosen.thenApply(
         point -> {
           TrueHistory history = monitor.getHistory();
-          world.trace(() -> process.name + " begins at " + point.tid());
+          simulator.trace(() -> process.name + " begins at " + point.tid());
           checkServing(monitor.mayServe(), "began a transaction");
           history.recordSnapshot(point.tid());
           checkIncluded("P3", point, history.equals(earlierHistory) ? observedTid : 0);
@@ -75,7 +76,7 @@ final class CheckedClient {
     long startTid = snapshot.findCachedStartTid(oid);
     if (startTid != Snapshot.MISS && startTid != ObjectVersion.UNCOMMITTED) {
       checkServing(mayServe, "served an index lookup");
-      world.check(
+      simulator.check(
           startTid == history.findStartTid(oid, snapshot.getTid()),
           () ->
               "P2: %s found TID %d for object %d at snapshot %d"
@@ -93,7 +94,7 @@ final class CheckedClient {
   /** Checks the result of a commit, or of any earlier step of {@code attempt} that failed. */
   void checkOutcome(Attempt attempt, @Nullable Long tid, @Nullable Throwable failure) {
     Throwable cause = failure == null ? null : unwrapFailure(failure);
-    world.trace(
+    simulator.trace(
         () -> "%s: %s ends with %s".formatted(process.name, attempt, cause == null ? tid : cause));
     if (tid != null) {
       checkSaved(attempt, tid);
@@ -103,7 +104,7 @@ final class CheckedClient {
     if (cause instanceof ConflictException conflict) {
       long winnerTid = Arrays.stream(conflict.getCurrentTids()).max().orElseThrow();
       checkWatermark(winnerTid);
-      world.check(
+      simulator.check(
           monitor.getHistory().hasChangeAfterSnapshot(attempt)
               || monitor.getHistory().findStartTid(attempt.createdOid, Long.MAX_VALUE) != 0,
           () -> "P4: %s had no concurrent writer, but got %s".formatted(attempt, conflict));
@@ -114,7 +115,7 @@ final class CheckedClient {
     return core.resolveCommit(unknown.commitId())
         .thenAccept(
             (OptionalLong tid) -> {
-              world.count(Coverage.OUTCOME_RESOLVED_LATER);
+              simulator.count(Coverage.OUTCOME_RESOLVED_LATER);
               tid.ifPresentOrElse(
                   savedTid -> checkSaved(unknown.attempt(), savedTid),
                   () -> checkNotSaved(unknown.attempt()));
@@ -122,9 +123,9 @@ final class CheckedClient {
   }
 
   private void checkSaved(Attempt attempt, long tid) {
-    world.count(Coverage.SAVED_COMMIT);
+    simulator.count(Coverage.SAVED_COMMIT);
     long savedTid = monitor.getHistory().findSavedTid(attempt);
-    world.check(
+    simulator.check(
         savedTid == tid,
         () -> "P1: %s was acknowledged at TID %d, but is at %d".formatted(attempt, tid, savedTid));
     checkWatermark(tid);
@@ -136,14 +137,14 @@ final class CheckedClient {
     if (process.isAlive()) {
       attempt.reportedNotSaved = true;
       long savedTid = monitor.getHistory().findSavedTid(attempt);
-      world.check(
+      simulator.check(
           savedTid == 0,
           () -> "P7: %s was reported as not saved, but is at TID %d".formatted(attempt, savedTid));
     }
   }
 
   private void checkWatermark(long tid) {
-    world.check(
+    simulator.check(
         core.getWatermark() >= tid,
         () ->
             "I6: %s learned of TID %d at watermark %d"
@@ -151,7 +152,7 @@ final class CheckedClient {
   }
 
   private void checkIncluded(String promise, SnapshotPoint point, long tid) {
-    world.check(
+    simulator.check(
         point.tid() >= tid,
         () ->
             "%s: snapshot %d of %s lacks TID %d"
@@ -159,7 +160,7 @@ final class CheckedClient {
   }
 
   private void checkServing(boolean permitted, String action) {
-    world.check(
+    simulator.check(
         permitted,
         () -> "P5: %s %s without a verified connection and lease".formatted(process.name, action));
   }

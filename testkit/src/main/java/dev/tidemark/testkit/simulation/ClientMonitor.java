@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * its snapshots must include (P3, P6) and which history it is attached to.
  */
 final class ClientMonitor implements Connector, SessionObserver {
-  private final World world;
+  private final Simulator simulator;
   private final SimulatedCluster cluster;
   private final SimulatedProcess process;
   private final ObjectCache cache;
@@ -44,9 +44,9 @@ final class ClientMonitor implements Connector, SessionObserver {
   private Runnable invalidationListener = () -> {};
 
   ClientMonitor(
-      World world, SimulatedCluster cluster, SimulatedProcess process, ObjectCache cache) {
+      Simulator simulator, SimulatedCluster cluster, SimulatedProcess process, ObjectCache cache) {
     this.cache = cache;
-    this.world = world;
+    this.simulator = simulator;
     this.cluster = cluster;
     this.process = process;
     history = cluster.getHistory();
@@ -65,7 +65,7 @@ final class ClientMonitor implements Connector, SessionObserver {
   boolean mayServe() {
     return verifiedTap != null
         && !verifiedTap.closed
-        && process.getNanos() - pongNanos < world.scenario.lease().toNanos();
+        && process.getNanos() - pongNanos < simulator.scenario.lease().toNanos();
   }
 
   long getObservedTid() {
@@ -97,7 +97,7 @@ final class ClientMonitor implements Connector, SessionObserver {
   private void checkCacheIsClamped(long watermark) {
     for (long oid : cluster.knownOids) {
       Version version = cache.contains(oid, watermark + 1) ? cache.get(oid, watermark + 1) : null;
-      world.check(
+      simulator.check(
           version == null || (version.startTid() <= watermark && version.endTid() == Version.OPEN),
           () ->
               "I1: %s presents watermark %d but caches %s"
@@ -133,7 +133,7 @@ final class ClientMonitor implements Connector, SessionObserver {
             verifiedTap.closed = true;
           }
         }
-        case QueryOutcome _ -> world.count(Coverage.OUTCOME_QUERY);
+        case QueryOutcome _ -> simulator.count(Coverage.OUTCOME_QUERY);
         default -> {}
       }
     }
@@ -141,7 +141,7 @@ final class ClientMonitor implements Connector, SessionObserver {
     @Override
     public void onMessage(long requestId, Message message) {
       switch (message) {
-        case Welcome _ when !pinged -> world.count(Coverage.REBALANCE);
+        case Welcome _ when !pinged -> simulator.count(Coverage.REBALANCE);
         case Welcome welcome -> {
           if (presentedPosition != null) {
             checkVerdict(welcome.verdict(), presentedPosition);
@@ -152,24 +152,24 @@ final class ClientMonitor implements Connector, SessionObserver {
           verifiedTap = this;
           pongNanos = pong.sendNanos();
         }
-        case ChangeSummary _ -> world.count(Coverage.CHANGE_SUMMARY);
+        case ChangeSummary _ -> simulator.count(Coverage.CHANGE_SUMMARY);
         case AuditResult result -> {
-          world.count(Coverage.AUDIT);
-          world.check(
+          simulator.count(Coverage.AUDIT);
+          simulator.check(
               result.mismatchedOids().length == 0,
               () ->
                   "I1: the audit of %s found %s"
                       .formatted(process.name, Traces.describeValue(result)));
         }
         case Conflict conflict ->
-            world.check(!conflict.cacheFault(), () -> "I1: a cache fault in " + process.name);
+            simulator.check(!conflict.cacheFault(), () -> "I1: a cache fault in " + process.name);
         default -> {}
       }
       handler.onMessage(requestId, message);
     }
 
     private void checkVerdict(Verdict verdict, HistoryPosition position) {
-      world.count(
+      simulator.count(
           switch (verdict) {
             case RESUME -> Coverage.RESUMED_CACHE;
             case RESET -> Coverage.EXPIRED_CACHE;
@@ -179,10 +179,10 @@ final class ClientMonitor implements Connector, SessionObserver {
       boolean justified =
           switch (verdict) {
             case RESUME -> serverHistory.containsSnapshot(history, observedTid) || observedTid == 0;
-            case RESET -> world.scenario.retentionShort();
+            case RESET -> simulator.scenario.retentionShort();
             case RESTORED, DIVERGED -> cluster.hasHistoryChanged();
           };
-      world.check(
+      simulator.check(
           justified,
           () -> "The verdict %s is wrong for %s of %s".formatted(verdict, position, process.name));
     }

@@ -11,12 +11,12 @@ import org.jspecify.annotations.Nullable;
  * Reports each applied commit, and sends a share of the loads down the path that waits for disk.
  */
 final class ObservedStore extends ForwardingObjectStore {
-  private final World world;
+  private final Simulator simulator;
   private final TrueHistory history;
 
-  ObservedStore(World world, ObjectStore store, TrueHistory history) {
+  ObservedStore(Simulator simulator, ObjectStore store, TrueHistory history) {
     super(store);
-    this.world = world;
+    this.simulator = simulator;
     this.history = history;
   }
 
@@ -28,7 +28,9 @@ final class ObservedStore extends ForwardingObjectStore {
 
   @Override
   public @Nullable Version loadIfResident(long oid, long snapshotTid) {
-    return world.dice.isHit(world.scenario.diskLoadProbability()) ? null : load(oid, snapshotTid);
+    return simulator.random.isHit(simulator.scenario.diskLoadProbability())
+        ? null
+        : load(oid, snapshotTid);
   }
 
   @Override

@@ -34,67 +34,67 @@ record Scenario(
     double diskLoadProbability,
     boolean wallClockFrozen) {
 
-  static Scenario create(Dice dice) {
-    Set<Fault> faults = EnumSet.of(dice.choose(List.of(Fault.values())));
-    double faultProbability = dice.choose(0.1, 0.4, 0.9);
+  static Scenario create(SeededRandom random) {
+    Set<Fault> faults = EnumSet.of(random.choose(List.of(Fault.values())));
+    double faultProbability = random.choose(0.1, 0.4, 0.9);
     for (Fault fault : Fault.values()) {
-      if (dice.isHit(faultProbability)) {
+      if (random.isHit(faultProbability)) {
         faults.add(fault);
       }
     }
-    long meanThinkMillis = dice.choose(8, 60, 200, 500);
+    long meanThinkMillis = random.choose(8, 60, 200, 500);
     return new Scenario(
-        dice.choose(1, 3),
-        dice.nextInt(2, 5),
-        dice.nextInt(1, 3),
-        dice.choose(2, 6, 40),
-        Dice.toNanos(meanThinkMillis),
-        Dice.toNanos(Math.min(14_000, 100 * meanThinkMillis)),
-        Dice.toNanos(Math.min(dice.choose(300, 1200), 15 * meanThinkMillis)),
+        random.choose(1, 3),
+        random.nextInt(2, 5),
+        random.nextInt(1, 3),
+        random.choose(2, 6, 40),
+        SeededRandom.toNanos(meanThinkMillis),
+        SeededRandom.toNanos(Math.min(14_000, 100 * meanThinkMillis)),
+        SeededRandom.toNanos(Math.min(random.choose(300, 1200), 15 * meanThinkMillis)),
         List.copyOf(faults),
-        Duration.ofMillis(dice.choose(900, 3000)),
-        dice.isHit(0.4),
-        dice.choose(2, 8, 1000),
-        dice.choose(50_000, 500_000, 3_000_000),
-        dice.choose(0.001, 0.01, 0.05),
-        dice.choose(0.0, 0.1, 0.5),
-        dice.choose(0.0, 0.3, 1.0),
-        dice.isHit(0.3));
+        Duration.ofMillis(random.choose(900, 3000)),
+        random.isHit(0.4),
+        random.choose(2, 8, 1000),
+        random.choose(50_000, 500_000, 3_000_000),
+        random.choose(0.001, 0.01, 0.05),
+        random.choose(0.0, 0.1, 0.5),
+        random.choose(0.0, 0.3, 1.0),
+        random.isHit(0.3));
   }
 
-  ServerSettings createServerSettings(Dice dice) {
+  ServerSettings createServerSettings(SeededRandom random) {
     ServerSettings defaults = ServerSettings.DEFAULTS;
-    Duration exactRetention = chooseRetention(dice, defaults.exactChangeRetention());
+    Duration exactRetention = chooseRetention(random, defaults.exactChangeRetention());
     return new ServerSettings(
-        chooseRetention(dice, defaults.historyRetention()),
-        chooseRetention(dice, defaults.maxSnapshotAge()),
-        chooseRetention(dice, defaults.pinGrace()),
+        chooseRetention(random, defaults.historyRetention()),
+        chooseRetention(random, defaults.maxSnapshotAge()),
+        chooseRetention(random, defaults.pinGrace()),
         exactRetention,
-        exactRetention.plus(chooseRetention(dice, defaults.summaryRetention())),
-        chooseRetention(dice, defaults.commitIdLifetime()),
-        Duration.ofMillis(dice.choose(100, 2000)),
-        Duration.ofMillis(dice.choose(50, 500)),
+        exactRetention.plus(chooseRetention(random, defaults.summaryRetention())),
+        chooseRetention(random, defaults.commitIdLifetime()),
+        Duration.ofMillis(random.choose(100, 2000)),
+        Duration.ofMillis(random.choose(50, 500)),
         defaults.maxFanOutDelay(),
-        Duration.ofMillis(dice.choose(200, 1000, 5000)),
+        Duration.ofMillis(random.choose(200, 1000, 5000)),
         defaults.minFreeBytes(),
-        dice.choose(40, 200, 4096),
-        dice.choose(150, 100_000));
+        random.choose(40, 200, 4096),
+        random.choose(150, 100_000));
   }
 
-  SessionOptions createSessionOptions(String name, List<String> servers, Dice dice) {
+  SessionOptions createSessionOptions(String name, List<String> servers, SeededRandom random) {
     return new SessionOptions(
         name,
-        dice.isHit(0.3) ? List.of(dice.choose(servers)) : servers,
-        dice.isHit(0.5),
+        random.isHit(0.3) ? List.of(random.choose(servers)) : servers,
+        random.isHit(0.5),
         lease,
-        Duration.ofMillis(dice.choose(1000, 10_000)),
-        Duration.ofMillis(dice.choose(1500, 30_000)),
-        Duration.ofMillis(dice.choose(300, 2000)),
-        Duration.ofMillis(dice.choose(700, 5000)),
-        Duration.ofMillis(dice.choose(0, 300, 2000)));
+        Duration.ofMillis(random.choose(1000, 10_000)),
+        Duration.ofMillis(random.choose(1500, 30_000)),
+        Duration.ofMillis(random.choose(300, 2000)),
+        Duration.ofMillis(random.choose(700, 5000)),
+        Duration.ofMillis(random.choose(0, 300, 2000)));
   }
 
-  private Duration chooseRetention(Dice dice, Duration normal) {
-    return retentionShort ? Duration.ofMillis(dice.choose(1, 1000, 4000)) : normal;
+  private Duration chooseRetention(SeededRandom random, Duration normal) {
+    return retentionShort ? Duration.ofMillis(random.choose(1, 1000, 4000)) : normal;
   }
 }

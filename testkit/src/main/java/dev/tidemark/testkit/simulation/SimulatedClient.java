@@ -27,22 +27,22 @@ final class SimulatedClient {
   final String name;
   final Queue<UnknownOutcome> unknownOutcomes = new ArrayDeque<>();
 
-  private final World world;
+  private final Simulator simulator;
   private final SimulatedCluster cluster;
   private final CacheLimits limits;
   private final List<Application> applications = new ArrayList<>();
   private MemoryCacheFiles files = new MemoryCacheFiles();
   private @Nullable Incarnation incarnation;
 
-  SimulatedClient(World world, SimulatedCluster cluster, String name) {
-    this.world = world;
+  SimulatedClient(Simulator simulator, SimulatedCluster cluster, String name) {
+    this.simulator = simulator;
     this.cluster = cluster;
     this.name = name;
     limits =
         new CacheLimits(
-            world.dice.choose(4096, 16_384),
-            world.dice.choose(4, 100),
-            world.dice.choose(2048, 16_384));
+            simulator.random.choose(4096, 16_384),
+            simulator.random.choose(4, 100),
+            simulator.random.choose(2048, 16_384));
   }
 
   /** Does nothing if the client is up. */
@@ -50,26 +50,27 @@ final class SimulatedClient {
     if (incarnation != null) {
       return;
     }
-    SimulatedProcess process = new SimulatedProcess(world, name);
-    ObjectCache cache = ObjectCaches.open(files, limits, process.createThread(), world.dice);
-    world.trace(() -> name + " starts at " + Traces.describeValue(cache.getRecoveredPosition()));
+    SimulatedProcess process = new SimulatedProcess(simulator, name);
+    ObjectCache cache = ObjectCaches.open(files, limits, process.createThread(), simulator.random);
+    simulator.trace(
+        () -> name + " starts at " + Traces.describeValue(cache.getRecoveredPosition()));
     if (cache.getUsage().entryCount() > 0) {
-      world.count(Coverage.RECOVERED_CACHE);
+      simulator.count(Coverage.RECOVERED_CACHE);
     }
-    ClientMonitor monitor = new ClientMonitor(world, cluster, process, cache);
+    ClientMonitor monitor = new ClientMonitor(simulator, cluster, process, cache);
     ClientCore core =
         new ClientCore(
-            world.scenario.createSessionOptions(name, cluster.getAddresses(), world.dice),
+            simulator.scenario.createSessionOptions(name, cluster.getAddresses(), simulator.random),
             process.createThread(),
             monitor,
-            world.dice,
-            world.addPreemption(ObjectCache.class, cache),
+            simulator.random,
+            simulator.addPreemption(ObjectCache.class, cache),
             monitor);
     Incarnation started = new Incarnation(process, core, monitor, cache);
     incarnation = started;
     applications.clear();
-    while (applications.size() < world.scenario.workersPerClient()) {
-      applications.add(new Application(world, cluster, this, started));
+    while (applications.size() < simulator.scenario.workersPerClient()) {
+      applications.add(new Application(simulator, cluster, this, started));
     }
     applications.forEach(Application::start);
     monitor.setInvalidationListener(applications.getFirst()::probeCache);
@@ -80,12 +81,12 @@ final class SimulatedClient {
     if (incarnation == null) {
       return;
     }
-    world.trace(() -> name + (powerLoss ? " loses power" : " is killed"));
+    simulator.trace(() -> name + (powerLoss ? " loses power" : " is killed"));
     Incarnation killed = incarnation;
     incarnation = null;
     killed.process().kill();
     cluster.network.disconnectProcess(killed.process(), powerLoss);
-    files = powerLoss ? files.copyAfterPowerLoss(world.dice) : files.copy();
+    files = powerLoss ? files.copyAfterPowerLoss(simulator.random) : files.copy();
     countStatistics(killed);
   }
 
@@ -101,7 +102,7 @@ final class SimulatedClient {
           if (closing.process().isAlive()) {
             closing.cache().close();
             crash(false);
-            world.schedule(delayNanos, this::start);
+            simulator.schedule(delayNanos, this::start);
           }
         };
     var _ = closing.core().close().thenRunAsync(exit, closing.process().createThread());
@@ -122,7 +123,7 @@ final class SimulatedClient {
 
   private void countStatistics(Incarnation ended) {
     ClientStatistics statistics = ended.core().getStatistics(Instant.EPOCH);
-    world.count(Coverage.CACHE_HIT, statistics.hitCount());
-    world.count(Coverage.CROSSED_REPLY, statistics.crossedReplyCount());
+    simulator.count(Coverage.CACHE_HIT, statistics.hitCount());
+    simulator.count(Coverage.CROSSED_REPLY, statistics.crossedReplyCount());
   }
 }

@@ -26,30 +26,30 @@ final class SimulatedCluster {
   /** The OIDs that applications use: existing, deleted, or allocated but not yet created. */
   final List<Long> knownOids = new ArrayList<>(List.of(0L));
 
-  private final World world;
+  private final Simulator simulator;
   private final UUID databaseId;
   private final Map<Integer, SimulatedServer.Backup> backups = new HashMap<>();
   private TrueHistory history;
   private boolean historyChanged;
 
-  SimulatedCluster(World world) {
-    this.world = world;
-    history = new TrueHistory(world);
+  SimulatedCluster(Simulator simulator) {
+    this.simulator = simulator;
+    history = new TrueHistory(simulator);
     databaseId = createId();
     List<Member> members =
-        IntStream.range(0, world.scenario.serverCount())
+        IntStream.range(0, simulator.scenario.serverCount())
             .mapToObj(id -> new Member(id, "server" + id, "peer" + id, true))
             .toList();
-    network = new SimulatedNetwork(world);
-    consensus = new SimulatedConsensus(world, network, members);
-    ServerSettings settings = world.scenario.createServerSettings(world.dice);
-    world.trace(settings::toString);
+    network = new SimulatedNetwork(simulator);
+    consensus = new SimulatedConsensus(simulator, network, members);
+    ServerSettings settings = simulator.scenario.createServerSettings(simulator.random);
+    simulator.trace(settings::toString);
     servers =
         members.stream()
             .map(
                 member ->
                     new SimulatedServer(
-                        world,
+                        simulator,
                         this,
                         member,
                         settings,
@@ -81,7 +81,8 @@ final class SimulatedCluster {
    * instead continues an old history, a restored one or another database, at most once in a run.
    */
   void replaceDisk(SimulatedServer server) {
-    SimulatedServer.Backup backup = world.dice.isHit(0.9) ? backups.get(server.member.id()) : null;
+    SimulatedServer.Backup backup =
+        simulator.random.isHit(0.9) ? backups.get(server.member.id()) : null;
     if (servers.size() > 1) {
       server.replaceDisk(
           backup == null
@@ -93,21 +94,22 @@ final class SimulatedCluster {
       return;
     }
     historyChanged = true;
-    if (world.dice.isHit(0.5)) {
+    if (simulator.random.isHit(0.5)) {
       // The rollback of a virtual machine turns its clock back too, so TIDs repeat.
-      server.jumpWallClock(-world.getNanos() / 1000);
+      server.jumpWallClock(-simulator.getNanos() / 1000);
     }
     knownOids.retainAll(List.of(0L));
     if (backup == null) {
-      world.trace(() -> "another database replaces this one");
+      simulator.trace(() -> "another database replaces this one");
       history = history.fork(TrueHistory.UNRELATED);
       consensus.truncateAfter(LogPosition.START);
       server.replaceDisk(SimulatedServer.Disk.createEmpty(createId()));
       return;
     }
     ReplicatedState state = backup.state();
-    boolean restored = world.dice.isHit(0.25);
-    world.trace(() -> (restored ? "restored to TID " : "rolled back to TID ") + state.getLastTid());
+    boolean restored = simulator.random.isHit(0.25);
+    simulator.trace(
+        () -> (restored ? "restored to TID " : "rolled back to TID ") + state.getLastTid());
     history = history.fork(state.getLastTid());
     history.getOids().stream().filter(oid -> oid != 0).forEach(knownOids::add);
     if (restored) {
@@ -149,6 +151,6 @@ final class SimulatedCluster {
   }
 
   private UUID createId() {
-    return new UUID(world.dice.nextLong(), world.dice.nextLong());
+    return new UUID(simulator.random.nextLong(), simulator.random.nextLong());
   }
 }

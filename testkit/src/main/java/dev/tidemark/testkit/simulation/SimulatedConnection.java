@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedConnection implements Connection {
   private record Frame(long requestId, Message message, boolean chunked) {}
 
-  private final World world;
+  private final Simulator simulator;
   private final SimulatedNetwork network;
   private final SimulatedThread thread;
   private final Function<Connection, ConnectionHandler> handlerFactory;
@@ -39,11 +39,11 @@ final class SimulatedConnection implements Connection {
   private boolean skipNextInvalidations;
 
   SimulatedConnection(
-      World world,
+      Simulator simulator,
       SimulatedNetwork network,
       SimulatedThread thread,
       Function<Connection, ConnectionHandler> handlerFactory) {
-    this.world = world;
+    this.simulator = simulator;
     this.network = network;
     this.thread = thread;
     this.handlerFactory = handlerFactory;
@@ -74,18 +74,19 @@ final class SimulatedConnection implements Connection {
     if (closed || !thread.process.isAlive()) {
       return;
     }
-    boolean chunked = message instanceof Bulk && !world.isHealed() && world.dice.isHit(0.25);
+    boolean chunked =
+        message instanceof Bulk && !simulator.isHealed() && simulator.random.isHit(0.25);
     Message sent = message;
     if (skipNextInvalidations && message instanceof Invalidations batch) {
       skipNextInvalidations = false;
-      world.count(Coverage.STREAM_GAP);
+      simulator.count(Coverage.STREAM_GAP);
       sent = new Invalidations(batch.lastTid(), batch.lastTid(), new byte[0]);
     }
     unflushed.add(new Frame(requestId, sent, chunked));
     undeliveredCount++;
     undeliveredChunkedCount += chunked ? 1 : 0;
-    if (undeliveredCount == world.scenario.socketWindow()) {
-      world.count(Coverage.BLOCKED_SOCKET);
+    if (undeliveredCount == simulator.scenario.socketWindow()) {
+      simulator.count(Coverage.BLOCKED_SOCKET);
     }
   }
 
@@ -97,13 +98,13 @@ final class SimulatedConnection implements Connection {
     }
     long delayNanos = computeArrivalDelayNanos();
     for (Frame frame : unflushed) {
-      long extraNanos = frame.chunked() ? world.dice.nextDurationNanos(1, 60) : 0;
+      long extraNanos = frame.chunked() ? simulator.random.nextDurationNanos(1, 60) : 0;
       long arrivalNanos = lastArrivalNanos;
-      world.schedule(
+      simulator.schedule(
           delayNanos + extraNanos,
           () -> {
             if (frame.chunked() && lastArrivalNanos > arrivalNanos) {
-              world.count(Coverage.OVERTAKEN_MESSAGE);
+              simulator.count(Coverage.OVERTAKEN_MESSAGE);
             }
             receiver.inbox.add(frame);
             receiver.scheduleDelivery();
@@ -114,12 +115,12 @@ final class SimulatedConnection implements Connection {
 
   @Override
   public boolean isWritable() {
-    return undeliveredCount < world.scenario.socketWindow();
+    return undeliveredCount < simulator.scenario.socketWindow();
   }
 
   @Override
   public boolean isOrderedWritable() {
-    return undeliveredCount - undeliveredChunkedCount < world.scenario.socketWindow();
+    return undeliveredCount - undeliveredChunkedCount < simulator.scenario.socketWindow();
   }
 
   @Override
@@ -147,7 +148,7 @@ final class SimulatedConnection implements Connection {
     thread.execute(() -> getHandler().onClosed("closed"));
     SimulatedConnection receiver = peer;
     if (receiver != null) {
-      world.schedule(
+      simulator.schedule(
           computeArrivalDelayNanos() + extraDelayNanos,
           () -> {
             receiver.peerClosed = true;
@@ -158,7 +159,7 @@ final class SimulatedConnection implements Connection {
 
   /** Fails this end after {@code delayNanos}, and discards what it has not read. */
   void reset(long delayNanos) {
-    thread.schedule(delayNanos, () -> abort(world.dice.nextDurationNanos(1, 3000)));
+    thread.schedule(delayNanos, () -> abort(simulator.random.nextDurationNanos(1, 3000)));
   }
 
   /** Imitates a server that omits one batch of invalidations; the client must notice (I5). */
@@ -167,9 +168,10 @@ final class SimulatedConnection implements Connection {
   }
 
   private long computeArrivalDelayNanos() {
-    long arrivalNanos = world.getNanos() + world.nextDelayNanos(world.scenario.latencyNanos());
+    long arrivalNanos =
+        simulator.getNanos() + simulator.nextDelayNanos(simulator.scenario.latencyNanos());
     lastArrivalNanos = Math.max(lastArrivalNanos, arrivalNanos);
-    return lastArrivalNanos - world.getNanos();
+    return lastArrivalNanos - simulator.getNanos();
   }
 
   private void scheduleDelivery() {
@@ -186,12 +188,12 @@ final class SimulatedConnection implements Connection {
       thread.schedule(blockedNanos, this::deliverMessages);
       return;
     }
-    for (int count = world.dice.nextInt(1, 8);
+    for (int count = simulator.random.nextInt(1, 8);
         count > 0 && reading && !closed && !inbox.isEmpty();
         count--) {
       Frame frame = inbox.remove();
       sender.onDelivered(frame);
-      world.trace(
+      simulator.trace(
           () ->
               "%s <- %s #%d %s"
                   .formatted(

@@ -20,11 +20,11 @@ import org.jspecify.annotations.Nullable;
  * logged in a new one. Committed entries are never lost, except by {@link #truncateAfter}.
  */
 final class SimulatedConsensus {
-  private static final long TICK_NANOS = Dice.toNanos(100);
+  private static final long TICK_NANOS = SeededRandom.toNanos(100);
 
   private record LoggedEntry(LogPosition position, byte[] bytes) {}
 
-  private final World world;
+  private final Simulator simulator;
   private final SimulatedNetwork network;
   private final List<Member> members;
   private final List<Replica> replicas = new ArrayList<>();
@@ -35,11 +35,11 @@ final class SimulatedConsensus {
   private long firstIndex;
   private boolean commitScheduled;
 
-  SimulatedConsensus(World world, SimulatedNetwork network, List<Member> members) {
-    this.world = world;
+  SimulatedConsensus(Simulator simulator, SimulatedNetwork network, List<Member> members) {
+    this.simulator = simulator;
     this.network = network;
     this.members = members;
-    world.schedule(0, this::tick);
+    simulator.schedule(0, this::tick);
   }
 
   Replica createReplica(Member member, SimulatedProcess process) {
@@ -65,33 +65,33 @@ final class SimulatedConsensus {
     if (candidates.isEmpty()) {
       return;
     }
-    for (int count = world.dice.nextInt(uncommitted.size() + 1); count > 0; count--) {
+    for (int count = simulator.random.nextInt(uncommitted.size() + 1); count > 0; count--) {
       commitNextEntry();
     }
-    world.count(Coverage.ELECTION);
-    world.count(Coverage.DROPPED_ENTRY, uncommitted.size());
+    simulator.count(Coverage.ELECTION);
+    simulator.count(Coverage.DROPPED_ENTRY, uncommitted.size());
     uncommitted.clear();
     term++;
-    Replica elected = world.dice.choose(candidates);
+    Replica elected = simulator.random.choose(candidates);
     leader = elected;
-    world.trace(() -> elected.process.name + " leads term " + term);
+    simulator.trace(() -> elected.process.name + " leads term " + term);
     replicas.forEach(Replica::scheduleCatchUp);
   }
 
   private void tick() {
     replicas.removeIf(replica -> !replica.process.isAlive());
-    if ((leader == null || !hasQuorum(leader)) && world.dice.isHit(term == 0 ? 1 : 0.3)) {
+    if ((leader == null || !hasQuorum(leader)) && simulator.random.isHit(term == 0 ? 1 : 0.3)) {
       holdElection();
     }
     scheduleCommit();
     for (Replica replica : replicas) {
       if (replica.isLeaderReachable()) {
         replica.scheduleCatchUp();
-      } else if (world.dice.isHit(0.05)) {
+      } else if (simulator.random.isHit(0.05)) {
         replica.reportLeader(replica.knownTerm, null);
       }
     }
-    world.schedule(TICK_NANOS, this::tick);
+    simulator.schedule(TICK_NANOS, this::tick);
   }
 
   private boolean hasQuorum(Replica candidate) {
@@ -107,8 +107,8 @@ final class SimulatedConsensus {
       return;
     }
     commitScheduled = true;
-    world.schedule(
-        world.nextDelayNanos(world.scenario.latencyNanos()),
+    simulator.schedule(
+        simulator.nextDelayNanos(simulator.scenario.latencyNanos()),
         () -> {
           commitScheduled = false;
           if (leader != null && hasQuorum(leader) && !uncommitted.isEmpty()) {
@@ -141,7 +141,8 @@ final class SimulatedConsensus {
       this.member = member;
       this.process = process;
       applyThread = process.createThread();
-      verifiedNanos = world.getNanos() + (term == 0 ? 0 : world.dice.nextDurationNanos(1, 500));
+      verifiedNanos =
+          simulator.getNanos() + (term == 0 ? 0 : simulator.random.nextDurationNanos(1, 500));
     }
 
     void attach(ServerCore server, LogPosition checkpoint) {
@@ -153,11 +154,11 @@ final class SimulatedConsensus {
     @Override
     public void append(long proposedTerm, byte[] entry) {
       if (!equals(leader) || !process.isAlive()) {
-        world.count(Coverage.DROPPED_ENTRY);
+        simulator.count(Coverage.DROPPED_ENTRY);
         return;
       }
       if (proposedTerm != term) {
-        world.count(Coverage.ENTRY_IN_LATER_TERM);
+        simulator.count(Coverage.ENTRY_IN_LATER_TERM);
       }
       uncommitted.add(entry);
       scheduleCommit();
@@ -165,7 +166,7 @@ final class SimulatedConsensus {
 
     @Override
     public boolean isVerified() {
-      return world.getNanos() >= verifiedNanos;
+      return simulator.getNanos() >= verifiedNanos;
     }
 
     @Override
@@ -214,7 +215,8 @@ final class SimulatedConsensus {
         return;
       }
       catchUpScheduled = true;
-      world.schedule(world.nextDelayNanos(world.scenario.latencyNanos()), this::catchUp);
+      simulator.schedule(
+          simulator.nextDelayNanos(simulator.scenario.latencyNanos()), this::catchUp);
     }
 
     private boolean isLeaderKnown() {

@@ -19,13 +19,13 @@ final class SimulatedNetwork {
 
   private record Partition(String from, String to, long endNanos) {}
 
-  private final World world;
+  private final Simulator simulator;
   private final Map<String, Listener> listeners = new HashMap<>();
   private final List<Partition> partitions = new ArrayList<>();
   private final List<SimulatedConnection> openConnections = new ArrayList<>();
 
-  SimulatedNetwork(World world) {
-    this.world = world;
+  SimulatedNetwork(Simulator simulator) {
+    this.simulator = simulator;
   }
 
   void listen(String address, Listener listener) {
@@ -36,7 +36,7 @@ final class SimulatedNetwork {
     SimulatedConnection local = createEndpoint((SimulatedThread) scheduler, _ -> handler);
     Listener listener = listeners.get(address);
     if (listener == null) {
-      local.reset(world.nextDelayNanos(world.scenario.latencyNanos()));
+      local.reset(simulator.nextDelayNanos(simulator.scenario.latencyNanos()));
     } else {
       local.pairWith(createEndpoint(listener.threads().get(), listener.acceptor()));
     }
@@ -45,7 +45,7 @@ final class SimulatedNetwork {
 
   /** Blocks one direction between two hosts. */
   void partition(String from, String to, long durationNanos) {
-    partitions.add(new Partition(from, to, world.getNanos() + durationNanos));
+    partitions.add(new Partition(from, to, simulator.getNanos() + durationNanos));
   }
 
   /** Returns how long messages from one host to another stay blocked, or 0. */
@@ -53,7 +53,7 @@ final class SimulatedNetwork {
     long blockedNanos = 0;
     for (int index = partitions.size() - 1; index >= 0; index--) {
       Partition partition = partitions.get(index);
-      long remainingNanos = partition.endNanos() - world.getNanos();
+      long remainingNanos = partition.endNanos() - simulator.getNanos();
       if (remainingNanos <= 0) {
         partitions.remove(index);
       } else if (partition.from().equals(from) && partition.to().equals(to)) {
@@ -70,7 +70,7 @@ final class SimulatedNetwork {
   Optional<SimulatedConnection> chooseConnection() {
     return openConnections.isEmpty()
         ? Optional.empty()
-        : Optional.of(world.dice.choose(openConnections));
+        : Optional.of(simulator.random.choose(openConnections));
   }
 
   /** Ends a dead process's connections. After a power loss, their peers notice only much later. */
@@ -78,7 +78,7 @@ final class SimulatedNetwork {
     listeners.remove(process.name);
     for (SimulatedConnection connection : List.copyOf(openConnections)) {
       if (connection.getScheduler().process.equals(process)) {
-        connection.abort(powerLoss ? world.dice.nextDurationNanos(100, 6000) : 0);
+        connection.abort(powerLoss ? simulator.random.nextDurationNanos(100, 6000) : 0);
       }
     }
   }
@@ -89,7 +89,7 @@ final class SimulatedNetwork {
 
   private SimulatedConnection createEndpoint(
       SimulatedThread thread, Function<Connection, ConnectionHandler> handlerFactory) {
-    openConnections.add(new SimulatedConnection(world, this, thread, handlerFactory));
+    openConnections.add(new SimulatedConnection(simulator, this, thread, handlerFactory));
     return openConnections.getLast();
   }
 }

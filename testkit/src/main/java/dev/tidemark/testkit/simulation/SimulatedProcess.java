@@ -10,50 +10,50 @@ final class SimulatedProcess {
   /** The name of the host, which later incarnations share. */
   final String name;
 
-  private final World world;
+  private final Simulator simulator;
   private final long clockOrigin;
   private final double clockRate;
   private final List<SimulatedThread> threads = new ArrayList<>();
   private long pauseEndNanos;
   private boolean alive = true;
 
-  SimulatedProcess(World world, String name) {
-    this.world = world;
+  SimulatedProcess(Simulator simulator, String name) {
+    this.simulator = simulator;
     this.name = name;
     // Monotonic clocks have an arbitrary origin, and may overflow.
     clockOrigin =
-        world.dice.isHit(0.2)
-            ? Long.MAX_VALUE - world.dice.nextDurationNanos(1, 10_000)
-            : world.dice.nextLong();
-    clockRate = world.dice.nextDouble(0.995, 1.005);
+        simulator.random.isHit(0.2)
+            ? Long.MAX_VALUE - simulator.random.nextDurationNanos(1, 10_000)
+            : simulator.random.nextLong();
+    clockRate = simulator.random.nextDouble(0.995, 1.005);
   }
 
   SimulatedThread createThread() {
-    threads.add(new SimulatedThread(world, this));
+    threads.add(new SimulatedThread(simulator, this));
     return threads.getLast();
   }
 
   /** Returns an executor that does not keep the order of its tasks. */
   Executor createThreadPool(int threadCount) {
     List<SimulatedThread> pool = Stream.generate(this::createThread).limit(threadCount).toList();
-    return task -> world.dice.choose(pool).execute(task);
+    return task -> simulator.random.choose(pool).execute(task);
   }
 
   SimulatedThread chooseThread() {
-    return world.dice.choose(threads);
+    return simulator.random.choose(threads);
   }
 
   long getNanos() {
-    return clockOrigin + (long) (world.getNanos() * clockRate);
+    return clockOrigin + (long) (simulator.getNanos() * clockRate);
   }
 
-  /** Returns the world's duration in which this clock advances by at least {@code nanos}. */
+  /** Returns the simulator's duration in which this clock advances by at least {@code nanos}. */
   long toWorldNanos(long nanos) {
     return (long) (nanos / clockRate) + 2;
   }
 
   void pause(long durationNanos) {
-    pauseEndNanos = Math.max(pauseEndNanos, world.getNanos() + durationNanos);
+    pauseEndNanos = Math.max(pauseEndNanos, simulator.getNanos() + durationNanos);
   }
 
   long getPauseEndNanos() {
@@ -65,7 +65,7 @@ final class SimulatedProcess {
   }
 
   boolean isRunning() {
-    return alive && world.getNanos() >= pauseEndNanos;
+    return alive && simulator.getNanos() >= pauseEndNanos;
   }
 
   /** No further task starts. One that is preempted now ends, but its effects go nowhere. */

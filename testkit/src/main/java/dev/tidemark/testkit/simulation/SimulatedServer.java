@@ -45,7 +45,7 @@ final class SimulatedServer {
 
   final Member member;
 
-  private final World world;
+  private final Simulator simulator;
   private final SimulatedCluster cluster;
   private final ServerSettings settings;
   private Disk disk;
@@ -54,8 +54,12 @@ final class SimulatedServer {
   private long diskFullEndNanos;
 
   SimulatedServer(
-      World world, SimulatedCluster cluster, Member member, ServerSettings settings, Disk disk) {
-    this.world = world;
+      Simulator simulator,
+      SimulatedCluster cluster,
+      Member member,
+      ServerSettings settings,
+      Disk disk) {
+    this.simulator = simulator;
     this.cluster = cluster;
     this.member = member;
     this.settings = settings;
@@ -67,8 +71,8 @@ final class SimulatedServer {
     if (incarnation != null) {
       return;
     }
-    world.trace(() -> member.clientAddress() + " starts");
-    SimulatedProcess process = new SimulatedProcess(world, member.clientAddress());
+    simulator.trace(() -> member.clientAddress() + " starts");
+    SimulatedProcess process = new SimulatedProcess(simulator, member.clientAddress());
     SimulatedConsensus.Replica log = cluster.consensus.createReplica(member, process);
     ReplicatedState checkpoint = CheckpointCodec.decode(disk.checkpoint());
     ServerCore core = new ServerCore(settings, createEnvironment(process, log), checkpoint);
@@ -77,7 +81,7 @@ final class SimulatedServer {
     List<SimulatedThread> eventLoops = List.of(process.createThread(), process.createThread());
     cluster.network.listen(
         process.name,
-        new SimulatedNetwork.Listener(() -> world.dice.choose(eventLoops), core::accept));
+        new SimulatedNetwork.Listener(() -> simulator.random.choose(eventLoops), core::accept));
     incarnation = new Incarnation(process, core);
   }
 
@@ -86,15 +90,16 @@ final class SimulatedServer {
     if (incarnation == null) {
       return;
     }
-    world.trace(() -> member.clientAddress() + " crashes");
+    simulator.trace(() -> member.clientAddress() + " crashes");
     incarnation.process().kill();
-    cluster.network.disconnectProcess(incarnation.process(), world.dice.isHit(0.5));
+    cluster.network.disconnectProcess(incarnation.process(), simulator.random.isHit(0.5));
     incarnation = null;
     int unsyncedCount = disk.store().getUnsyncedCount();
-    int survivorCount = world.dice.nextInt(unsyncedCount + 1);
-    world.count(Coverage.LOST_UNSYNCED_COMMIT, unsyncedCount - survivorCount);
+    int survivorCount = simulator.random.nextInt(unsyncedCount + 1);
+    simulator.count(Coverage.LOST_UNSYNCED_COMMIT, unsyncedCount - survivorCount);
     disk.store().simulateCrash(survivorCount);
-    disk.changeLog().simulateCrash(world.dice.nextInt(disk.changeLog().getUnsyncedCount() + 1));
+    disk.changeLog()
+        .simulateCrash(simulator.random.nextInt(disk.changeLog().getUnsyncedCount() + 1));
     // A preempted task of the dead process still holds the original.
     disk = disk.createCopy();
   }
@@ -105,7 +110,7 @@ final class SimulatedServer {
 
   /** Returns null unless the server is between two log entries and has nothing left to replay. */
   @Nullable Backup takeBackup() {
-    if (incarnation == null || world.isInsidePreemption()) {
+    if (incarnation == null || simulator.isInsidePreemption()) {
       return null;
     }
     ReplicatedState state = incarnation.core().getState();
@@ -128,12 +133,12 @@ final class SimulatedServer {
     if (incarnation != null) {
       ServerCore core = incarnation.core();
       core.setDraining(true);
-      world.schedule(durationNanos, () -> core.setDraining(false));
+      simulator.schedule(durationNanos, () -> core.setDraining(false));
     }
   }
 
   void fillDisk(long durationNanos) {
-    diskFullEndNanos = world.getNanos() + durationNanos;
+    diskFullEndNanos = simulator.getNanos() + durationNanos;
   }
 
   void jumpWallClock(long offsetMicros) {
@@ -141,34 +146,34 @@ final class SimulatedServer {
   }
 
   private Instant readWallClock() {
-    long elapsedMicros = world.scenario.wallClockFrozen() ? 0 : world.getNanos() / 1000;
+    long elapsedMicros = simulator.scenario.wallClockFrozen() ? 0 : simulator.getNanos() / 1000;
     return Instant.EPOCH.plusNanos(1000 * (EPOCH_MICROS + wallClockOffsetMicros + elapsedMicros));
   }
 
   private ServerEnvironment createEnvironment(SimulatedProcess process, ReplicatedLog log) {
     return new ServerEnvironment(
         member.id(),
-        world.addPreemption(
-            ObjectStore.class, new ObservedStore(world, disk.store(), cluster.getHistory())),
-        world.addPreemption(ChangeLog.class, disk.changeLog()),
+        simulator.addPreemption(
+            ObjectStore.class, new ObservedStore(simulator, disk.store(), cluster.getHistory())),
+        simulator.addPreemption(ChangeLog.class, disk.changeLog()),
         log,
         state -> {
           if (process.isAlive()) {
             disk = new Disk(disk.store(), disk.changeLog(), CheckpointCodec.encode(state));
           }
         },
-        () -> new DiskSpace(world.getNanos() < diskFullEndNanos ? 0 : DISK_BYTES, DISK_BYTES),
+        () -> new DiskSpace(simulator.getNanos() < diskFullEndNanos ? 0 : DISK_BYTES, DISK_BYTES),
         cluster.network::connect,
         process.createThread(),
         process.createThreadPool(3),
         process.createThreadPool(2),
         process.createThreadPool(2),
         this::readWallClock,
-        world.dice,
+        simulator.random,
         (_, _) -> CompletableFuture.failedFuture(new UnsupportedOperationException()),
         failure -> {
           if (process.isAlive()) {
-            world.reportViolation(process.name + " stopped after " + failure, failure);
+            simulator.reportViolation(process.name + " stopped after " + failure, failure);
           }
         });
   }

@@ -10,7 +10,7 @@ final class SimulatedThread implements Scheduler {
 
   final SimulatedProcess process;
 
-  private final World world;
+  private final Simulator simulator;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final Runnable wakeup = this::runNextTask;
 
@@ -19,8 +19,8 @@ final class SimulatedThread implements Scheduler {
 
   private long stallEndNanos;
 
-  SimulatedThread(World world, SimulatedProcess process) {
-    this.world = world;
+  SimulatedThread(Simulator simulator, SimulatedProcess process) {
+    this.simulator = simulator;
     this.process = process;
   }
 
@@ -34,13 +34,13 @@ final class SimulatedThread implements Scheduler {
     tasks.add(task);
     if (!active) {
       active = true;
-      world.schedule(world.nextDelayNanos(TYPICAL_WAKEUP_NANOS), wakeup);
+      simulator.schedule(simulator.nextDelayNanos(TYPICAL_WAKEUP_NANOS), wakeup);
     }
   }
 
   @Override
   public void schedule(long delayNanos, Runnable task) {
-    world.schedule(process.toWorldNanos(delayNanos), () -> executePromptly(task));
+    simulator.schedule(process.toWorldNanos(delayNanos), () -> executePromptly(task));
   }
 
   /** Like {@link #execute}, for an event that has already waited. */
@@ -53,22 +53,22 @@ final class SimulatedThread implements Scheduler {
   }
 
   void stall(long durationNanos) {
-    stallEndNanos = Math.max(stallEndNanos, world.getNanos() + durationNanos);
+    stallEndNanos = Math.max(stallEndNanos, simulator.getNanos() + durationNanos);
   }
 
   private void runNextTask() {
     if (!process.isAlive()) {
       return;
     }
-    long waitNanos = Math.max(stallEndNanos, process.getPauseEndNanos()) - world.getNanos();
+    long waitNanos = Math.max(stallEndNanos, process.getPauseEndNanos()) - simulator.getNanos();
     if (waitNanos > 0) {
-      world.schedule(waitNanos + world.dice.nextLong(TYPICAL_WAKEUP_NANOS), wakeup);
+      simulator.schedule(waitNanos + simulator.random.nextLong(TYPICAL_WAKEUP_NANOS), wakeup);
       return;
     }
-    world.runTask(tasks.remove());
+    simulator.runTask(tasks.remove());
     active = !tasks.isEmpty();
     if (active) {
-      world.schedule(world.dice.nextLong(TYPICAL_WAKEUP_NANOS), wakeup);
+      simulator.schedule(simulator.random.nextLong(TYPICAL_WAKEUP_NANOS), wakeup);
     }
   }
 }

@@ -40,22 +40,22 @@ public final class Simulation {
    * Runs {@code seed} on the calling thread, and passes each line of its trace to {@code trace}.
    */
   public static Result run(long seed, @Nullable Consumer<String> trace) {
-    World world = new World(seed, trace);
-    world.trace(world.scenario::toString);
-    SimulatedCluster cluster = new SimulatedCluster(world);
+    Simulator simulator = new Simulator(seed, trace);
+    simulator.trace(simulator.scenario::toString);
+    SimulatedCluster cluster = new SimulatedCluster(simulator);
     List<SimulatedClient> clients =
-        IntStream.range(0, world.scenario.clientCount())
-            .mapToObj(index -> new SimulatedClient(world, cluster, "client" + index))
+        IntStream.range(0, simulator.scenario.clientCount())
+            .mapToObj(index -> new SimulatedClient(simulator, cluster, "client" + index))
             .toList();
     cluster.servers.forEach(SimulatedServer::start);
     clients.forEach(SimulatedClient::start);
-    new FaultScheduler(world, cluster, clients).scheduleNextFault();
-    world.runUntil(world.scenario.faultPhaseNanos(), () -> false);
+    new FaultScheduler(simulator, cluster, clients).scheduleNextFault();
+    simulator.runUntil(simulator.scenario.faultPhaseNanos(), () -> false);
 
-    world.trace(() -> "no more faults");
-    world.heal();
+    simulator.trace(() -> "no more faults");
+    simulator.heal();
     awaitProgress(
-        world,
+        simulator,
         () -> clients.stream().allMatch(SimulatedClient::isFinished) && cluster.isReplicated(),
         () ->
             clients.stream()
@@ -64,24 +64,25 @@ public final class Simulation {
                     .toList()
                 + " are unfinished; all commits are replicated: "
                 + cluster.isReplicated());
-    if (world.getViolation() == null) {
+    if (simulator.getViolation() == null) {
       cluster.checkStores();
     }
     clients.forEach(client -> client.crash(false));
 
     Map<Coverage, Long> coverage = new EnumMap<>(Coverage.class);
     for (Coverage situation : Coverage.values()) {
-      coverage.put(situation, world.getCount(situation));
+      coverage.put(situation, simulator.getCount(situation));
     }
-    return new Result(seed, world.getViolation(), world.getEventCount(), coverage);
+    return new Result(seed, simulator.getViolation(), simulator.getEventCount(), coverage);
   }
 
-  private static void awaitProgress(World world, BooleanSupplier done, Supplier<String> state) {
-    long deadlineNanos = world.getNanos() + HEALING_TIMEOUT_NANOS;
-    while (!done.getAsBoolean() && world.getViolation() == null) {
-      world.runUntil(Dice.toNanos(20), () -> false);
-      world.check(
-          world.getNanos() < deadlineNanos, () -> "No progress after healing: " + state.get());
+  private static void awaitProgress(
+      Simulator simulator, BooleanSupplier done, Supplier<String> state) {
+    long deadlineNanos = simulator.getNanos() + HEALING_TIMEOUT_NANOS;
+    while (!done.getAsBoolean() && simulator.getViolation() == null) {
+      simulator.runUntil(SeededRandom.toNanos(20), () -> false);
+      simulator.check(
+          simulator.getNanos() < deadlineNanos, () -> "No progress after healing: " + state.get());
     }
   }
 }

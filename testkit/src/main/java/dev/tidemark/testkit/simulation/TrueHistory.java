@@ -25,7 +25,7 @@ final class TrueHistory {
 
   private record Commit(Attempt attempt, long savedNanos) {}
 
-  private final World world;
+  private final Simulator simulator;
   private final List<Attempt> attempts;
   private final NavigableMap<Long, Commit> commits = new TreeMap<>();
   private final Map<Long, NavigableMap<Long, Attempt>> writersByOid = new TreeMap<>();
@@ -36,19 +36,19 @@ final class TrueHistory {
 
   private long highestSnapshotTid;
 
-  TrueHistory(World world) {
-    this(world, new ArrayList<>(), UNRELATED);
+  TrueHistory(Simulator simulator) {
+    this(simulator, new ArrayList<>(), UNRELATED);
   }
 
-  private TrueHistory(World world, List<Attempt> attempts, long forkTid) {
-    this.world = world;
+  private TrueHistory(Simulator simulator, List<Attempt> attempts, long forkTid) {
+    this.simulator = simulator;
     this.attempts = attempts;
     this.forkTid = forkTid;
   }
 
   /** Returns a history with the commits up to {@code lastKeptTid}. */
   TrueHistory fork(long lastKeptTid) {
-    TrueHistory fork = new TrueHistory(world, attempts, lastKeptTid);
+    TrueHistory fork = new TrueHistory(simulator, attempts, lastKeptTid);
     commits.headMap(lastKeptTid, true).forEach(fork::addCommit);
     return fork;
   }
@@ -68,7 +68,7 @@ final class TrueHistory {
     return tidsByAttemptId.getOrDefault(attempt.id, 0L);
   }
 
-  /** Returns the last commit that was saved before the world's time {@code nanos}, or 0. */
+  /** Returns the last commit that was saved before the simulator's time {@code nanos}, or 0. */
   long findLastTidBefore(long nanos) {
     for (Map.Entry<Long, Commit> commit : commits.reversed().entrySet()) {
       if (commit.getValue().savedNanos() < nanos) {
@@ -109,11 +109,11 @@ final class TrueHistory {
   }
 
   void checkRead(String reader, long oid, long snapshotTid, Version version) {
-    world.count(Coverage.CHECKED_READ);
+    simulator.count(Coverage.CHECKED_READ);
     long expectedTid = findStartTid(oid, snapshotTid);
     Commit commit = commits.get(expectedTid);
     byte[] expectedEnvelope = commit == null ? null : commit.attempt().writes.get(oid);
-    world.check(
+    simulator.check(
         version.oid() == oid
             && version.startTid() == expectedTid
             && Arrays.equals(version.envelope(), expectedEnvelope),
@@ -141,7 +141,7 @@ final class TrueHistory {
     byte[] envelope =
         writes.stream().map(Write::envelope).filter(Objects::nonNull).findFirst().orElseThrow();
     Attempt attempt = attempts.get(Attempt.getAttemptId(envelope));
-    world.check(
+    simulator.check(
         writes.size() == attempt.writes.size()
             && writes.stream()
                 .allMatch(
@@ -153,12 +153,12 @@ final class TrueHistory {
     if (findSavedTid(attempt) == tid) {
       return;
     }
-    world.trace(() -> attempt + " is saved at " + tid);
+    simulator.trace(() -> attempt + " is saved at " + tid);
     String violation = findViolation(tid, attempt);
     if (violation != null) {
-      world.reportViolation(violation + ": " + attempt + " at TID " + tid);
+      simulator.reportViolation(violation + ": " + attempt + " at TID " + tid);
     }
-    addCommit(tid, new Commit(attempt, world.getNanos()));
+    addCommit(tid, new Commit(attempt, simulator.getNanos()));
   }
 
   private @Nullable String findViolation(long tid, Attempt attempt) {

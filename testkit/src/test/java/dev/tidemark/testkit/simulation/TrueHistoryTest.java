@@ -11,8 +11,8 @@ import org.junit.jupiter.api.Test;
 class TrueHistoryTest {
   private static final long OID = 7;
 
-  private final World world = new World(0, null);
-  private final TrueHistory history = new TrueHistory(world);
+  private final Simulator simulator = new Simulator(0, null);
+  private final TrueHistory history = new TrueHistory(simulator);
 
   private Attempt createAttempt(long snapshotTid) {
     Attempt attempt = history.createAttempt(snapshotTid);
@@ -32,10 +32,10 @@ class TrueHistoryTest {
     applyCommit(history, 2, createAttempt(1));
     Version version = new Version(OID, 1, Version.OPEN, first.writes.get(OID));
     history.checkRead("reader", OID, 1, version);
-    assertThat(world.getViolation()).isNull();
+    assertThat(simulator.getViolation()).isNull();
 
     history.checkRead("reader", OID, 2, version);
-    assertThat(world.getViolation()).hasMessageStartingWith("P2");
+    assertThat(simulator.getViolation()).hasMessageStartingWith("P2");
   }
 
   @Test
@@ -43,17 +43,17 @@ class TrueHistoryTest {
     applyCommit(history, 1, createAttempt(0));
     applyCommit(history, 2, createAttempt(0));
 
-    assertThat(world.getViolation()).hasMessageStartingWith("P4");
+    assertThat(simulator.getViolation()).hasMessageStartingWith("P4");
   }
 
   @Test
   void replayIsAcceptedButASecondTidIsReported() {
     Attempt attempt = applyCommit(history, 1, createAttempt(0));
     applyCommit(history, 1, attempt);
-    assertThat(world.getViolation()).isNull();
+    assertThat(simulator.getViolation()).isNull();
 
     applyCommit(history, 2, attempt);
-    assertThat(world.getViolation()).hasMessageContaining("applied twice");
+    assertThat(simulator.getViolation()).hasMessageContaining("applied twice");
   }
 
   @Test
@@ -62,7 +62,7 @@ class TrueHistoryTest {
     attempt.reportedNotSaved = true;
     applyCommit(history, 1, attempt);
 
-    assertThat(world.getViolation()).hasMessageStartingWith("P7");
+    assertThat(simulator.getViolation()).hasMessageStartingWith("P7");
   }
 
   @Test
@@ -70,6 +70,6 @@ class TrueHistoryTest {
     applyCommit(history, 1, createAttempt(0));
     applyCommit(history.fork(0), 2, createAttempt(1));
 
-    assertThat(world.getViolation()).hasMessageContaining("lost history");
+    assertThat(simulator.getViolation()).hasMessageContaining("lost history");
   }
 }

@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * What all parts of a run share: time and its event queue, randomness, the trace and the verdict.
  */
-final class World {
+final class Simulator {
   private static final int MAX_PREEMPTION_DEPTH = 2;
-  private static final long MAX_PREEMPTION_NANOS = Dice.toNanos(3);
+  private static final long MAX_PREEMPTION_NANOS = SeededRandom.toNanos(3);
 
   /** Ends a run in which the system keeps itself busy while time hardly advances. */
   private static final long MAX_EVENT_COUNT = 20_000_000;
@@ -28,7 +28,7 @@ final class World {
     }
   }
 
-  final Dice dice;
+  final SeededRandom random;
   final Scenario scenario;
 
   private final @Nullable Consumer<String> trace;
@@ -41,9 +41,9 @@ final class World {
   private boolean healed;
   private @Nullable AssertionError violation;
 
-  World(long seed, @Nullable Consumer<String> trace) {
-    this.dice = new Dice(seed);
-    this.scenario = Scenario.create(dice);
+  Simulator(long seed, @Nullable Consumer<String> trace) {
+    this.random = new SeededRandom(seed);
+    this.scenario = Scenario.create(random);
     this.trace = trace;
   }
 
@@ -118,9 +118,9 @@ final class World {
 
   /** Returns about {@code typicalNanos}, and until healing sometimes hundreds of milliseconds. */
   long nextDelayNanos(long typicalNanos) {
-    return !healed && dice.isHit(scenario.slowProbability())
-        ? dice.nextDurationNanos(1, 200)
-        : dice.nextLong(2 * typicalNanos);
+    return !healed && random.isHit(scenario.slowProbability())
+        ? random.nextDurationNanos(1, 200)
+        : random.nextLong(2 * typicalNanos);
   }
 
   void heal() {
@@ -176,10 +176,10 @@ final class World {
   private void preempt() {
     if (preemptionDepth < MAX_PREEMPTION_DEPTH
         && runningTaskCount > preemptionDepth
-        && dice.isHit(scenario.preemptionProbability() / 4)) {
+        && random.isHit(scenario.preemptionProbability() / 4)) {
       count(Coverage.PREEMPTION);
       preemptionDepth++;
-      runUntil(dice.nextLong(MAX_PREEMPTION_NANOS), () -> false);
+      runUntil(random.nextLong(MAX_PREEMPTION_NANOS), () -> false);
       preemptionDepth--;
     }
   }

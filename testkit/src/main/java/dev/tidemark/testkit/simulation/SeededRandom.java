@@ -6,10 +6,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
 /** The only source of randomness in a run. */
-final class Dice implements RandomGenerator {
+final class SeededRandom implements RandomGenerator {
   private final SplittableRandom random;
 
-  Dice(long seed) {
+  SeededRandom(long seed) {
     random = new SplittableRandom(seed);
   }
 
