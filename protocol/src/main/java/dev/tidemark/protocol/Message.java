@@ -82,7 +82,8 @@ public sealed interface Message {
    * Asks for a lease renewal.
    *
    * @param sendNanos the client's monotonic time, opaque to the server
-   * @param oldestSnapshotTid the oldest open snapshot, or the watermark if there is none
+   * @param oldestSnapshotTid the oldest open snapshot; without one, the watermark, or {@code
+   *     Long.MAX_VALUE} if the client has no lease
    * @param urgent whether a caller waits for the answer, so that the server must not delay it
    */
   record Ping(long sendNanos, long watermark, long oldestSnapshotTid, boolean urgent)

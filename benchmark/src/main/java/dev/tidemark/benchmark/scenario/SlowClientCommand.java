@@ -112,6 +112,8 @@ public final class SlowClientCommand extends ScenarioCommand {
       List<ThrottledClient> slowClients,
       ScenarioReport.Builder report)
       throws IOException, InterruptedException {
+    // Both periods follow a full collection, and the database grows in both.
+    long initialBytes = ServerMemory.measureBytes(testbed.cluster());
     double normalMillis = measureEditP99(testbed, fleet, workload);
     long normalBytes = ServerMemory.measureBytes(testbed.cluster());
     testbed.log().accept(name + ": the slow clients stall");
@@ -155,9 +157,13 @@ public final class SlowClientCommand extends ScenarioCommand {
 
     report.addFigure(name + ": others' edit p99, normal, ms", normalMillis);
     report.addFigure(name + ": others' edit p99, stall, ms", stallMillis);
+    double normalGrowth = (normalBytes - initialBytes) / MEBIBYTE;
+    double stallGrowth = (stallBytes - normalBytes) / MEBIBYTE;
+    report.addFigure(name + ": growth of server memory, normal, MiB", normalGrowth);
+    report.addFigure(name + ": growth of server memory, stall, MiB", stallGrowth);
     report.addAtMost(
-        name + ": growth of server memory per slow client, MiB",
-        (stallBytes - normalBytes) / MEBIBYTE / slowClientCount,
+        name + ": extra server memory per slow client, MiB",
+        (stallGrowth - Math.max(0, normalGrowth)) / slowClientCount,
         1);
     return stallMillis / normalMillis;
   }

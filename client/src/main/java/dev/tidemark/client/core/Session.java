@@ -379,9 +379,14 @@ final class Session {
 
   private void sendPing(Link link) {
     long nowNanos = getNanos();
+    // Without a lease no snapshot can start at this watermark, so it must not hold back the
+    // horizon.
+    long nextSnapshotTid = findLeasedGeneration() == null ? Long.MAX_VALUE : watermark.getTid();
     link.send(
         heartbeat.createPing(
-            nowNanos, watermark.getTid(), pins.findOldestTid(watermark, nowNanos)));
+            nowNanos,
+            watermark.getTid(),
+            Math.min(nextSnapshotTid, pins.findOldestTid(watermark.getGeneration(), nowNanos))));
   }
 
   /** Returns the connection if the lease on it is valid. */

@@ -32,10 +32,10 @@ final class SnapshotPins {
     pins.remove(pin);
   }
 
-  long findOldestTid(Watermark watermark, long nowNanos) {
-    Generation generation = watermark.getGeneration();
+  /** Returns {@code Long.MAX_VALUE} if no snapshot of {@code generation} is open. */
+  long findOldestTid(Generation generation, long nowNanos) {
     pins.removeIf(
         pin -> pin.point.generation() != generation || nowNanos - pin.openNanos > MAX_AGE_NANOS);
-    return pins.stream().mapToLong(pin -> pin.point.tid()).reduce(watermark.getTid(), Math::min);
+    return pins.stream().mapToLong(pin -> pin.point.tid()).min().orElse(Long.MAX_VALUE);
   }
 }

@@ -97,6 +97,21 @@ class LeaseTest extends ScriptedSession {
   }
 
   @Test
+  void clientThatIsBehindPinsOnlyItsOpenSnapshots() {
+    Snapshot old = begin();
+    for (long tid = 11; tid < 30; tid++) {
+      invalidate(tid, Y);
+      scheduler.advance(Duration.ofMillis(500));
+    }
+    assertThat(server.getLastPing().oldestSnapshotTid()).isEqualTo(START_TID);
+
+    old.close();
+    scheduler.advance(Duration.ofMillis(500));
+
+    assertThat(server.getLastPing().oldestSnapshotTid()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
   void pingsReportTheOldestOpenSnapshot() {
     Snapshot old = begin();
     invalidate(20, X);

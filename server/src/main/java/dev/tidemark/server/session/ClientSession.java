@@ -58,6 +58,7 @@ final class ClientSession extends Session {
   private final Deque<PendingPing> pings = new ArrayDeque<>();
   private @Nullable InvalidationCursor cursor;
   private Ping lastPing = new Ping(0, 0, Long.MAX_VALUE, false);
+  private long pinnedTid = Long.MAX_VALUE;
   private long lastPingNanos;
   private long lastStreamNanos;
   private long waitingSinceNanos;
@@ -126,6 +127,8 @@ final class ClientSession extends Session {
 
   private void onPing(Ping ping) {
     lastPing = ping;
+    // A snapshot under this ping's lease includes every commit that is published now.
+    pinnedTid = Math.min(ping.oldestSnapshotTid(), context.tail().getLastTid());
     lastPingNanos = getNanos();
     // The first pong ends a client's outage, so it is always urgent.
     long round = context.barriers().request(ping.urgent() || cursor == null);
@@ -236,7 +239,7 @@ final class ClientSession extends Session {
   /** Returns the snapshot that this client pins, or {@code Long.MAX_VALUE}. */
   long getPinnedTid() {
     boolean recent = getNanos() - lastPingNanos <= context.settings().pinGrace().toNanos();
-    return recent ? lastPing.oldestSnapshotTid() : Long.MAX_VALUE;
+    return recent ? pinnedTid : Long.MAX_VALUE;
   }
 
   boolean isIdleTooLong() {
