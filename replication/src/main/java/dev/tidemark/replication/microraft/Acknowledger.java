@@ -88,6 +88,12 @@ final class Acknowledger {
         .sendMessage(
             target,
             new AppendReply(
-                replyTerm, replyGeneration, accepted, index, applier.getStateIndex(), nonce));
+                replyTerm,
+                replyGeneration,
+                accepted,
+                index,
+                applier.getStateIndex(),
+                applier.getAppliedIndex(),
+                nonce));
   }
 }

@@ -53,6 +53,7 @@ final class FollowerStream {
   private boolean closed;
   private long acknowledgedIndex;
   private long followerStateIndex;
+  private long followerAppliedIndex;
   private boolean followerVerified;
 
   /** The entries through this point cannot be sent, because the disk has damaged one. */
@@ -89,6 +90,7 @@ final class FollowerStream {
     }
     followerVerified = reply.nonce() == PeerMessage.VERIFIED;
     followerStateIndex = reply.stateIndex();
+    followerAppliedIndex = reply.appliedIndex();
     if (!reply.accepted()) {
       rewindTo(reply.index());
       return;
@@ -101,6 +103,10 @@ final class FollowerStream {
       sentIndex = acknowledgedIndex;
       sentTerm = UNKNOWN_TERM;
     }
+  }
+
+  long getAppliedIndex() {
+    return followerAppliedIndex;
   }
 
   long getAcknowledgedIndex() {

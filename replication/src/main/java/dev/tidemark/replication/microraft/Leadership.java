@@ -140,7 +140,7 @@ final class Leadership {
     for (RaftEndpoint voter : state.remoteVotingMembers()) {
       long index = Math.min(getMatchIndex(voter), maxIndex);
       if (index > Math.max(state.commitIndex(), leaderState.getFollowerState(voter).matchIndex())) {
-        AppendReply match = new AppendReply(term, 0, true, index, 0, PeerMessage.VERIFIED);
+        AppendReply match = new AppendReply(term, 0, true, index, 0, 0, PeerMessage.VERIFIED);
         node.handle(LibraryModels.convertMessage((Endpoint) voter, match));
       }
     }
@@ -247,10 +247,16 @@ final class Leadership {
         .orElse(Long.MAX_VALUE);
   }
 
-  /** Returns a voter that could take over, or null. */
-  @Nullable RaftEndpoint findSuccessor() {
+  /** Returns a voter that could take over and has applied {@code minAppliedIndex}, or null. */
+  @Nullable RaftEndpoint findSuccessor(long minAppliedIndex) {
     return state.remoteVotingMembers().stream()
-        .filter(endpoint -> isCaughtUp(Endpoint.getMember(endpoint).id()))
+        .filter(
+            endpoint -> {
+              FollowerStream stream = streams.get(Endpoint.getMember(endpoint).id());
+              return stream != null
+                  && stream.isCaughtUp()
+                  && stream.getAppliedIndex() >= minAppliedIndex;
+            })
         .findFirst()
         .orElse(null);
   }

@@ -60,6 +60,10 @@ public final class MicroRaftLog implements ReplicatedLog {
   private long lastDurableIndex;
   private int stalledTimeoutCount;
   private long maintenanceCount;
+  private long lastCommitIndex;
+
+  /** The commit index of two election timeouts ago. */
+  private long overdueIndex;
 
   public MicroRaftLog(LogSettings settings) {
     this(settings, getDefaultMarkerDirectory());
@@ -190,8 +194,14 @@ public final class MicroRaftLog implements ReplicatedLog {
     stalledTimeoutCount = stalled ? stalledTimeoutCount + 1 : 0;
     Leadership leadership = driver.findLeadership();
     if (leadership != null && stalledTimeoutCount > STALLED_DISK_TIMEOUTS) {
-      handOver(leadership, driver, "its disk is stalled");
+      handOver(leadership, driver, 0, "its disk is stalled");
+    } else if (leadership != null && started.applier().getAppliedIndex() < overdueIndex) {
+      // Commits and leases wait for the leader's state machine. Overload slows every server's, so
+      // it finds no successor.
+      handOver(leadership, driver, overdueIndex, "it applies entries too slowly");
     }
+    overdueIndex = lastCommitIndex;
+    lastCommitIndex = started.log().getTail().getCommitPoint().index();
     started.thread().schedule(() -> maintainLog(started), settings.electionTimeout().toNanos());
   }
 
@@ -204,14 +214,15 @@ public final class MicroRaftLog implements ReplicatedLog {
           "The store ends at index %d but the log starts after index %d; restore a backup"
               .formatted(started.applier().getAppliedIndex(), started.log().getBaseIndex()));
     } else if (leadership != null) {
-      handOver(leadership, driver, "its store is older than its log");
+      handOver(leadership, driver, 0, "its store is older than its log");
     } else if (leader != null) {
       started.applier().requestCopy(leader, started.log().getBaseIndex());
     }
   }
 
-  private void handOver(Leadership leadership, RaftDriver driver, String reason) {
-    RaftEndpoint successor = leadership.findSuccessor();
+  private void handOver(
+      Leadership leadership, RaftDriver driver, long minAppliedIndex, String reason) {
+    RaftEndpoint successor = leadership.findSuccessor(minAppliedIndex);
     if (successor != null) {
       LOG.warn("Member {} hands over to {}, because {}", settings.memberId(), successor, reason);
       var _ = driver.getNode().transferLeadership(successor);

@@ -83,7 +83,10 @@ final class PeerCodec {
       case AppendReply reply -> {
         frame.writeByte(APPEND_REPLY).writeInt(reply.term()).writeLong(reply.generation());
         frame.writeBoolean(reply.accepted()).writeLong(reply.index());
-        frame.writeLong(reply.stateIndex()).writeLong(reply.nonce());
+        frame
+            .writeLong(reply.stateIndex())
+            .writeLong(reply.appliedIndex())
+            .writeLong(reply.nonce());
       }
       case VoteRequest request -> {
         frame.writeByte(VOTE_REQUEST).writeInt(request.term());
@@ -117,6 +120,7 @@ final class PeerCodec {
               term,
               frame.readLong(),
               frame.readBoolean(),
+              frame.readLong(),
               frame.readLong(),
               frame.readLong(),
               frame.readLong());

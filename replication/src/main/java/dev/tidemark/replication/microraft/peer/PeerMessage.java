@@ -30,9 +30,16 @@ public sealed interface PeerMessage {
    * @param index if accepted, the last durable entry that matches the leader's log; else the entry
    *     after which the leader should try next
    * @param stateIndex the index that the follower's durable state covers
+   * @param appliedIndex the last entry that the follower has applied
    */
   record AppendReply(
-      int term, long generation, boolean accepted, long index, long stateIndex, long nonce)
+      int term,
+      long generation,
+      boolean accepted,
+      long index,
+      long stateIndex,
+      long appliedIndex,
+      long nonce)
       implements PeerMessage {}
 
   /**
