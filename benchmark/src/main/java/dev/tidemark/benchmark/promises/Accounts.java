@@ -23,9 +23,11 @@ record Accounts(long firstOid) {
     return new Accounts(decodeVersion(transaction.loadVersion(TidemarkClient.ROOT_OID)).balance());
   }
 
-  /** Returns a log-uniform group index: a few groups are contended, and most stay cached. */
+  /** One choice in four is log-uniform, so a few groups are contended and most stay cached. */
   static int chooseGroup(RandomGenerator random) {
-    return (int) Math.pow(GROUP_COUNT, random.nextDouble()) - 1;
+    return random.nextInt(4) == 0
+        ? (int) Math.pow(GROUP_COUNT, random.nextDouble()) - 1
+        : random.nextInt(GROUP_COUNT);
   }
 
   LongStream listOids(int groupIndex) {

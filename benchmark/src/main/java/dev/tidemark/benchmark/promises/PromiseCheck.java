@@ -30,7 +30,7 @@ import picocli.CommandLine.Option;
 // Picocli sets the fields.
 @SuppressWarnings("NullAway.Init")
 public final class PromiseCheck {
-  private static final int THREADS_PER_CLIENT = 3;
+  private static final int THREADS_PER_CLIENT = 6;
 
   @Option(names = "--record", required = true, description = "The directory of the record.")
   private Path recordDirectory;
