@@ -132,6 +132,7 @@ final class BlockingClient implements TidemarkClient {
       try {
         Futures.awaitUninterruptibly(core.close());
       } finally {
+        core.detachScheduler();
         listeners.removeAll();
         releaseResources.run();
       }

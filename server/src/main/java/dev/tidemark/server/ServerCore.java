@@ -14,6 +14,7 @@ import dev.tidemark.server.commit.PrimaryRouter;
 import dev.tidemark.server.session.Barriers;
 import dev.tidemark.server.session.CatchUpReader;
 import dev.tidemark.server.session.ClientStatus;
+import dev.tidemark.server.session.ReplyMemory;
 import dev.tidemark.server.session.SessionContext;
 import dev.tidemark.server.session.SessionGroup;
 import dev.tidemark.server.state.Command;
@@ -98,6 +99,7 @@ public final class ServerCore {
             barriers,
             router,
             () -> draining,
+            ReplyMemory.createSharedBudget(),
             counters);
   }
 

@@ -40,6 +40,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   }
 
   @Override
+  public long estimateObjectBytes(long oid) {
+    return store.estimateObjectBytes(oid);
+  }
+
+  @Override
   public void setHorizon(long horizonTid) {
     store.setHorizon(horizonTid);
   }

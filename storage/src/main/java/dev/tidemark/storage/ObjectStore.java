@@ -41,6 +41,11 @@ public interface ObjectStore extends AutoCloseable {
    */
   long getCurrentTid(long oid);
 
+  /** Estimates the size of the current version without reading it; 0 if that is not known. */
+  default long estimateObjectBytes(long oid) {
+    return 0;
+  }
+
   /** Allows background reclamation of versions that end at or below {@code horizonTid}. */
   void setHorizon(long horizonTid);
 

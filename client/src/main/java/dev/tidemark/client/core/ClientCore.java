@@ -180,6 +180,14 @@ public final class ClientCore {
     return CompletableFuture.runAsync(session::close, session::execute);
   }
 
+  /**
+   * Call this after {@link #close} has completed and before the scheduler ends, so that later calls
+   * fail instead of waiting for it.
+   */
+  public void detachScheduler() {
+    session.detachScheduler();
+  }
+
   private <R extends Message> CompletableFuture<R> call(Message request, Class<R> replyType) {
     return session.submit(new Call<>(session, request, replyType, null));
   }

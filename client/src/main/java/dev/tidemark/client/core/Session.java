@@ -28,6 +28,7 @@ import dev.tidemark.protocol.transport.Scheduler;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -48,6 +49,9 @@ final class Session {
 
   /** Caps the growth of the heartbeat's timeouts while no server verifies the client. */
   private static final int MAX_TIMEOUT_FACTOR = 4;
+
+  /** Above the error of reading two clocks. */
+  private static final long MAX_UNCOUNTED_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** The right to serve reads from the cache until {@code deadlineNanos} (P5, P6). */
   private record Lease(Generation generation, long deadlineNanos) {}
@@ -73,6 +77,8 @@ final class Session {
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
   private final long clientId;
 
+  private volatile boolean detached;
+  private volatile long wallOffsetNanos;
   private volatile @Nullable Lease lease;
   private volatile @Nullable Verification verification;
   private SessionState state = new Disconnected();
@@ -98,6 +104,7 @@ final class Session {
     this.servers = new ServerSelector(options, random);
     this.rebalancer = new Rebalancer(this, servers, connector);
     this.clientId = random.nextLong();
+    this.wallOffsetNanos = scheduler.getWallOffsetNanos();
   }
 
   // Any thread.
@@ -116,8 +123,15 @@ final class Session {
 
   /** Checks the lease and then reads the watermark (I4). Returns null without a valid lease. */
   @Nullable SnapshotPoint tryChooseSnapshot() {
-    Generation generation = findLeasedGeneration();
+    Generation generation = wasSuspended() ? null : findLeasedGeneration();
     return generation == null ? null : new SnapshotPoint(generation, watermark.getTid());
+  }
+
+  /**
+   * Returns whether the wall clock shows time since the last tick that the lease has not counted.
+   */
+  private boolean wasSuspended() {
+    return scheduler.getWallOffsetNanos() - wallOffsetNanos > MAX_UNCOUNTED_NANOS;
   }
 
   @Nullable Verification getVerification() {
@@ -132,14 +146,22 @@ final class Session {
   /** Runs {@code task} on the scheduler. Tasks that arrive together share one flush. */
   void execute(Runnable task) {
     inbox.add(task);
-    if (drainScheduled.compareAndSet(false, true)) {
+    if (detached) {
+      drainInbox();
+    } else if (drainScheduled.compareAndSet(false, true)) {
       scheduler.execute(this::drainInbox);
     }
   }
 
+  /** Makes callers run their own tasks, which on a stopped session only report its end. */
+  void detachScheduler() {
+    detached = true;
+    drainInbox();
+  }
+
   // The scheduler's thread.
 
-  private void drainInbox() {
+  private synchronized void drainInbox() {
     drainScheduled.set(false);
     for (Runnable task = inbox.poll(); task != null; task = inbox.poll()) {
       runGuarded(task);
@@ -361,6 +383,12 @@ final class Session {
 
   private void tick() {
     long nowNanos = getNanos();
+    long offsetNanos = scheduler.getWallOffsetNanos();
+    if (state instanceof Linked linked && offsetNanos - wallOffsetNanos > MAX_UNCOUNTED_NANOS) {
+      // Pongs in the socket may answer pings from before the suspend.
+      disconnect(linked.link(), "the machine was suspended, or its clock was set forward");
+    }
+    wallOffsetNanos = offsetNanos;
     if (state instanceof Linked linked) {
       // Leaving the only server gains nothing unless the connection itself has failed.
       String failure =

@@ -19,10 +19,15 @@ final class SnapshotChoice extends Operation<SnapshotPoint> {
 
   @Override
   void start(Link link) {
-    long tid = session.watermark.getTid();
+    SnapshotPoint point = session.tryChooseSnapshot();
+    if (point == null) {
+      session.operations.deferToNextPong(this);
+      return;
+    }
+    long tid = point.tid();
     boolean confirmed = pingRequested && session.hasPongAfter(earlierPingNanos);
     if (tid >= minimumTid || (confirmed && minimumTid == LATEST)) {
-      complete(new SnapshotPoint(session.watermark.getGeneration(), tid));
+      complete(point);
     } else if (confirmed) {
       fail(
           new IllegalArgumentException(

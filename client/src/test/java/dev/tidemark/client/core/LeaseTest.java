@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.protocol.Message.KeepAlive;
 import dev.tidemark.protocol.Message.Pong;
+import dev.tidemark.protocol.Message.Verdict;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -121,5 +122,24 @@ class LeaseTest extends ScriptedSession {
     idle(Duration.ofSeconds(1));
 
     assertThat(server.getLastPing().oldestSnapshotTid()).isEqualTo(20);
+  }
+
+  @Test
+  void suspendedMachineChoosesNoSnapshotUntilItIsVerifiedAgain() {
+    scheduler.advance(Duration.ofMillis(600));
+    Pong buffered = new Pong(server.getLastPing().sendNanos());
+    ScriptedConnection first = server;
+    scheduler.suspend(Duration.ofHours(1));
+
+    CompletableFuture<SnapshotPoint> begin = core.chooseSnapshot();
+    first.push(buffered);
+    scheduler.advance(Duration.ofMillis(200));
+    assertThat(begin).isNotDone();
+    assertThat(first.isClosed()).isTrue();
+
+    welcome(Verdict.RESUME, START_TID);
+    invalidate(20, X);
+    server.answerLastPing();
+    assertThat(getResult(begin).tid()).isEqualTo(20);
   }
 }

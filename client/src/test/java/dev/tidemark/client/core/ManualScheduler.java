@@ -13,6 +13,7 @@ final class ManualScheduler implements Scheduler {
       new PriorityQueue<>(Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::order));
   private long nowNanos = 1_000_000_000;
   private long taskCount;
+  private long wallOffsetNanos;
 
   @Override
   public long getNanos() {
@@ -27,6 +28,16 @@ final class ManualScheduler implements Scheduler {
   @Override
   public void schedule(long delayNanos, Runnable action) {
     tasks.add(new Task(nowNanos + delayNanos, taskCount++, action));
+  }
+
+  @Override
+  public long getWallOffsetNanos() {
+    return wallOffsetNanos;
+  }
+
+  /** Moves only the wall clock, as a suspend of the machine does. */
+  void suspend(Duration duration) {
+    wallOffsetNanos += duration.toNanos();
   }
 
   void runDueTasks() {

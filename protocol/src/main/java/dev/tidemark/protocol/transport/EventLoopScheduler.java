@@ -13,6 +13,18 @@ record EventLoopScheduler(EventLoop loop, Consumer<Throwable> failureHandler) im
   }
 
   @Override
+  public long getWallOffsetNanos() {
+    while (true) {
+      long startNanos = System.nanoTime();
+      long wallNanos = TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis());
+      // A pause between the readings would pass for a change of the offset.
+      if (System.nanoTime() - startNanos < TimeUnit.MILLISECONDS.toNanos(1)) {
+        return wallNanos - startNanos;
+      }
+    }
+  }
+
+  @Override
   public void execute(Runnable task) {
     try {
       loop.execute(() -> runTask(task));

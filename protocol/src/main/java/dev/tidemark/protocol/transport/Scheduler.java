@@ -10,6 +10,14 @@ public interface Scheduler extends Executor {
   /** Returns monotonic time. Any thread may call it. */
   long getNanos();
 
+  /**
+   * Returns how far the wall clock is ahead of {@link #getNanos}. It grows when the machine is
+   * suspended, which stops monotonic time, and when the wall clock is set. Any thread may call it.
+   */
+  default long getWallOffsetNanos() {
+    return 0;
+  }
+
   /** Runs {@code task} after {@code delayNanos}. The task checks whether it is still needed. */
   void schedule(long delayNanos, Runnable task);
 }

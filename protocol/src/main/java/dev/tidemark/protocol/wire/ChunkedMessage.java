@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
  */
 final class ChunkedMessage extends FieldWriter {
   private static final int MIN_SHARED_ARRAY_BYTES = 1024;
+  private static final int MAX_COPIED_PART_BYTES = 64 << 10;
 
   final long requestId;
   final int totalBytes;
@@ -29,6 +30,11 @@ final class ChunkedMessage extends FieldWriter {
   void appendArray(byte[] array) {
     if (array.length < MIN_SHARED_ARRAY_BYTES) {
       buffer.writeBytes(array);
+      // Netty grows a large buffer by 4 MiB at a time, which would make the copying quadratic.
+      if (buffer.readableBytes() >= MAX_COPIED_PART_BYTES) {
+        addPart(buffer);
+        buffer = Unpooled.buffer(MAX_COPIED_PART_BYTES + 2 * MIN_SHARED_ARRAY_BYTES);
+      }
       return;
     }
     addPart(buffer);

@@ -4,15 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.AdminReply;
 import dev.tidemark.protocol.Message.Pong;
+import dev.tidemark.protocol.Version;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
@@ -95,6 +99,21 @@ class FrameCodecTest {
         assertThatCode(() -> FrameFuzzer.fuzzerTestOneInput(input)).doesNotThrowAnyException();
       }
     }
+  }
+
+  @Test
+  void encodesManySmallObjectsInLinearMemory() {
+    Version version = new Version(1, 1, Version.OPEN, new byte[256]);
+    Message message = new Message.Loaded(Collections.nCopies(250_000, version));
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    FrameWriter writer = new FrameWriter(UnpooledByteBufAllocator.DEFAULT);
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    writer.write(1, message);
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
+        .isLessThan(3 * writer.getChunkedBytes());
+    writer.discard();
   }
 
   private static AdminReply createReply(int byteCount) {

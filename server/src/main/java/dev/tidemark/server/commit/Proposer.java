@@ -10,7 +10,7 @@ import dev.tidemark.server.ServerEnvironment;
 import dev.tidemark.server.state.Command;
 import dev.tidemark.server.state.Entry;
 import dev.tidemark.server.state.EntryCodec;
-import java.nio.ByteBuffer;
+import dev.tidemark.server.state.WritesEncoder;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -41,7 +41,7 @@ final class Proposer {
   /** A command that is made when its entry is, which is when its TID is known. */
   private record Queued(Supplier<Command> factory, @Nullable Completion completion) {}
 
-  private record LargeCommit(CommitId commitId, ByteBuffer writes, Completion completion) {}
+  private record LargeCommit(CommitId commitId, WritesEncoder writes, Completion completion) {}
 
   private final long term;
   private final ReplicatedLog log;
@@ -82,9 +82,7 @@ final class Proposer {
       enqueue(() -> new Command.Commit(assignTid(), commitId, writes), completion);
       return;
     }
-    ByteBuffer encoded = ByteBuffer.allocate(size);
-    EntryCodec.putWrites(encoded, writes);
-    largeCommits.add(new LargeCommit(commitId, encoded.flip(), completion));
+    largeCommits.add(new LargeCommit(commitId, new WritesEncoder(writes), completion));
     scheduleFlush();
   }
 
@@ -175,9 +173,7 @@ final class Proposer {
     if (commit == null) {
       return;
     }
-    byte[] part = new byte[Math.min(commit.writes().remaining(), maxInlineBytes)];
-    commit.writes().get(part);
-    commands.add(new Command.Stage(part));
+    commands.add(new Command.Stage(commit.writes().encodePart(maxInlineBytes)));
     completions.add(null);
     if (!commit.writes().hasRemaining()) {
       largeCommits.remove();

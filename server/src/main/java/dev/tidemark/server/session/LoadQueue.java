@@ -20,9 +20,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Answers one connection's loads. Resident objects are read on the connection's scheduler, which
- * owns this queue, and the others on the load executor. Loads share no lock with commits, and a
- * reply may follow a later commit's invalidation; the client accounts for that (I3).
+ * Answers one connection's loads. Small resident objects are read on the connection's scheduler,
+ * which owns this queue, and the others on the load executor. Loads share no lock with commits, and
+ * a reply may follow a later commit's invalidation; the client accounts for that (I3).
  *
  * <p>Objects are read only while the socket accepts replies, so unsent bytes stay bounded.
  */
@@ -53,6 +53,7 @@ final class LoadQueue {
   private final ObjectStore store;
   private final Runnable onDiskRead;
   private final Queue<Request> requests = new ArrayDeque<>();
+  private final ReplyMemory memory;
   private int queuedOidCount;
   private int diskReadCount;
 
@@ -61,6 +62,7 @@ final class LoadQueue {
     this.context = context;
     this.store = context.environment().store();
     this.onDiskRead = onDiskRead;
+    this.memory = new ReplyMemory(connection, context.replyBudget(), onDiskRead);
   }
 
   /** Returns what is wrong with a request for {@code oids}, or null. */
@@ -100,9 +102,14 @@ final class LoadQueue {
 
   /** Answers as much as the socket accepts. The caller flushes. */
   void advance() {
-    while (!requests.isEmpty() && diskReadCount < MAX_DISK_READS && connection.isWritable()) {
+    memory.releaseIfSent();
+    boolean hasMemory = true;
+    while (hasMemory
+        && !requests.isEmpty()
+        && diskReadCount < MAX_DISK_READS
+        && connection.isWritable()) {
       Request request = requests.element();
-      sendNextReply(request);
+      hasMemory = sendNextReply(request);
       if (!request.hasNext()) {
         requests.remove();
         queuedOidCount -= request.load.oids().length;
@@ -110,14 +117,27 @@ final class LoadQueue {
     }
   }
 
-  private void sendNextReply(Request request) {
+  void close() {
+    memory.release();
+  }
+
+  /** Returns false if the request's next object must wait for memory. */
+  private boolean sendNextReply(Request request) {
     List<Version> versions = new ArrayList<>();
+    boolean hasMemory = true;
     for (int size = 0;
         request.hasNext() && size < REPLY_BYTES && diskReadCount < MAX_DISK_READS; ) {
-      long oid = request.load.oids()[request.nextIndex++];
-      Version version = loadIfResident(oid, request.load.snapshotTid());
+      long oid = request.load.oids()[request.nextIndex];
+      long objectBytes = store.estimateObjectBytes(oid);
+      boolean large = objectBytes > ReplyMemory.UNCOUNTED_BYTES;
+      if (large && !memory.tryBeginRead(objectBytes)) {
+        hasMemory = false;
+        break;
+      }
+      request.nextIndex++;
+      Version version = large ? null : loadIfResident(oid, request.load.snapshotTid());
       if (version == null) {
-        readDisk(request, oid);
+        readDisk(request, oid, large);
       } else {
         versions.add(version);
         byte[] envelope = version.envelope();
@@ -127,6 +147,7 @@ final class LoadQueue {
     if (!versions.isEmpty()) {
       send(request, new Loaded(versions));
     }
+    return hasMemory;
   }
 
   private @Nullable Version loadIfResident(long oid, long snapshotTid) {
@@ -137,7 +158,7 @@ final class LoadQueue {
     }
   }
 
-  private void readDisk(Request request, long oid) {
+  private void readDisk(Request request, long oid, boolean large) {
     diskReadCount++;
     context.counters().diskLoads.increment();
     context
@@ -145,7 +166,7 @@ final class LoadQueue {
         .execute(
             () -> {
               Message reply = loadBlocking(oid, request.load.snapshotTid());
-              connection.getScheduler().execute(() -> completeDiskRead(request, reply));
+              connection.getScheduler().execute(() -> completeDiskRead(request, reply, large));
             });
   }
 
@@ -159,8 +180,11 @@ final class LoadQueue {
     }
   }
 
-  private void completeDiskRead(Request request, Message reply) {
+  private void completeDiskRead(Request request, Message reply, boolean large) {
     diskReadCount--;
+    if (large) {
+      memory.endRead();
+    }
     send(request, reply);
     onDiskRead.run();
   }

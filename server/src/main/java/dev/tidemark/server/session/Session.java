@@ -121,5 +121,6 @@ abstract sealed class Session implements ConnectionHandler permits ClientSession
   @Override
   public final void onClosed(String reason) {
     closed = true;
+    loads.close();
   }
 }

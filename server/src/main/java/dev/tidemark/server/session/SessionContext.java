@@ -7,6 +7,7 @@ import dev.tidemark.server.commit.PrimaryRouter;
 import dev.tidemark.server.state.ChangeTail;
 import dev.tidemark.server.state.ReplicatedState;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -22,4 +23,5 @@ public record SessionContext(
     Barriers barriers,
     PrimaryRouter router,
     BooleanSupplier draining,
+    Semaphore replyBudget,
     ServerCounters counters) {}

@@ -17,6 +17,8 @@ import java.util.UUID;
  * </pre>
  */
 public final class EntryCodec {
+  static final int WRITE_HEADER_BYTES = Long.BYTES + Integer.BYTES;
+
   private static final byte VERSION = 1;
   private static final int HEADER_BYTES = 17;
   private static final int COMMIT_ID_BYTES = 24;
@@ -72,7 +74,7 @@ public final class EntryCodec {
     int size = Integer.BYTES;
     for (Write write : writes) {
       byte[] envelope = write.envelope();
-      size += Long.BYTES + Integer.BYTES + (envelope == null ? 0 : envelope.length);
+      size += WRITE_HEADER_BYTES + (envelope == null ? 0 : envelope.length);
     }
     return size;
   }
@@ -114,7 +116,7 @@ public final class EntryCodec {
     };
   }
 
-  public static void putWrites(ByteBuffer out, List<Write> writes) {
+  private static void putWrites(ByteBuffer out, List<Write> writes) {
     out.putInt(writes.size());
     for (Write write : writes) {
       byte[] envelope = write.envelope();
@@ -127,7 +129,7 @@ public final class EntryCodec {
     }
   }
 
-  static List<Write> getWrites(ByteBuffer in) {
+  private static List<Write> getWrites(ByteBuffer in) {
     int count = in.getInt();
     List<Write> writes = new ArrayList<>(count);
     for (int index = 0; index < count; index++) {
@@ -142,6 +144,13 @@ public final class EntryCodec {
     byte[] bytes = new byte[length];
     in.get(bytes);
     return bytes;
+  }
+
+  /** Moves as many bytes as {@code source} has and {@code target} can take. */
+  static void transferBytes(ByteBuffer source, ByteBuffer target) {
+    int length = Math.min(source.remaining(), target.remaining());
+    target.put(source.array(), source.arrayOffset() + source.position(), length);
+    source.position(source.position() + length);
   }
 
   static void putCommitId(ByteBuffer out, CommitId commitId) {

@@ -9,11 +9,11 @@ import dev.tidemark.server.ServerCounters;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ObjectStore;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -39,8 +39,9 @@ public final class StateMachine {
   private final ChangeTail tail;
   private final ServerCounters counters;
   private final Listener listener;
-  private final List<byte[]> stagedParts = new ArrayList<>();
+
   private final List<Change> unpublishedChanges = new ArrayList<>();
+  private @Nullable WritesDecoder stagedWrites;
   private volatile ReplicatedState state;
   private volatile ReplicatedState checkpointableState;
 
@@ -123,7 +124,7 @@ public final class StateMachine {
             restoredTid,
             next.getRestoredTid());
         long tid = Math.max(minimumTid, next.lastTid + 1);
-        stagedParts.clear();
+        stagedWrites = null;
         next.epochs = new ArrayList<>(next.epochs);
         next.epochs.add(new Epoch(epochId, next.lastTid, tid, false));
         appendChange(next, tid, null, InvalidationRecords.encodeEpochStart(tid, epochId));
@@ -135,7 +136,10 @@ public final class StateMachine {
           applyCommit(next, tid, commitId, writes);
         }
       }
-      case Command.Stage(byte[] part) -> stagedParts.add(part);
+      case Command.Stage(byte[] part) -> {
+        stagedWrites = Objects.requireNonNullElseGet(stagedWrites, WritesDecoder::new);
+        stagedWrites.addPart(part);
+      }
       case Command.CommitStaged(long tid, CommitId commitId) ->
           applyCommand(
               next, new Command.Commit(tid, commitId, takeStagedWrites()), rejectedCommits);
@@ -161,10 +165,9 @@ public final class StateMachine {
   }
 
   private List<Write> takeStagedWrites() {
-    ByteBuffer writes = ByteBuffer.allocate(stagedParts.stream().mapToInt(p -> p.length).sum());
-    stagedParts.forEach(writes::put);
-    stagedParts.clear();
-    return EntryCodec.getWrites(writes.flip());
+    List<Write> writes = Objects.requireNonNull(stagedWrites).getWrites();
+    stagedWrites = null;
+    return writes;
   }
 
   private void applyCommit(ReplicatedState next, long tid, CommitId commitId, List<Write> writes) {
@@ -202,7 +205,7 @@ public final class StateMachine {
   private void publish(ReplicatedState next) {
     boolean horizonMoved = next.horizonTid != state.horizonTid;
     state = next;
-    if (stagedParts.isEmpty()) {
+    if (stagedWrites == null) {
       checkpointableState = next;
     }
     if (horizonMoved) {

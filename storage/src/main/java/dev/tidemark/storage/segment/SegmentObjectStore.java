@@ -153,6 +153,14 @@ public final class SegmentObjectStore implements ObjectStore {
   }
 
   @Override
+  public long estimateObjectBytes(long oid) {
+    IndexPage page = store.index.findPage(oid);
+    return page == null || !page.isLoaded()
+        ? 0
+        : RecordAddress.getRoundedBytes(page.getAddress(oid));
+  }
+
+  @Override
   public synchronized void setHorizon(long horizonTid) {
     store.horizonTid = Math.max(store.horizonTid, horizonTid);
   }

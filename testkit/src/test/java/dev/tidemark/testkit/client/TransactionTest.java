@@ -398,6 +398,21 @@ class TransactionTest {
         .isEqualTo(1);
   }
 
+  @Test
+  void callsAfterCloseFailEvenWhenTheNetworkThreadHasEnded() {
+    TidemarkClient client = server.createClientBuilder().dedicatedThread(true).connect();
+    Transaction open = client.begin().store(x, new byte[1]);
+    client.close();
+
+    List<Runnable> calls = List.of(client::begin, () -> open.load(y), open::commit);
+    for (Runnable call : calls) {
+      assertThat(CompletableFuture.runAsync(call, Thread::startVirtualThread))
+          .failsWithin(Duration.ofSeconds(30))
+          .withThrowableThat()
+          .withMessageContaining("The client is closed");
+    }
+  }
+
   private static List<Long> recordCommits(TidemarkClient client) {
     List<Long> tids = new CopyOnWriteArrayList<>();
     client.addListener(

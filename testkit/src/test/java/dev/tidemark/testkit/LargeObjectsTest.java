@@ -1,0 +1,99 @@
+package dev.tidemark.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.protocol.Limits;
+import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.Message.ControlHello;
+import dev.tidemark.protocol.Message.Load;
+import dev.tidemark.protocol.transport.Connection;
+import dev.tidemark.protocol.transport.ConnectionHandler;
+import dev.tidemark.protocol.transport.NettyTransport;
+import dev.tidemark.protocol.transport.Scheduler;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Objects of the largest size, on a server whose heap holds only a few of them. */
+class LargeObjectsTest {
+  private static final int READER_COUNT = 20;
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  @TempDir Path directory;
+
+  @Test
+  void readersThatDoNotReceiveCannotExhaustTheHeap() {
+    byte[] data = new byte[Limits.MAX_OBJECT_BYTES];
+    new SplittableRandom(1).nextBytes(data);
+    try (LocalCluster cluster =
+            LocalCluster.builder(directory)
+                .serverCount(1)
+                .jvmOptions(_ -> List.of("-Xmx512m", "-XX:+ExitOnOutOfMemoryError"))
+                .create()
+                .start();
+        TidemarkClient client =
+            TidemarkClient.builder()
+                .servers(cluster.getServers())
+                .inMemoryCache()
+                .cacheSizeBytes(1 << 20)
+                .unavailableTimeout(TIMEOUT)
+                .commitTimeout(TIMEOUT)
+                .connect()) {
+      long oid = client.run(transaction -> transaction.create(data));
+      long smallOid =
+          client.run(
+              transaction -> {
+                transaction.setCacheAdmission(false);
+                return transaction.create(new byte[1]);
+              });
+
+      try (NettyTransport transport = new NettyTransport("stopped-readers", 1)) {
+        for (int count = 0; count < READER_COUNT; count++) {
+          requestWithoutReading(
+              transport, cluster, new Load(client.getLastTid(), new long[] {oid}));
+        }
+        assertThat(client.<byte[]>read(transaction -> transaction.load(smallOid))).hasSize(1);
+      }
+
+      assertThat(Arrays.equals(client.read(transaction -> transaction.load(oid)), data)).isTrue();
+    }
+  }
+
+  /** Returns once the server has received {@code load}, and reads no further. */
+  private static void requestWithoutReading(
+      NettyTransport transport, LocalCluster cluster, Load load) {
+    Scheduler scheduler = transport.getNextScheduler();
+    CompletableFuture<Connection> opened = new CompletableFuture<>();
+    CompletableFuture<Message> received = new CompletableFuture<>();
+    ConnectionHandler handler =
+        new ConnectionHandler() {
+          @Override
+          public void onMessage(long requestId, Message message) {
+            opened.join().setReading(false);
+            received.complete(message);
+          }
+
+          @Override
+          public void onClosed(String reason) {
+            received.completeExceptionally(new IllegalStateException(reason));
+          }
+        };
+    scheduler.execute(
+        () -> {
+          Connection connection = transport.connect(cluster.getServers(), scheduler, handler);
+          opened.complete(connection);
+          connection.send(0, new ControlHello("stopped reader"));
+          connection.send(1, load);
+          // An invalid request is refused at once.
+          connection.send(2, new Load(0, new long[0]));
+          connection.flush();
+        });
+    assertThat(received).succeedsWithin(TIMEOUT);
+  }
+}
