@@ -46,6 +46,8 @@ final class ChangeSegments implements ChangeRecords {
   /** Guarded by the caller, which serializes syncs, discards and exports. */
   private long syncedTid;
 
+  private @Nullable IOException syncFailure;
+
   ChangeSegments(Path directory, long initialTid, long segmentBytes) throws IOException {
     this.directory = directory;
     this.segmentBytes = segmentBytes;
@@ -188,7 +190,20 @@ final class ChangeSegments implements ChangeRecords {
     throw new DamagedRecordException("File " + segment.getPath() + " is damaged or truncated");
   }
 
+  /** Linux reports a lost write only once, so a sync after a failed one would prove nothing. */
   void syncRecords() throws IOException {
+    if (syncFailure != null) {
+      throw new IOException("An earlier sync of " + directory + " failed", syncFailure);
+    }
+    try {
+      syncNewRecords();
+    } catch (IOException e) {
+      syncFailure = e;
+      throw e;
+    }
+  }
+
+  private void syncNewRecords() throws IOException {
     long tid;
     synchronized (this) {
       writePendingBlock();

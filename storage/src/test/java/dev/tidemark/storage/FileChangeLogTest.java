@@ -1,10 +1,12 @@
 package dev.tidemark.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.protocol.InvalidationRecords;
 import dev.tidemark.storage.ChangeLog.Summary;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -31,6 +33,20 @@ final class FileChangeLogTest extends ChangeLogContract {
 
   private static List<Path> listFiles(Path logDirectory, String suffix) throws IOException {
     return StoreFiles.listNames(logDirectory, suffix).stream().map(logDirectory::resolve).toList();
+  }
+
+  @Test
+  void failedSyncFailsEveryLaterOne() throws IOException {
+    appendCommits(10);
+    log.sync();
+    appendCommits(10);
+    Path file = listFiles(directory.resolve("log"), ".changes").getLast();
+    Path hidden = Files.move(file, directory.resolve("hidden"));
+    assertThatThrownBy(log::sync).isInstanceOf(UncheckedIOException.class);
+
+    Files.move(hidden, file);
+
+    assertThatThrownBy(log::sync).hasMessageContaining("An earlier sync");
   }
 
   @Test
