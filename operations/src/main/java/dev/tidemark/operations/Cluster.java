@@ -73,7 +73,10 @@ public final class Cluster implements AutoCloseable {
       try (ControlClient server = connect(addresses.next())) {
         return call.apply(server);
       } catch (ControlException failure) {
-        if (failure.getCode() != ErrorCode.UNAVAILABLE || !addresses.hasNext()) {
+        boolean concernsOneServer =
+            failure.getCode() == ErrorCode.UNAVAILABLE
+                || failure.getCode() == ErrorCode.DAMAGED_RECORD;
+        if (!concernsOneServer || !addresses.hasNext()) {
           throw failure;
         }
       }

@@ -11,13 +11,17 @@ import dev.tidemark.operations.archive.ArchiveFile;
 import dev.tidemark.operations.archive.ArchivedObject;
 import dev.tidemark.operations.backup.BackupManifest.ArchivedCommit;
 import dev.tidemark.operations.backup.BackupManifest.Increment;
+import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.transport.ControlClient;
+import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.server.admin.HistoryCommands;
 import dev.tidemark.server.admin.HistoryCommands.Location;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.copy.StateDownload;
 import dev.tidemark.server.node.StateDirectory;
+import dev.tidemark.storage.DamagedRecordException;
+import dev.tidemark.storage.segment.StoreVerifier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -75,6 +79,7 @@ final class BackupWriter {
       for (String name : download.copyTo(base, progress::advance)) {
         files.add(archive.describe(BackupManifest.BASE_DIRECTORY + "/" + name));
       }
+      verifyBase(new StateDirectory(base));
       long baseTid =
           new StateDirectory(base).readCheckpoint(pinned.position().databaseId()).getLastTid();
       // The store may hold later commits than the checkpoint; the first increment covers them.
@@ -82,6 +87,19 @@ final class BackupWriter {
           files, firstTid, HistoryCommands.locate(server, pinned.position(), baseTid));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** A cluster repairs one server's damaged record from another. A restored one could not. */
+  private static void verifyBase(StateDirectory base) throws IOException {
+    try {
+      StoreVerifier.verifyStore(base.getObjectsDirectory());
+    } catch (DamagedRecordException damage) {
+      String message =
+          "The server's files are damaged, so the backup needs another server: "
+              + damage.getMessage();
+      System.err.println(message);
+      throw new ControlException(ErrorCode.DAMAGED_RECORD, message);
     }
   }
 

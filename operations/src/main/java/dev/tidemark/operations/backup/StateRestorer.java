@@ -91,7 +91,7 @@ final class StateRestorer {
     }
   }
 
-  private void replay(ObjectStore store) {
+  private void replay(ObjectStore store) throws IOException {
     long baseTid = store.getLastTid();
     for (Increment increment : manifest.increments()) {
       long afterTid = Math.max(increment.afterTid(), baseTid);
@@ -104,9 +104,27 @@ final class StateRestorer {
             "--to: the backup has only the two ends of "
                 + formatRange(afterTid, increment.lastTid()));
       }
-      archive.forEachRecord(
-          increment.file(), ArchivedCommit.class, commit -> applyCommit(store, commit));
+      applyIncrement(store, increment);
       store.setHorizon(store.getLastTid());
+    }
+  }
+
+  /** A backup that is still running replaces its last increment with a longer one. */
+  private void applyIncrement(ObjectStore store, Increment listed) throws IOException {
+    Increment increment = listed;
+    while (true) {
+      try {
+        archive.forEachRecord(
+            increment.file(), ArchivedCommit.class, commit -> applyCommit(store, commit));
+        return;
+      } catch (RuntimeException failure) {
+        long lastTid = increment.lastTid();
+        increment =
+            archive.readManifest(BackupManifest.class, BackupManifest.FORMAT).increments().stream()
+                .filter(later -> later.afterTid() == listed.afterTid() && later.lastTid() > lastTid)
+                .findFirst()
+                .orElseThrow(() -> failure);
+      }
     }
   }
 

@@ -42,8 +42,7 @@ record Manifest(
           "Directory %s has files but no %s; it is damaged or is not an object store"
               .formatted(directory, FILE_NAME));
     }
-    Manifest manifest =
-        parseManifest(ChecksummedFiles.readFile(directory.resolve(FILE_NAME), FORMAT));
+    Manifest manifest = readFrom(directory);
     // The previous process may have died between renaming the manifest and syncing the rename.
     DurableFiles.syncDirectory(directory);
     Set<String> obsoleteNames = new HashSet<>(names);
@@ -77,7 +76,8 @@ record Manifest(
     ChecksummedFiles.writeFile(directory.resolve(FILE_NAME), FORMAT, buffer.flip());
   }
 
-  private static Manifest parseManifest(ByteBuffer buffer) {
+  static Manifest readFrom(Path directory) throws IOException {
+    ByteBuffer buffer = ChecksummedFiles.readFile(directory.resolve(FILE_NAME), FORMAT);
     long lastTid = buffer.getLong();
     long historyBytes = buffer.getLong();
     int lastSegmentId = buffer.getInt();

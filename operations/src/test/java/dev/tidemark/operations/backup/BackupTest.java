@@ -1,0 +1,91 @@
+package dev.tidemark.operations.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.operations.archive.Archive;
+import dev.tidemark.protocol.io.FileTrees;
+import dev.tidemark.server.command.Commands;
+import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.server.node.StateDirectory;
+import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.segment.SegmentObjectStore;
+import dev.tidemark.testkit.EmbeddedServer;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackupTest {
+  @TempDir Path directory;
+  private EmbeddedServer server;
+  private TidemarkClient client;
+
+  @BeforeEach
+  void startServer() {
+    server = EmbeddedServer.start(directory.resolve("cluster"), Map.of());
+    client = server.createClientBuilder().connect();
+  }
+
+  @AfterEach
+  void stopServer() {
+    client.close();
+    server.close();
+  }
+
+  @Test
+  void refusesBaseWithDamagedCurrentRecordUntilItIsSuperseded() throws IOException {
+    storeText(TidemarkClient.ROOT_OID, "to be damaged");
+    storeText(client.allocateOids(1), "intact");
+    server.getServer().getCore().takeCheckpoint();
+    for (Path file : FileTrees.listFiles(directory.resolve("cluster"))) {
+      if (file.toString().endsWith(".segment")) {
+        String content = Files.readString(file, StandardCharsets.ISO_8859_1);
+        Files.writeString(
+            file,
+            content.replace("to be damaged", "is now broken"),
+            StandardCharsets.ISO_8859_1,
+            StandardOpenOption.WRITE);
+      }
+    }
+
+    assertThat(runBackup()).isEqualTo(ExitCode.CORRUPTION.getCode());
+    storeText(TidemarkClient.ROOT_OID, "replaced");
+    assertThat(runBackup()).isZero();
+  }
+
+  @Test
+  void restoresWhileTheBackupExtendsItsLastIncrement() throws IOException {
+    assertThat(runBackup()).isZero();
+    long targetTid = storeText(TidemarkClient.ROOT_OID, "before the restore");
+    assertThat(runBackup()).isZero();
+    StateDirectory state = new StateDirectory(directory.resolve("restored"));
+
+    try (Archive archive = Archive.openForReading(directory.resolve("backup"))) {
+      BackupManifest manifest = archive.readManifest(BackupManifest.class, BackupManifest.FORMAT);
+      storeText(TidemarkClient.ROOT_OID, "during the restore");
+      assertThat(runBackup()).isZero();
+      new StateRestorer(archive, manifest, targetTid).restoreInto(state);
+    }
+
+    try (ObjectStore store = SegmentObjectStore.open(state.getObjectsDirectory())) {
+      assertThat(store.getCurrentTid(TidemarkClient.ROOT_OID)).isEqualTo(targetTid);
+    }
+  }
+
+  private long storeText(long oid, String text) {
+    return client.begin().store(oid, text.getBytes(StandardCharsets.UTF_8)).commit();
+  }
+
+  private int runBackup() {
+    return Commands.createCommandLine(new BackupCommand())
+        .execute(
+            "--servers", server.getAddress(), "--output", directory.resolve("backup").toString());
+  }
+}

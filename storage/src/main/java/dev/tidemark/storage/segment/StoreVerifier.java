@@ -1,0 +1,84 @@
+package dev.tidemark.storage.segment;
+
+import dev.tidemark.storage.DamagedRecordException;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.function.BiPredicate;
+
+/** Checks the files of a store that is not open, reading them in sequence and changing none. */
+public final class StoreVerifier {
+  private StoreVerifier() {}
+
+  /**
+   * Verifies the index and the current record of every object.
+   *
+   * @throws DamagedRecordException naming the first damaged file
+   */
+  public static void verifyStore(Path directory) throws IOException {
+    Manifest manifest = Manifest.readFrom(directory);
+    try (StoreState store = new StoreState(directory, SegmentSettings.DEFAULT, manifest);
+        Arena arena = Arena.ofConfined()) {
+      MemorySegment scratchPage = arena.allocate(IndexPage.PAGE_BYTES);
+      for (IndexPage.State page : manifest.pages()) {
+        store.indexFiles.readPage(page, () -> scratchPage);
+      }
+      for (Segment segment : store.segments.getSegments()) {
+        if (segment.liveBytes > 0) {
+          verifySegment(segment, store.index);
+        }
+      }
+    }
+  }
+
+  /**
+   * Only a damaged segment loads index pages, to tell whether the damage is in a current record.
+   */
+  private static void verifySegment(Segment segment, ObjectIndex index) throws IOException {
+    try (FileChannel channel = FileChannel.open(segment.getPath());
+        Arena arena = Arena.ofConfined()) {
+      MemorySegment file =
+          channel.map(
+              FileChannel.MapMode.READ_ONLY, 0, Math.min(channel.size(), segment.sizeBytes), arena);
+      BiPredicate<Long, Long> isCurrent = (oid, address) -> index.getAddress(oid) == address;
+      if (scanRecords(segment, file, (_, _) -> true).intactBytes() < segment.sizeBytes
+          && scanRecords(segment, file, isCurrent).roundedBytes() < segment.liveBytes) {
+        throw new DamagedRecordException(
+            "Segment " + segment.getPath().getFileName() + " has a damaged current record");
+      }
+    }
+  }
+
+  private record Totals(long intactBytes, long roundedBytes) {}
+
+  /** Sums the intact records whose OID and address {@code filter} accepts. */
+  private static Totals scanRecords(
+      Segment segment, MemorySegment file, BiPredicate<Long, Long> filter) {
+    long intactBytes = 0;
+    long roundedBytes = 0;
+    for (long offset = 0; offset < file.byteSize(); ) {
+      RecordHeader header = RecordHeader.parseHeader(file, offset);
+      if (header == null || offset + header.getRecordBytes() > file.byteSize()) {
+        offset++;
+        continue;
+      }
+      long address = RecordAddress.encodeAddress(segment.id, offset, header.getRecordBytes());
+      if (filter.test(header.oid(), address) && isPayloadIntact(header, file, offset)) {
+        intactBytes += header.getRecordBytes();
+        roundedBytes += RecordAddress.getRoundedBytes(address);
+      }
+      offset += header.getRecordBytes();
+    }
+    return new Totals(intactBytes, roundedBytes);
+  }
+
+  private static boolean isPayloadIntact(RecordHeader header, MemorySegment file, long offset) {
+    return header.isDelete()
+        || header.matchesPayload(
+            file.asSlice(offset + header.getHeaderBytes(), header.length())
+                .toArray(ValueLayout.JAVA_BYTE));
+  }
+}
