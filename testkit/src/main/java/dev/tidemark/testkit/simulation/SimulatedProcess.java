@@ -48,7 +48,7 @@ final class SimulatedProcess {
   }
 
   /** Returns the simulator's duration in which this clock advances by at least {@code nanos}. */
-  long toWorldNanos(long nanos) {
+  long toSimulatorNanos(long nanos) {
     return (long) (nanos / clockRate) + 2;
   }
 

@@ -40,7 +40,7 @@ final class SimulatedThread implements Scheduler {
 
   @Override
   public void schedule(long delayNanos, Runnable task) {
-    simulator.schedule(process.toWorldNanos(delayNanos), () -> executePromptly(task));
+    simulator.schedule(process.toSimulatorNanos(delayNanos), () -> executePromptly(task));
   }
 
   /** Like {@link #execute}, for an event that has already waited. */
