@@ -42,9 +42,9 @@ final class TransactionRunner {
   }
 
   <R extends @Nullable Object> R read(
-      Supplier<ReadTransaction> beginner, TransactionFunction<ReadTransaction, R> body) {
+      Supplier<ReadTransaction> transactionFactory, TransactionFunction<ReadTransaction, R> body) {
     while (true) {
-      try (ReadTransaction transaction = beginner.get()) {
+      try (ReadTransaction transaction = transactionFactory.get()) {
         return body.apply(transaction);
       } catch (UnavailableException | SnapshotTooOldException e) {
         countRetryOrThrow(e);
@@ -54,7 +54,7 @@ final class TransactionRunner {
   }
 
   <R extends @Nullable Object> R run(
-      Supplier<BlockingTransaction> beginner,
+      Supplier<BlockingTransaction> transactionFactory,
       TransactionFunction<Transaction, R> body,
       boolean reservations) {
     boolean reserve = false;
@@ -65,7 +65,7 @@ final class TransactionRunner {
           reservationId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
           Futures.await(core.reserve(reservationId, reservedOids));
         }
-        transaction = beginner.get();
+        transaction = transactionFactory.get();
         transaction.snapshot.setReservationId(reservationId);
         R result = body.apply(transaction);
         transaction.commitIfUndecided();

@@ -113,12 +113,12 @@ public final class AbsenceCommand extends ScenarioCommand {
           scale,
           expireExact ? warmUp.plus(SHORT_RETENTION.multipliedBy(2)) : warmUp);
       double earlierCpuSeconds = testbed.getServerCpuSeconds();
-      StepReport calm = testbed.runLoad(residents, testbed.workload(), scale, warmUp);
+      StepReport baseline = testbed.runLoad(residents, testbed.workload(), scale, warmUp);
       report.addFigure(
           "before: server cores",
-          (testbed.getServerCpuSeconds() - earlierCpuSeconds) / calm.seconds());
+          (testbed.getServerCpuSeconds() - earlierCpuSeconds) / baseline.seconds());
       report.addFigure(
-          "before: others' edit p99, ms", Testbed.getP99Millis(calm, Measurement.Series.EDIT));
+          "before: others' edit p99, ms", Testbed.getP99Millis(baseline, Measurement.Series.EDIT));
 
       Testbed.RunningLoad load = testbed.startLoad(residents, testbed.workload(), scale);
       for (int index = 0; index < SINGLE_RETURN_COUNT; index++) {

@@ -72,11 +72,11 @@ public final class RestartStormCommand extends ScenarioCommand {
                 fullCacheBytes,
                 builder -> builder.cacheMaxEntryCount(2 * objectCount))) {
 
-      TidemarkClient witness = Testbed.getClients(full).getFirst();
-      LargeCaches.loadAll(witness, datasetOids);
-      long filledTid = witness.getLastTid();
+      TidemarkClient sampledClient = Testbed.getClients(full).getFirst();
+      LargeCaches.loadAll(sampledClient, datasetOids);
+      long filledTid = sampledClient.getLastTid();
       List<TidemarkClient> clients =
-          Stream.concat(Testbed.getClients(fleet).stream(), Stream.of(witness)).toList();
+          Stream.concat(Testbed.getClients(fleet).stream(), Stream.of(sampledClient)).toList();
       Testbed.RunningLoad load = testbed.startLoad(fleet, testbed.workload(), scale);
       for (int restart = 1; restart <= restartCount; restart++) {
         Thread.sleep(warmUp);
@@ -95,7 +95,7 @@ public final class RestartStormCommand extends ScenarioCommand {
           (double)
               statistics.stream().mapToLong(ClientStatistics::cacheEntryCount).min().orElseThrow(),
           0.99 * entryCount);
-      CacheCensus.take(testbed, witness, datasetOids, filledTid)
+      CacheCensus.take(testbed, sampledClient, datasetOids, filledTid)
           .addTo(report, "cache of the whole database");
     }
   }

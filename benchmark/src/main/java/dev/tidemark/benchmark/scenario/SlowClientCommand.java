@@ -91,13 +91,16 @@ public final class SlowClientCommand extends ScenarioCommand {
           "others' edit p99, stall over normal, median", p99Ratios[roundCount / 2], 1.1);
       for (ThrottledClient slow : slowClients) {
         report.checkAnswer(
-            slow.hasHeardEveryCommit(),
+            slow.hasReceivedEveryCommit(),
             "a slow client missed an invalidation or got it out of order");
       }
       report.addFigure(
           "commits that each slow client heard, in order",
           (double)
-              slowClients.stream().mapToLong(ThrottledClient::getHeardCount).min().orElseThrow());
+              slowClients.stream()
+                  .mapToLong(ThrottledClient::getReceivedCount)
+                  .min()
+                  .orElseThrow());
     } finally {
       slowClients.forEach(ThrottledClient::close);
     }

@@ -59,7 +59,7 @@ final class ThrottledClient implements AutoCloseable, InvalidationListener {
    * Returns whether it has heard exactly what the change log holds, in order. Commits must have
    * ended.
    */
-  boolean hasHeardEveryCommit() throws InterruptedException {
+  boolean hasReceivedEveryCommit() throws InterruptedException {
     ChangeDigest logged = new ChangeDigest();
     getClient().beginLatest().close();
     getClient().changesSince(firstTid).forEach(logged::add);
@@ -69,7 +69,7 @@ final class ThrottledClient implements AutoCloseable, InvalidationListener {
     return gapCount == 0 && heard.getHash() == logged.getHash();
   }
 
-  long getHeardCount() {
+  long getReceivedCount() {
     return heard.getCount();
   }
 

@@ -115,7 +115,7 @@ final class ProxyNetwork implements AutoCloseable {
       notifyAll();
     }
 
-    void awaitPassage() throws InterruptedException {
+    void awaitOpen() throws InterruptedException {
       if (delayCount.get() > 0) {
         Thread.sleep(ThreadLocalRandom.current().nextInt(MAX_DELAY_MILLIS));
       }
@@ -139,7 +139,7 @@ final class ProxyNetwork implements AutoCloseable {
 
     void connect(InetSocketAddress target) {
       try {
-        getGate(direction).awaitPassage();
+        getGate(direction).awaitOpen();
         outgoing.connect(target);
         outgoing.setTcpNoDelay(true);
         accepted.setTcpNoDelay(true);
@@ -158,10 +158,10 @@ final class ProxyNetwork implements AutoCloseable {
         InputStream input = source.getInputStream();
         OutputStream output = destination.getOutputStream();
         for (int count = input.read(buffer); count >= 0; count = input.read(buffer)) {
-          gate.awaitPassage();
+          gate.awaitOpen();
           output.write(buffer, 0, count);
         }
-        gate.awaitPassage();
+        gate.awaitOpen();
       } catch (IOException | InterruptedException _) {
         // Either end may reset the connection at any time.
       } finally {

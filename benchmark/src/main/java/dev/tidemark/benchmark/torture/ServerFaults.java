@@ -51,19 +51,19 @@ public final class ServerFaults {
     killAndRestart(cluster.getServerIndexes(), choices);
   }
 
-  private void killAndRestart(List<Integer> victims, Choices choices)
+  private void killAndRestart(List<Integer> targets, Choices choices)
       throws IOException, InterruptedException {
-    kill(victims, choices);
+    kill(targets, choices);
     choices.sleepMillis(0, 4000);
     restoreCluster(choices);
   }
 
   private void killDuringStart(Choices choices) throws IOException, InterruptedException {
-    List<Integer> victims = cluster.pickServers(choices);
-    kill(victims, choices);
-    victims.forEach(servers::startServer);
+    List<Integer> targets = cluster.pickServers(choices);
+    kill(targets, choices);
+    targets.forEach(servers::startServer);
     choices.sleepMillis(300, 2500);
-    killAndRestart(victims, choices);
+    killAndRestart(targets, choices);
   }
 
   private void stopOne(Choices choices) throws InterruptedException {
@@ -75,25 +75,25 @@ public final class ServerFaults {
   }
 
   private void pauseSome(Choices choices) throws InterruptedException {
-    List<Integer> victims = cluster.pickServers(choices);
-    choices.log().accept("SIGSTOP to servers " + victims);
-    victims.forEach(servers::pauseServer);
+    List<Integer> targets = cluster.pickServers(choices);
+    choices.log().accept("SIGSTOP to servers " + targets);
+    targets.forEach(servers::pauseServer);
     choices.sleepMillis(100, 6000);
-    victims.forEach(servers::resumeServer);
+    targets.forEach(servers::resumeServer);
     cluster.requireAllRunning();
     restoreCluster(choices);
   }
 
   private void loseDisks(Choices choices, boolean killAll)
       throws IOException, InterruptedException {
-    List<Integer> victims =
+    List<Integer> targets =
         choices
             .shuffle(cluster.getServerIndexes())
             .subList(0, choices.random().nextInt(getMinoritySize()) + 1);
-    victims.forEach(cluster::saveDisk);
+    targets.forEach(cluster::saveDisk);
     choices.sleepMillis(200, 4000);
-    kill(killAll ? cluster.getServerIndexes() : victims, choices);
-    victims.forEach(target -> damageDisk(target, choices));
+    kill(killAll ? cluster.getServerIndexes() : targets, choices);
+    targets.forEach(target -> damageDisk(target, choices));
     restoreCluster(choices);
   }
 
@@ -107,16 +107,16 @@ public final class ServerFaults {
     int quorumSize = getMinoritySize() + 1;
     List<Integer> lagging = order.subList(quorumSize, order.size());
     List<Integer> quorum = choices.shuffle(order.subList(0, quorumSize));
-    List<Integer> victims = quorum.subList(0, getMinoritySize());
-    victims.forEach(cluster::saveDisk);
+    List<Integer> targets = quorum.subList(0, getMinoritySize());
+    targets.forEach(cluster::saveDisk);
     choices.log().accept("cutting off servers " + lagging);
     try (var _ = cluster.getNetwork().block(ProxiedCluster.listBothDirections(quorum, lagging))) {
       choices.sleepMillis(1500, 4000);
       kill(quorum, choices);
       cluster.getNetwork().resetConnections(ProxiedCluster.listBothDirections(quorum, lagging));
     }
-    victims.forEach(target -> damageDisk(target, choices));
-    victims.forEach(servers::startServer);
+    targets.forEach(target -> damageDisk(target, choices));
+    targets.forEach(servers::startServer);
     choices.sleepMillis(4000, 8000);
     restoreCluster(choices);
   }
@@ -132,14 +132,14 @@ public final class ServerFaults {
   }
 
   /** Kills the servers; one time in three their machines also lose their memory. */
-  private void kill(List<Integer> victims, Choices choices) throws IOException {
+  private void kill(List<Integer> targets, Choices choices) throws IOException {
     cluster.requireAllRunning();
     boolean reboot = choices.random().nextInt(3) == 0;
-    choices.log().accept("SIGKILL to servers " + victims + (reboot ? ", with a reboot" : ""));
-    victims.forEach(target -> servers.getProcess(target).ifPresent(ProcessHandle::destroyForcibly));
-    victims.forEach(servers::killServer);
+    choices.log().accept("SIGKILL to servers " + targets + (reboot ? ", with a reboot" : ""));
+    targets.forEach(target -> servers.getProcess(target).ifPresent(ProcessHandle::destroyForcibly));
+    targets.forEach(servers::killServer);
     if (reboot) {
-      for (int target : victims) {
+      for (int target : targets) {
         cluster.deleteMarker(target);
       }
     }

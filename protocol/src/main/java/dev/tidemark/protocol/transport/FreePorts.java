@@ -1,19 +1,29 @@
 package dev.tidemark.protocol.transport;
 
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** Finds loopback ports for servers that must get the same port again after a restart. */
+/**
+ * Finds loopback ports for servers that must get the same port again after a restart. Thread-safe.
+ *
+ * <p>A TCP port looks free while its server is down. So each port is reserved by binding the UDP
+ * port of the same number, and other JVMs that use this class skip it.
+ */
 public final class FreePorts {
   // Below the kernel's ephemeral range, where an outgoing connection could take a port meanwhile.
   private static final int FIRST_PORT = 10_000;
   private static final int MIN_END_PORT = 12_000;
   private static final int MAX_END_PORT = 32_000;
   private static final int END_PORT = findEndPort();
+  private static final int MAX_RESERVATIONS = 128;
+  private static final Queue<DatagramSocket> reservations = new ArrayDeque<>();
 
   private static int nextPort = ThreadLocalRandom.current().nextInt(FIRST_PORT, END_PORT);
 
@@ -24,6 +34,10 @@ public final class FreePorts {
     for (int attempt = FIRST_PORT; attempt < END_PORT; attempt++) {
       nextPort = nextPort + 1 == END_PORT ? FIRST_PORT : nextPort + 1;
       try (ServerSocket socket = new ServerSocket(nextPort, 1, InetAddress.getLoopbackAddress())) {
+        reservations.add(new DatagramSocket(nextPort, InetAddress.getLoopbackAddress()));
+        if (reservations.size() > MAX_RESERVATIONS) {
+          reservations.remove().close();
+        }
         return socket.getLocalPort();
       } catch (IOException _) {
         // In use; try the next.

@@ -62,7 +62,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private boolean preambleReceived;
   private boolean reading = true;
   private boolean deliveredSinceReadComplete;
-  private boolean owesWritableEvent;
+  private boolean writableEventPending;
   private boolean resumeScheduled;
   private boolean stallCheckScheduled;
   private @Nullable String closeReason;
@@ -130,7 +130,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (writer.getBufferedBytes() >= MAX_BUFFERED_BYTES) {
       writeBufferedFrames();
     }
-    owesWritableEvent |= !isWritable();
+    writableEventPending |= !isWritable();
   }
 
   @Override
@@ -143,7 +143,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       writer.writeChunk();
       writeBufferedFrames();
     }
-    owesWritableEvent |= !isWritable();
+    writableEventPending |= !isWritable();
     channel.flush();
     scheduleResume();
   }
@@ -260,7 +260,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   /** Continues in a later task, so that a large message shares the loop with other connections. */
   private void scheduleResume() {
     if (!resumeScheduled
-        && (owesWritableEvent || writer.getChunkedBytes() > 0)
+        && (writableEventPending || writer.getChunkedBytes() > 0)
         && channel.isWritable()) {
       resumeScheduled = true;
       scheduler.execute(this::resumeWriting);
@@ -272,8 +272,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (writer.getChunkedBytes() > 0) {
       flush();
     }
-    if (owesWritableEvent && closeReason == null && handler != null && isWritable()) {
-      owesWritableEvent = false;
+    if (writableEventPending && closeReason == null && handler != null && isWritable()) {
+      writableEventPending = false;
       handler.onWritable();
     }
   }

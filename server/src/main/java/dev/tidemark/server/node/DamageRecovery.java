@@ -28,7 +28,7 @@ final class DamageRecovery {
     Path report = node.directory().getState().getDamageReportFile();
     if (Files.exists(report)) {
       if (hasPeerWithData(node)) {
-        moveStateAside(node, Files.readString(report));
+        quarantineState(node, Files.readString(report));
       } else {
         // The state may serve until the damage is met again, which is better than not starting.
         Files.delete(report);
@@ -43,7 +43,7 @@ final class DamageRecovery {
             "%s is damaged: %s. No other member with data answers, so nothing was changed. Start the other members first, or use 'tidemark restore'"
                 .formatted(node.directory().getState().path(), damage.getMessage()));
       }
-      moveStateAside(node, String.valueOf(damage.getMessage()));
+      quarantineState(node, String.valueOf(damage.getMessage()));
       return new Replica(node);
     }
   }
@@ -71,7 +71,7 @@ final class DamageRecovery {
         .anyMatch(peer -> peer.lastTid() > 0);
   }
 
-  private static void moveStateAside(NodeResources node, String damage) throws IOException {
+  private static void quarantineState(NodeResources node, String damage) throws IOException {
     Path state = node.directory().getState().path();
     DurableFiles.createDirectories(node.directory().getDamagedDirectory());
     Path target = node.directory().getDamagedDirectory().resolve(UUID.randomUUID().toString());

@@ -178,14 +178,14 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
       logHolds.releaseIdleHolds(canHoldLog() ? EXPORT_IDLE_TIMEOUT : Duration.ZERO);
       remoteLogHolds.renewHolds(getPosition().index(), replica.getCore().isCurrent());
       if (replica.getCore().isServing() && cleanupQueued.compareAndSet(false, true)) {
-        installer.execute(this::deleteLeftovers);
+        installer.execute(this::deleteStaleDirectories);
       }
     } catch (RuntimeException failure) {
       LOGGER.warn("The files of store copies cannot be released", failure);
     }
   }
 
-  private void deleteLeftovers() {
+  private void deleteStaleDirectories() {
     cleanupQueued.set(false);
     try {
       if (replica.getCore().isServing()) {

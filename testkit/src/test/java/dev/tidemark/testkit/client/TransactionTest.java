@@ -349,12 +349,12 @@ class TransactionTest {
   void everyClientHearsOfEveryCommitInOrder() {
     try (TidemarkClient third = server.createClientBuilder().connect()) {
       List<TidemarkClient> clients = List.of(first, second, third);
-      List<List<Long>> heardTids = clients.stream().map(TransactionTest::recordCommits).toList();
+      List<List<Long>> receivedTids = clients.stream().map(TransactionTest::recordCommits).toList();
       List<Long> savedTids = clients.stream().map(client -> storeText(client, x, "next")).toList();
 
       await()
           .untilAsserted(
-              () -> assertThat(heardTids).containsExactly(savedTids, savedTids, savedTids));
+              () -> assertThat(receivedTids).containsExactly(savedTids, savedTids, savedTids));
     }
   }
 

@@ -4,7 +4,7 @@ import dev.tidemark.protocol.io.DurableFiles;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
-import dev.tidemark.replication.microraft.store.StateFile.Standing;
+import dev.tidemark.replication.microraft.store.StateFile.DiskStatus;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
@@ -80,15 +80,15 @@ public final class DurableLog implements AutoCloseable {
     boolean isNew = files.getList().segments().isEmpty() && stateFile.getSegmentSequence() == 0;
     Scan scan = scanSegments(checkpoint);
     boolean isEmpty = tail.getLastIndex() == 0;
-    Standing standing = isEmpty ? Standing.JOINING : stateFile.getStanding();
+    DiskStatus diskStatus = isEmpty ? DiskStatus.JOINING : stateFile.getDiskStatus();
     if (isNew && settings.bootstrap()) {
       tail.resetTo(createFoundingPoint(checkpoint, settings.initialMembers()));
-      standing = Standing.MEMBER;
+      diskStatus = DiskStatus.MEMBER;
     }
     boolean isSoleVoter =
         isSoleVoter(isEmpty ? settings.initialMembers() : tail.getLatestMembers());
     if (isSoleVoter && !(isNew && settings.bootstrap())) {
-      checkSoleVoterLog(scan, checkpoint, standing);
+      checkSoleVoterLog(scan, checkpoint, diskStatus);
     }
     if (!scan.intact() && !isNew) {
       LOG.warn(
@@ -101,15 +101,18 @@ public final class DurableLog implements AutoCloseable {
             && marker.provesDisk(
                 stateFile.getIncarnation(), stateFile.getWriteCounter(), scan.writeCounter());
     verifiedAtStart =
-        proven || standing == Standing.TRUSTED || (isSoleVoter && standing == Standing.MEMBER);
+        proven
+            || diskStatus == DiskStatus.TRUSTED
+            || (isSoleVoter && diskStatus == DiskStatus.MEMBER);
     if (!proven) {
       if (marker.deleteMarker() && !isEmpty) {
         LOG.warn(
             "The log in {} lacks writes that this machine made: it was rolled back or damaged",
             settings.directory());
       }
-      stateFile.saveStanding(
-          standing == Standing.JOINING ? standing : Standing.MEMBER, new SecureRandom().nextLong());
+      stateFile.saveDiskStatus(
+          diskStatus == DiskStatus.JOINING ? diskStatus : DiskStatus.MEMBER,
+          new SecureRandom().nextLong());
     }
     openForAppends(isEmpty);
     if (verifiedAtStart) {
@@ -117,13 +120,13 @@ public final class DurableLog implements AutoCloseable {
     }
   }
 
-  private void checkSoleVoterLog(Scan scan, LogPosition checkpoint, Standing standing)
+  private void checkSoleVoterLog(Scan scan, LogPosition checkpoint, DiskStatus diskStatus)
       throws IOException {
     long lastIndex = tail.getLastIndex();
-    if (standing == Standing.JOINING && !isSoleVoter(settings.initialMembers())) {
+    if (diskStatus == DiskStatus.JOINING && !isSoleVoter(settings.initialMembers())) {
       return; // It is replaying the membership of the time before the cluster grew.
     }
-    if (!scan.intact() || standing == Standing.JOINING || lastIndex < checkpoint.index()) {
+    if (!scan.intact() || diskStatus == DiskStatus.JOINING || lastIndex < checkpoint.index()) {
       throw new IOException(
           ("The log in %s is missing or damaged after index %d (the checkpoint is at index %d),"
                   + " and there is no other voter to repair it. Restore a backup, or force"
@@ -193,17 +196,17 @@ public final class DurableLog implements AutoCloseable {
     appendEntry(Entry.createMembers(tail.getLastIndex() + 1, term, members));
     commitThrough(tail.getLastIndex());
     awaitDurable();
-    stateFile.saveStanding(Standing.TRUSTED, stateFile.getIncarnation());
+    stateFile.saveDiskStatus(DiskStatus.TRUSTED, stateFile.getIncarnation());
   }
 
   /** Lets the next start count as verified without proof. */
   public void trustDisk() throws IOException {
-    if (stateFile.getStanding() == Standing.JOINING) {
+    if (stateFile.getDiskStatus() == DiskStatus.JOINING) {
       throw new IOException(
           "The log in " + settings.directory() + " is empty or has never caught up");
     }
     marker.deleteMarker();
-    stateFile.saveStanding(Standing.TRUSTED, stateFile.getIncarnation());
+    stateFile.saveDiskStatus(DiskStatus.TRUSTED, stateFile.getIncarnation());
   }
 
   public boolean isVerifiedAtStart() {
@@ -212,8 +215,8 @@ public final class DurableLog implements AutoCloseable {
 
   /** Records that the disk holds all that this server has ever acknowledged. */
   public void markVerified() throws IOException {
-    if (stateFile.getStanding() != Standing.MEMBER) {
-      stateFile.saveStanding(Standing.MEMBER, stateFile.getIncarnation());
+    if (stateFile.getDiskStatus() != DiskStatus.MEMBER) {
+      stateFile.saveDiskStatus(DiskStatus.MEMBER, stateFile.getIncarnation());
     }
     marker.activate(stateFile.getIncarnation());
   }

@@ -19,7 +19,7 @@ public final class StateFile implements AutoCloseable {
   private static final int MAGIC = 0x544d4c56; // "TMLV"
 
   /** What is known about the disk apart from the marker. The order is part of the format. */
-  public enum Standing {
+  public enum DiskStatus {
     /** The log was empty at some start and has not been verified since. */
     JOINING,
     MEMBER,
@@ -27,7 +27,7 @@ public final class StateFile implements AutoCloseable {
     TRUSTED
   }
 
-  private static final List<Standing> STANDINGS = List.of(Standing.values());
+  private static final List<DiskStatus> DISK_STATUSES = List.of(DiskStatus.values());
 
   private final FileChannel file;
   private final LogSettings settings;
@@ -38,7 +38,7 @@ public final class StateFile implements AutoCloseable {
   private long segmentSequence;
   private int term;
   private int votedFor = NO_VOTE;
-  private Standing standing = Standing.JOINING;
+  private DiskStatus diskStatus = DiskStatus.JOINING;
 
   StateFile(LogSettings settings, DiskMarker marker) throws IOException {
     this.settings = settings;
@@ -81,7 +81,7 @@ public final class StateFile implements AutoCloseable {
       segmentSequence = body.readLong();
       term = body.readInt();
       votedFor = body.readInt();
-      standing = STANDINGS.get(body.readByte());
+      diskStatus = DISK_STATUSES.get(body.readByte());
     }
   }
 
@@ -93,8 +93,8 @@ public final class StateFile implements AutoCloseable {
     return votedFor;
   }
 
-  public synchronized Standing getStanding() {
-    return standing;
+  public synchronized DiskStatus getDiskStatus() {
+    return diskStatus;
   }
 
   synchronized long getWriteCounter() {
@@ -117,8 +117,9 @@ public final class StateFile implements AutoCloseable {
     writeBlock();
   }
 
-  synchronized void saveStanding(Standing newStanding, long newIncarnation) throws IOException {
-    standing = newStanding;
+  synchronized void saveDiskStatus(DiskStatus newDiskStatus, long newIncarnation)
+      throws IOException {
+    diskStatus = newDiskStatus;
     incarnation = newIncarnation;
     writeBlock();
   }
@@ -144,7 +145,7 @@ public final class StateFile implements AutoCloseable {
                 .writeLong(segmentSequence)
                 .writeInt(term)
                 .writeInt(votedFor)
-                .writeByte(STANDINGS.indexOf(standing)));
+                .writeByte(DISK_STATUSES.indexOf(diskStatus)));
     marker.recordStateWrite(writeCounter);
   }
 
