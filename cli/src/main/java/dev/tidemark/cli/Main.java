@@ -19,37 +19,40 @@ import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.node.InitCommand;
 import dev.tidemark.server.node.ServerCommand;
 import dev.tidemark.testkit.simulation.SimulateCommand;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
 
 /** The {@code tidemark} executable. It mounts the commands that the modules define. */
 @Command(
     name = "tidemark",
-    description = "A networked object database with large, verified client caches.",
-    subcommands = {
-      DemoCommand.class,
-      ClusterCommand.class,
-      InitCommand.class,
-      ServerCommand.class,
-      CertificateCommand.class,
-      StatusCommand.class,
-      MemberCommand.class,
-      InspectCommand.class,
-      VerifyCommand.class,
-      BackupCommand.class,
-      RestoreCommand.class,
-      ExportCommand.class,
-      ImportCommand.class,
-      AgentCommand.class,
-      BenchCommand.class,
-      SimulateCommand.class,
-      TortureCommand.class,
-      ClasspathCommand.class,
-      VersionCommand.class,
-    })
+    description = "A networked object database with large, verified client caches.")
 public final class Main {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          DemoCommand.class,
+          ClusterCommand.class,
+          InitCommand.class,
+          ServerCommand.class,
+          CertificateCommand.class,
+          StatusCommand.class,
+          MemberCommand.class,
+          InspectCommand.class,
+          VerifyCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
+          ExportCommand.class,
+          ImportCommand.class,
+          AgentCommand.class,
+          BenchCommand.class,
+          SimulateCommand.class,
+          TortureCommand.class,
+          ClasspathCommand.class,
+          VersionCommand.class);
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -59,11 +62,26 @@ public final class Main {
 
   public static void main(String[] arguments) {
     Commands.configureLogging();
-    System.exit(createCommandLine().execute(arguments));
+    System.exit(createCommandLine(arguments).execute(arguments));
   }
 
-  static CommandLine createCommandLine() {
-    return Commands.createCommandLine(new Main())
+  /**
+   * Mounts only the subcommand that {@code arguments} start with, or else all. Mounting all would
+   * add half a second to a server's restart.
+   */
+  static CommandLine createCommandLine(String... arguments) {
+    List<Class<?>> selected =
+        SUBCOMMANDS.stream()
+            .filter(
+                type ->
+                    arguments.length > 0
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+            .toList();
+    CommandSpec root = CommandSpec.forAnnotatedObject(new Main());
+    for (Class<?> type : selected.isEmpty() ? SUBCOMMANDS : selected) {
+      root.addSubcommand(null, new CommandLine(type));
+    }
+    return Commands.createCommandLine(root)
         .setExecutionExceptionHandler(
             (failure, commandLine, _) ->
                 Commands.reportFailure(translateFailure(failure), commandLine.getErr()));

@@ -16,11 +16,12 @@ record CommandResult(int exitCode, String output, String errors) {
   static CommandResult runCommand(Object... arguments) {
     StringWriter output = new StringWriter();
     StringWriter errors = new StringWriter();
+    String[] words = Stream.of(arguments).map(Object::toString).toArray(String[]::new);
     int exitCode =
-        Main.createCommandLine()
+        Main.createCommandLine(words)
             .setOut(new PrintWriter(output, true))
             .setErr(new PrintWriter(errors, true))
-            .execute(Stream.of(arguments).map(Object::toString).toArray(String[]::new));
+            .execute(words);
     return new CommandResult(exitCode, output.toString(), errors.toString());
   }
 
