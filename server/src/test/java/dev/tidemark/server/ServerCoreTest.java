@@ -31,6 +31,7 @@ import dev.tidemark.protocol.Message.Voted;
 import dev.tidemark.protocol.Write;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -309,6 +310,19 @@ class ServerCoreTest {
     assertRefused(second.call(second.createCommit(write(9, 0))), ErrorCode.OVERLOADED);
     server.setCommitting(true);
     assertThat(second.call(second.createCommit(write(9, 0)))).isInstanceOf(Saved.class);
+  }
+
+  @Test
+  void commitAboveTheQueueLimitLeavesRoomForSmallOnesOnly() {
+    byte[] envelope = Envelope.encode(new byte[44 << 20], new long[0]);
+    Write[] writes = new Write[3];
+    Arrays.setAll(writes, index -> new Write(index + 1, Write.CREATE, envelope));
+    second.call(new Reserve(7, new long[] {1}));
+    long waiting = first.submit(first.createCommit(writes));
+
+    assertRefused(second.call(second.createCommit(writes)), ErrorCode.OVERLOADED);
+    assertThat(second.call(second.createCommit(write(9, 0)))).isInstanceOf(Saved.class);
+    assertThat(first.getReply(waiting)).isNull();
   }
 
   @Test

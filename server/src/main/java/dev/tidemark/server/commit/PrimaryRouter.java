@@ -45,6 +45,10 @@ public final class PrimaryRouter {
   private final Scheduler scheduler;
   private final Runnable onPrimaryReady;
   private final AtomicLong pendingBytes = new AtomicLong();
+
+  /** A vote above the limit is counted apart, or it would stop all others while it is logged. */
+  private final AtomicLong oversizedBytes = new AtomicLong();
+
   private final Queue<Waiting> waiting = new ArrayDeque<>();
   private volatile @Nullable PrimaryEndpoint endpoint;
   private long term = -1;
@@ -123,8 +127,9 @@ public final class PrimaryRouter {
     // The queue may be waiting for a reservation, so the vote that ends one has room of its own.
     boolean reserved = request instanceof Vote vote && vote.reservationId() != 0;
     long cost = getCost(request);
-    if (pendingBytes.getAndAdd(cost) > (reserved ? 2 : 1) * MAX_PENDING_BYTES && refusable) {
-      pendingBytes.addAndGet(-cost);
+    AtomicLong heldBytes = cost > MAX_PENDING_BYTES ? oversizedBytes : pendingBytes;
+    if (heldBytes.getAndAdd(cost) > (reserved ? 2 : 1) * MAX_PENDING_BYTES && refusable) {
+      heldBytes.addAndGet(-cost);
       context.counters().overloadRefusals.increment();
       reply.accept(
           new Refused(
@@ -133,7 +138,7 @@ public final class PrimaryRouter {
     }
     Consumer<PrimaryReply> release =
         answer -> {
-          pendingBytes.addAndGet(-cost);
+          heldBytes.addAndGet(-cost);
           reply.accept(answer);
         };
     scheduler.execute(() -> delivery.accept(request, release));
