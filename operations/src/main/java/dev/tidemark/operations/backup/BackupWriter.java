@@ -29,6 +29,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class BackupWriter {
   private static final int CONCURRENT_COMMITS = 64;
+  private static final int MAX_PREFETCHED_BYTES = 4 << 20;
+  private static final int OBJECT_OVERHEAD_BYTES = 64;
 
   /** A following backup extends its last increment up to this size, to keep the files few. */
   private static final long MIN_INCREMENT_BYTES = 4L << 20;
@@ -187,10 +190,23 @@ final class BackupWriter {
       Parallel.map(
               changes.takeWhile(change -> change.tid() <= lastTid),
               CONCURRENT_COMMITS,
-              change -> readCommit(change, snapshotTid.applyAsLong(change)))
+              change -> prefetchCommit(change, snapshotTid.applyAsLong(change)))
+          .map(Supplier::get)
           .filter(commit -> !commit.objects().isEmpty())
           .forEach(output);
     }
+  }
+
+  /** A commit's size is known only once it is read, so a large one is dropped and read in turn. */
+  private Supplier<ArchivedCommit> prefetchCommit(Change change, long snapshotTid) {
+    ArchivedCommit commit = readCommit(change, snapshotTid);
+    long sizeBytes =
+        commit.objects().stream()
+            .mapToLong(
+                object ->
+                    OBJECT_OVERHEAD_BYTES + (object.data() == null ? 0L : object.data().length))
+            .sum();
+    return sizeBytes <= MAX_PREFETCHED_BYTES ? () -> commit : () -> readCommit(change, snapshotTid);
   }
 
   private ArchivedCommit readCommit(Change change, long snapshotTid) {
