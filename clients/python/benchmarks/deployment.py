@@ -13,7 +13,8 @@ _PORT_COUNT = 300
 
 def _reserve_ports() -> socket.socket:
     """Return a socket on the last of 300 free loopback ports; it keeps other deployments out."""
-    for first_port in range(10_000, 16_000, _PORT_COUNT):
+    # The Java tests, which may run at the same time, take ports from 13000.
+    for first_port in range(8_200, 13_000, _PORT_COUNT):
         reservation = socket.socket()
         try:
             reservation.bind(("127.0.0.1", first_port + _PORT_COUNT - 1))
@@ -23,7 +24,7 @@ def _reserve_ports() -> socket.socket:
             return reservation
         except OSError:
             reservation.close()
-    raise OSError("No range of free ports between 10000 and 16000")
+    raise OSError("No range of free ports between 8200 and 13000")
 
 
 class Deployment:

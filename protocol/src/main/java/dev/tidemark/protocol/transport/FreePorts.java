@@ -18,8 +18,8 @@ import java.util.concurrent.ThreadLocalRandom;
  */
 public final class FreePorts {
   // Below the kernel's ephemeral range, where an outgoing connection could take a port meanwhile.
-  private static final int FIRST_PORT = 10_000;
-  private static final int MIN_END_PORT = 12_000;
+  private static final int FIRST_PORT = 13_000;
+  private static final int MIN_END_PORT = 15_000;
   private static final int MAX_END_PORT = 32_000;
   private static final int END_PORT = findEndPort();
   private static final int MAX_RESERVATIONS = 128;
