@@ -34,6 +34,7 @@ import org.roaringbitmap.longlong.Roaring64Bitmap;
  */
 final class Exporter {
   private static final int LOAD_BATCH_OIDS = 256;
+  private static final int LOAD_BATCH_BYTES = 16 << 20;
 
   private final Cluster cluster;
   private final Archive archive;
@@ -140,13 +141,22 @@ final class Exporter {
 
   private void loadObjects(long tid, long[] oids, Consumer<ArchivedObject> output) {
     try (ReadTransaction scan = cluster.beginScan(tid)) {
-      for (int start = 0; start < oids.length; start += LOAD_BATCH_OIDS) {
-        long[] batch =
-            Arrays.copyOfRange(oids, start, Math.min(start + LOAD_BATCH_OIDS, oids.length));
-        scan.loadVersions(batch).stream()
-            .filter(ObjectVersion::exists)
-            .map(ArchivedObject::from)
-            .forEach(output);
+      int batchOids = 1;
+      for (int start = 0; start < oids.length; ) {
+        long[] batch = Arrays.copyOfRange(oids, start, Math.min(start + batchOids, oids.length));
+        start += batch.length;
+        long maxObjectBytes = 1;
+        for (ObjectVersion version : scan.loadVersions(batch)) {
+          if (version.exists()) {
+            ArchivedObject object = ArchivedObject.from(version);
+            maxObjectBytes = Math.max(maxObjectBytes, object.getSizeBytes());
+            output.accept(object);
+          }
+        }
+        // Sizes are known only after a load, so each batch predicts the next.
+        batchOids =
+            Math.clamp(
+                LOAD_BATCH_BYTES / maxObjectBytes, 1, Math.min(2 * batchOids, LOAD_BATCH_OIDS));
       }
     }
   }

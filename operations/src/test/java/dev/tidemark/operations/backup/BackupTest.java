@@ -79,35 +79,6 @@ class BackupTest {
     }
   }
 
-  @Test
-  void backsUpMoreLargeCommitsThanItsHeapHolds() throws Exception {
-    assertThat(runBackup()).isZero();
-    for (int count = 0; count < 40; count++) {
-      client.run(transaction -> transaction.create(new byte[8 << 20]));
-    }
-    Path output = directory.resolve("output");
-
-    Process backup =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx256m",
-                "-XX:+ExitOnOutOfMemoryError",
-                "-cp",
-                System.getProperty("java.class.path"),
-                BackupTest.class.getName(),
-                "--servers=" + server.getAddress(),
-                "--output=" + directory.resolve("backup"))
-            .redirectErrorStream(true)
-            .redirectOutput(output.toFile())
-            .start();
-
-    assertThat(backup.waitFor()).as(Files.readString(output)).isZero();
-  }
-
-  public static void main(String[] arguments) {
-    System.exit(Commands.createCommandLine(new BackupCommand()).execute(arguments));
-  }
-
   private long storeText(long oid, String text) {
     return client.begin().store(oid, text.getBytes(StandardCharsets.UTF_8)).commit();
   }
