@@ -104,6 +104,9 @@ class OutageTest {
                 storeText(writer, oid, "new");
                 assertThatThrownBy(() -> writer.changesSince(cacheTid).toList())
                     .isInstanceOf(SnapshotTooOldException.class);
+                // A summary can outlive the exact changes, and would keep the cache valid.
+                assertThat(server.getServer().getReplica().getChangeLog().getSummaryFloorTid())
+                    .isGreaterThan(cacheTid);
               });
 
       try (TidemarkClient reader =
