@@ -177,7 +177,9 @@ final class ClientSession extends Session {
     List<String> addresses =
         context.environment().log().getMembers().stream().map(Member::clientAddress).toList();
     connection.send(0, new Welcome(verdict, position, addresses));
-    cursor = new InvalidationCursor(connection, context, position.tid(), this::flushStream);
+    cursor =
+        new InvalidationCursor(
+            connection, context, group.catchUpPacer, position.tid(), this::flushStream);
     return cursor;
   }
 

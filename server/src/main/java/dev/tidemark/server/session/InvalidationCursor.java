@@ -23,7 +23,8 @@ final class InvalidationCursor {
 
   private final Connection connection;
   private final SessionContext context;
-  private final Runnable onDiskRead;
+  private final CatchUpPacer pacer;
+  private final Runnable onProgress;
   private final Queue<Message> readFromDisk = new ArrayDeque<>();
   private final PriorityQueue<Deferred> deferred =
       new PriorityQueue<>(
@@ -34,13 +35,19 @@ final class InvalidationCursor {
   private boolean summariesAllowed = true;
   private boolean expired;
   private boolean socketFull;
+  private boolean awaitingTurn;
 
   InvalidationCursor(
-      Connection connection, SessionContext context, long startTid, Runnable onDiskRead) {
+      Connection connection,
+      SessionContext context,
+      CatchUpPacer pacer,
+      long startTid,
+      Runnable onProgress) {
     this.connection = connection;
     this.context = context;
+    this.pacer = pacer;
     this.sentTid = startTid;
-    this.onDiskRead = onDiskRead;
+    this.onProgress = onProgress;
   }
 
   /** Any thread may call it. */
@@ -52,9 +59,12 @@ final class InvalidationCursor {
     return deferred.size();
   }
 
-  /** Returns whether the cursor waits for the socket or the disk, rather than for a commit. */
+  /**
+   * Returns whether the cursor waits for the socket, the disk or its turn, rather than for a
+   * commit.
+   */
   boolean isBlocked() {
-    return socketFull || readingDisk;
+    return socketFull || readingDisk || awaitingTurn;
   }
 
   /** Returns whether the change log no longer holds the cursor's next record. */
@@ -67,11 +77,17 @@ final class InvalidationCursor {
     deferred.add(new Deferred(requiredTid, deferredCount++, requestId, message));
   }
 
-  /** Sends as much as the socket accepts. The caller flushes. */
+  /** Sends one batch from memory, and leaves any more to the pacer. The caller flushes. */
   void advance() {
-    do {
-      socketFull = !connection.isOrderedWritable();
-    } while (!socketFull && sendNextBatch());
+    long lastTid = context.tail().getLastTid();
+    socketFull = !connection.isOrderedWritable();
+    if (!socketFull && !awaitingTurn && readFromDisk.isEmpty()) {
+      sendNextBatch();
+    }
+    if (!isBlocked() && !expired && (sentTid < lastTid || !readFromDisk.isEmpty())) {
+      awaitingTurn = true;
+      pacer.addTurn(this::takeTurn);
+    }
     // A pong must not split a summary, nor precede one that is being read.
     while (!deferred.isEmpty()
         && deferred.element().requiredTid() <= sentTid
@@ -82,17 +98,25 @@ final class InvalidationCursor {
     }
   }
 
-  private boolean sendNextBatch() {
+  private void takeTurn() {
+    awaitingTurn = false;
+    if (connection.isOrderedWritable()) {
+      sendNextBatch();
+    }
+    onProgress.run();
+  }
+
+  private void sendNextBatch() {
     Message next = readFromDisk.poll();
     if (next == null) {
       if (readingDisk || expired || sentTid >= context.tail().getLastTid()) {
-        return false;
+        return;
       }
       next = context.tail().read(sentTid, BATCH_BYTES);
     }
     if (next == null) {
       readDisk();
-      return false;
+      return;
     }
     connection.send(0, next);
     if (next instanceof Invalidations batch) {
@@ -100,7 +124,6 @@ final class InvalidationCursor {
     } else if (next instanceof ChangeSummary summary && summary.last()) {
       sentTid = summary.lastTid();
     }
-    return true;
   }
 
   private void readDisk() {
@@ -120,6 +143,6 @@ final class InvalidationCursor {
     readingDisk = false;
     expired = messages.isEmpty();
     readFromDisk.addAll(messages);
-    onDiskRead.run();
+    onProgress.run();
   }
 }

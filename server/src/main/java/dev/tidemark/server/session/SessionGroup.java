@@ -25,6 +25,7 @@ public final class SessionGroup {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long HELLO_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  final CatchUpPacer catchUpPacer;
   private final Scheduler scheduler;
   private final SessionContext context;
   private final Set<Handler> handlers = new LinkedHashSet<>();
@@ -45,6 +46,7 @@ public final class SessionGroup {
   public SessionGroup(Scheduler scheduler, SessionContext context) {
     this.scheduler = scheduler;
     this.context = context;
+    this.catchUpPacer = new CatchUpPacer(scheduler);
     this.lastFanOutNanos = scheduler.getNanos();
     scheduler.schedule(TICK_NANOS, this::tick);
   }

@@ -1,0 +1,59 @@
+package dev.tidemark.server;
+
+import static dev.tidemark.server.ScriptedServer.write;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.protocol.Message.AllocateOids;
+import dev.tidemark.protocol.Message.Load;
+import dev.tidemark.protocol.Message.Loaded;
+import dev.tidemark.protocol.Message.Ping;
+import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.Write;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a client that is behind may cost the others. */
+class CatchUpTest {
+  private final ScriptedServer server = new ScriptedServer();
+  private final ScriptedServer.Client writer = server.connect();
+  private final ScriptedServer.Client lagging = server.connect();
+
+  @BeforeEach
+  void allocateOids() {
+    writer.call(new AllocateOids(10, 0));
+  }
+
+  @Test
+  void otherTasksRunBetweenTheBatchesOfACatchUp() {
+    lagging.setWritable(false);
+    long startTid = lagging.watermark;
+    long tid = Write.CREATE;
+    for (int count = 0; count < 40_000; count++) {
+      tid = writer.commit(write(1, tid));
+    }
+    server.scheduler.runFor(Duration.ofMillis(100));
+    long[] observedTid = new long[1];
+    server.scheduler.execute(() -> observedTid[0] = lagging.watermark);
+
+    lagging.setWritable(true);
+
+    assertThat(observedTid[0]).isStrictlyBetween(startTid, tid);
+    assertThat(lagging.watermark).isEqualTo(tid);
+  }
+
+  @Test
+  void clientWithoutALeasePinsOnlyWhatItsPingCanMakeReadable() {
+    long oldTid = writer.commit(write(1, Write.CREATE));
+    writer.commit(write(1, oldTid));
+    for (int seconds = 0; seconds < 4500; seconds += 10) {
+      writer.submit(new Ping(seconds, writer.watermark, writer.watermark, false));
+      lagging.submit(new Ping(seconds, oldTid, Long.MAX_VALUE, false));
+      server.scheduler.runFor(Duration.ofSeconds(10));
+    }
+
+    assertThat(lagging.call(new Load(oldTid, new long[] {1}))).isInstanceOf(Refused.class);
+    assertThat(lagging.call(new Load(lagging.watermark, new long[] {1})))
+        .isInstanceOf(Loaded.class);
+  }
+}
