@@ -47,7 +47,12 @@ public final class Fleet implements FaultableClients, AutoCloseable {
     this.cacheBytes = cacheBytes;
     clients = new AtomicReferenceArray<>(size);
     try {
-      ParallelTasks.runAll(CONCURRENCY, size, (_, slot) -> connectClient(slot));
+      if (size == 1) {
+        // Opening a large cache on a virtual thread would take a carrier from running transactions.
+        connectClient(0);
+      } else {
+        ParallelTasks.runAll(CONCURRENCY, size, (_, slot) -> connectClient(slot));
+      }
     } catch (RuntimeException e) {
       close();
       throw e;

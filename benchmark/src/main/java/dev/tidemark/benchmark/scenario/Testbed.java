@@ -113,6 +113,13 @@ record Testbed(
     return load.stop();
   }
 
+  int countConnectedClients() {
+    return cluster.getServerIndexes().stream()
+        .flatMap(index -> cluster.findStatus(index).stream())
+        .mapToInt(status -> status.clientCount())
+        .sum();
+  }
+
   /** Returns the CPU time that the running servers have used since their start. */
   double getServerCpuSeconds() {
     return cluster.getServerIndexes().stream()

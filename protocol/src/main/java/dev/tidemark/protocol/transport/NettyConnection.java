@@ -253,7 +253,20 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   /** Until the channel is active, its pipeline may still lack the TLS handler. */
   private void writeBufferedFrames() {
     if (writer.getBufferedBytes() > 0 && channel.isActive()) {
-      channel.write(writer.takeBuffer(), channel.voidPromise());
+      channel.write(trimIfQueued(writer.takeBuffer()), channel.voidPromise());
+    }
+  }
+
+  /** The water marks count bytes, not capacity, so a queue of mostly empty buffers would evade them. */
+  private ByteBuf trimIfQueued(ByteBuf frames) {
+    boolean queued = channel.bytesBeforeUnwritable() < channel.config().getWriteBufferHighWaterMark();
+    if (!queued || frames.readableBytes() >= frames.capacity() / 2) {
+      return frames;
+    }
+    try {
+      return channel.alloc().ioBuffer(frames.readableBytes()).writeBytes(frames);
+    } finally {
+      frames.release();
     }
   }
 
