@@ -144,7 +144,8 @@ public final class AbsenceCommand extends ScenarioCommand {
   }
 
   private void measureMassReturn(
-      Testbed testbed, LargeCaches caches, Fleet residents, ScenarioReport.Builder report) throws InterruptedException {
+      Testbed testbed, LargeCaches caches, Fleet residents, ScenarioReport.Builder report)
+      throws InterruptedException {
     testbed.log().accept(clientCount + " clients return");
     Testbed.RunningLoad earlyLoad = testbed.startLoad(residents, testbed.workload(), scale);
     long startNanos = System.nanoTime();
@@ -156,15 +157,20 @@ public final class AbsenceCommand extends ScenarioCommand {
                     Testbed.startTask(() -> connectReturning(testbed, caches, "returning", index)))
             .toList();
     // Opening the caches takes every core of this machine, which says nothing about the servers.
-    while (testbed.countConnectedClients() < RESIDENT_CLIENTS + clientCount && !returns.stream().allMatch(Future::isDone)) {
+    while (testbed.countConnectedClients() < RESIDENT_CLIENTS + clientCount
+        && !returns.stream().allMatch(Future::isDone)) {
       Thread.sleep(100);
     }
-    report.addFigure("mass return: until all have opened their caches, s", Testbed.getSecondsSince(startNanos));
+    report.addFigure(
+        "mass return: until all have opened their caches, s", Testbed.getSecondsSince(startNanos));
     Testbed.RunningLoad load = testbed.startLoad(residents, testbed.workload(), scale);
-    report.addFigure("mass return: others' edit p99 until then, ms", Testbed.getP99Millis(earlyLoad.stop(), Measurement.Series.EDIT));
+    report.addFigure(
+        "mass return: others' edit p99 until then, ms",
+        Testbed.getP99Millis(earlyLoad.stop(), Measurement.Series.EDIT));
     List<Fleet> fleets = returns.stream().map(Testbed::awaitTask).toList();
     report.addFigure("mass return: until all serve, s", Testbed.getSecondsSince(startNanos));
-    report.addFigure("mass return: server CPU, s", testbed.getServerCpuSeconds() - earlierCpuSeconds);
+    report.addFigure(
+        "mass return: server CPU, s", testbed.getServerCpuSeconds() - earlierCpuSeconds);
     report.addFigure(
         "mass return: others' edit p99 during the rest, ms",
         Testbed.getP99Millis(load.stop(), Measurement.Series.EDIT));

@@ -257,9 +257,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
   }
 
-  /** The water marks count bytes, not capacity, so a queue of mostly empty buffers would evade them. */
+  /**
+   * The water marks count bytes, not capacity, so a queue of mostly empty buffers would evade them.
+   */
   private ByteBuf trimIfQueued(ByteBuf frames) {
-    boolean queued = channel.bytesBeforeUnwritable() < channel.config().getWriteBufferHighWaterMark();
+    boolean queued =
+        channel.bytesBeforeUnwritable() < channel.config().getWriteBufferHighWaterMark();
     if (!queued || frames.readableBytes() >= frames.capacity() / 2) {
       return frames;
     }
