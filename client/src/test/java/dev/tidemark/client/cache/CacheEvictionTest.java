@@ -124,7 +124,8 @@ class CacheEvictionTest {
   @Test
   void fullIndexKeepsTheMostUsedAbsences() {
     try (ObjectCache cache =
-        ObjectCaches.openInMemory(CacheLimits.ofCapacity(CAPACITY_BYTES).withMaxEntryCount(1000))) {
+        openSynchronousCache(
+            null, CacheLimits.ofCapacity(CAPACITY_BYTES).withMaxEntryCount(1000))) {
       for (long oid = 0; oid < 5000; oid++) {
         cache.install(new Version(oid, 0, Version.OPEN, null));
         cache.getStartTid(oid % 100, 0);

@@ -31,7 +31,7 @@ final class TestVersions {
 
   /** Returns a cache that performs its file operations in the calling thread. */
   static ObjectCache openSynchronousCache(CacheFiles files, CacheLimits limits) {
-    return ObjectCaches.open(files, limits, Runnable::run, new SplittableRandom());
+    return ObjectCaches.open(files, limits, Runnable::run, new SplittableRandom(1));
   }
 
   /** Counts the hits among OIDs {@code [firstOid, endOid)} of TID 1, and checks their bytes. */
