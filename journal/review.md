@@ -1,0 +1,60 @@
+# Review of the finished system
+
+A review by someone who wrote none of the code: the whole build, a new user's first steps, and the three
+paths of [the architecture](../docs/architecture.md).
+
+## The whole build
+
+Until then, each module had only been tested alone. The Java checks ran from fresh clones on 8-core and
+2-core VMs, and on an 8-core VM shared with eight spinning processes.
+
+| Failure | Cause | Fix |
+|---|---|---|
+| Error Prone, twice in ten minutes | Commits that had been built only with `-Pquick` | The warnings were fixed |
+| `MembershipTest`: address in use | Test ports went up to 32000, and that machine's ephemeral range starts at 16384. The replication tests took ephemeral ports outright, and bound them again after a restart | One `FreePorts` for all modules, below the real range |
+| `OutageTest` on 2 cores: no cache reset | The test waited for the exact changes to expire. A summary that ends at a bucket boundary outlives them, so the server rightly kept the cache | The test also waits for the summaries to expire |
+| `CacheEvictionTest`: 99 of 100 hot entries kept | A full index evicts the least used of eight adjacent entries, and the test's generator was unseeded. Of 2,000 seeds, 1,885 keep all 100, and the worst keeps 96 | A seeded generator; the assertion is unchanged. The policy stays, because independent samples would cost eight memory misses for each eviction |
+
+| Java checks, 8-core VM, one run each | Wall time |
+|---|---|
+| One module at a time | 506 s |
+| `--threads 4` | 355 s |
+
+The chain `replication`, `server`, `testkit`, `operations` or `benchmark`, `cli` sets that time, and at
+most three modules overlap. `bin/test` therefore uses three threads, and runs the Python checks beside
+them; below 8 cores it runs everything in sequence. Concurrent test JVMs could take the port of each
+other's stopped server, so `FreePorts` reserves each TCP port by binding the UDP port of the same number.
+
+## A new user
+
+A bank-transfer application was written from the README, and three servers were deployed with TLS on
+three 2-core VMs. With one server killed, it was replaced while the application ran: 3,245 transfers were
+acknowledged, the slowest in 47 ms, and the database and a restore of its backup held exactly those.
+`member add` took 4 s, `member replace` 10 s, `backup` 3 s and `restore` 2 s.
+
+| What went wrong | Fix |
+|---|---|
+| `java Hello.java` ran the machine's default JDK 17, which reports a syntax error. Only `bin/tidemark` finds JDK 25 by itself | The README sources `bin/java-home.sh` |
+| Four lines of native-access warnings at each start | The README and the guide give the flag |
+| Neither the README nor the operations page said how the program reaches a server | Both name the archive |
+| The guide did not show `certificates`, and denied that `classpath` can include the test kit | Corrected |
+| A restored cluster has a new certificate authority, which nothing said | Documented. Reusing the authority would need its key in the backup |
+| Five pages were missing from the README's table | Added, with a test |
+
+Not changed: `status` reports "Degraded" while `--servers` still lists a removed server.
+
+## Design
+
+The three paths have no detour: a miss crosses two threads in the client and one in the server, and each
+hand-off of a commit is to the owner of the state that it needs.
+
+- Two decorators repeated eleven forwarding methods. They now extend `ForwardingObjectStore`.
+- Four pieces of Java code found free ports. One remains.
+- `Confirm(-1, 0)` and `AllocateOids(0, 0)` appeared five times unexplained, and are now named constants.
+- Two getters had no caller, and two different classes were named `ClusterCommand`.
+- Metaphors were renamed, among them `Nemesis`, `Dice`, `World`, `Standing`, `victim` and `settle`.
+
+The other matches of a duplicate search are picocli option declarations with different texts and defaults,
+builder setters, and a small `ManualScheduler` in both the client's and the server's tests. Sharing that
+would need a test artifact for `protocol`. The client's `Session` is the longest file, at about 450 lines,
+but it is one state machine, and splitting it would spread the transitions over several files.
