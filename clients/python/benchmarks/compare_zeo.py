@@ -14,24 +14,27 @@ import shutil
 import socket
 import tempfile
 import time
+import traceback
 from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from functools import partial
 from multiprocessing.synchronize import Barrier
 from pathlib import Path
+from threading import BrokenBarrierError
 
 import transaction
 import ZEO
 import ZODB
 from deployment import Deployment
 from persistent.mapping import PersistentMapping
+from ZODB.Connection import Connection
 from ZODB.interfaces import IStorage
 
 from tidemark_zodb import TidemarkStorage
 
 _PAYLOAD_BYTES = 1024
-_BARRIER_TIMEOUT_SECONDS = 600
+_MAX_ATTEMPTS = 10  # With 400 writers, ZEO sometimes disconnects one.
 _barrier: Barrier
 
 # An operation count, with the monotonic times of the first start and the last end.
@@ -79,7 +82,7 @@ def start_tidemark(directory: Path) -> Iterator[System]:
 
 
 def _repeat(operation: Callable[[], int], seconds: float) -> Measurement:
-    _barrier.wait(_BARRIER_TIMEOUT_SECONDS)
+    _barrier.wait()
     start = time.monotonic()
     count = operation()
     while time.monotonic() < start + seconds:
@@ -87,20 +90,33 @@ def _repeat(operation: Callable[[], int], seconds: float) -> Measurement:
     return count, start, time.monotonic()
 
 
+@contextlib.contextmanager
+def _open_connection(open_storage: Callable[[int], IStorage], index: int) -> Iterator[Connection]:
+    """Open a client's connection. A failure releases the other clients from the barrier."""
+    try:
+        with contextlib.closing(ZODB.DB(open_storage(index))) as database:
+            yield database.open()
+    except Exception as error:
+        if not isinstance(error, BrokenBarrierError):
+            traceback.print_exc()
+        _barrier.abort()
+        raise
+
+
 def _write(
     open_storage: Callable[[int], IStorage], options: argparse.Namespace, index: int
 ) -> tuple[list[Measurement], list[bytes]]:
-    with contextlib.closing(ZODB.DB(open_storage(index))) as database:
-        connection = database.open()
+    with _open_connection(open_storage, index) as connection:
 
         def create(count: int) -> list[PersistentMapping]:
-            created = [
-                PersistentMapping(owner=index, data=os.urandom(_PAYLOAD_BYTES))
-                for _ in range(count)
-            ]
-            for mapping in created:
-                connection.add(mapping)
-            transaction.commit()
+            for attempt in transaction.attempts(_MAX_ATTEMPTS):
+                with attempt:
+                    created = [
+                        PersistentMapping(owner=index, data=os.urandom(_PAYLOAD_BYTES))
+                        for _ in range(count)
+                    ]
+                    for mapping in created:
+                        connection.add(mapping)
             return created
 
         def add() -> int:
@@ -108,23 +124,23 @@ def _write(
             return 1
 
         def update() -> int:
-            for mapping in mappings[: options.objects_per_commit]:
-                mapping["data"] = os.urandom(_PAYLOAD_BYTES)
-            transaction.commit()
+            for attempt in transaction.attempts(_MAX_ATTEMPTS):
+                with attempt:
+                    for mapping in mappings[: options.objects_per_commit]:
+                        mapping["data"] = os.urandom(_PAYLOAD_BYTES)
             return 1
 
         mappings = create(2 * min(10_000, 100_000 // options.client_count))
         _repeat(update, options.seconds)  # Warms the servers up.
         measurements = [_repeat(add, options.seconds), _repeat(update, options.seconds)]
-        _barrier.wait(_BARRIER_TIMEOUT_SECONDS)  # Disconnections must not slow the other clients.
+        _barrier.wait()  # Disconnections must not slow the other clients.
         return measurements, [mapping._p_oid for mapping in mappings]
 
 
 def _read(
     open_storage: Callable[[int], IStorage], seconds: float, index: int, oids: list[bytes]
 ) -> list[Measurement]:
-    with contextlib.closing(ZODB.DB(open_storage(index))) as database:
-        connection = database.open()
+    with _open_connection(open_storage, index) as connection:
 
         def read_all(selected_oids: list[bytes]) -> int:
             connection.cacheMinimize()

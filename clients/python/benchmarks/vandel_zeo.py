@@ -148,9 +148,9 @@ def _populate(path: str, workload: Workload) -> None:
             _commit(storage, [(p64(oid), z64, workload.sample_size(oid)) for oid in oids])
 
 
-def _compute_p99(samples: list[Sample], kind: str) -> float:
+def _compute_percentile(samples: list[Sample], kind: str, percent: int) -> float:
     latencies = sorted(seconds for each_kind, seconds, _ in samples if each_kind == kind)
-    return latencies[len(latencies) * 99 // 100] if latencies else 0
+    return latencies[len(latencies) * percent // 100] if latencies else 0
 
 
 def _measure(pipes: list[Connection], options: argparse.Namespace) -> None:
@@ -161,9 +161,10 @@ def _measure(pipes: list[Connection], options: argparse.Namespace) -> None:
             for kind, rate in RATES.items()
         }
         samples = _call_all(pipes, Client.offer_load, rates, time.monotonic() + 0.5, seconds)
-        p99 = {kind: _compute_p99(samples, kind) for kind in RATES}
+        p99 = {kind: _compute_percentile(samples, kind, 99) for kind in RATES}
         failure_count = sum(not succeeded for _, _, succeeded in samples)
-        sustained = failure_count <= len(samples) / 10_000 and max(p99["render"], p99["edit"]) <= 1
+        backlog = max(p99["render"], p99["edit"], _compute_percentile(samples, "re-index", 50))
+        sustained = failure_count <= len(samples) / 10_000 and backlog <= 1
         latencies = ", ".join(f"{kind} {value * 1000:,.1f}" for kind, value in p99.items())
         print(
             f"Scale {scale}: p99 ms: {latencies}; {failure_count} of {len(samples)} failed;"

@@ -55,7 +55,7 @@ public final class PeersCommand implements Callable<Integer> {
   private static final int MAX_IN_FLIGHT = 50_000;
   private static final double WARM_UP_SCALE = 0.25;
   private static final double MAX_FAILED_SHARE = 0.0001;
-  private static final long MAX_SUSTAINED_P99_MICROS = 1_000_000;
+  private static final long MAX_BACKLOG_MICROS = 1_000_000;
 
   @Parameters(description = "tidemark, valkey or postgresql.")
   private Database database = Database.TIDEMARK;
@@ -171,7 +171,9 @@ public final class PeersCommand implements Callable<Integer> {
             <= MAX_FAILED_SHARE * measurement.getCount(Measurement.Counter.TRANSACTIONS)
         && Stream.of(Measurement.Series.RENDER, Measurement.Series.EDIT)
             .map(measurement::decodeHistogram)
-            .allMatch(micros -> micros.getValueAtPercentile(99) <= MAX_SUSTAINED_P99_MICROS);
+            .allMatch(micros -> micros.getValueAtPercentile(99) <= MAX_BACKLOG_MICROS)
+        && measurement.decodeHistogram(Measurement.Series.REINDEX).getValueAtPercentile(50)
+            <= MAX_BACKLOG_MICROS;
   }
 
   /** Returns the commits a second while every client runs one edit after another. */
