@@ -66,4 +66,5 @@ A full disk was tried on a tmpfs of 600 MiB, with one server, `storage.min_free_
 commits of 1 MiB. Commit 213 was refused with `DISK_FULL`, all 212 objects read back, and commits resumed
 5.1 s after a file was deleted. Free space had fallen to 49 MiB by the first refusal: the state of a disk
 reaches the primary only with that server's next barrier, and the log had prepared spare segments. The
-default reserve of 1 GiB leaves room for that, but a small one does not.
+default reserve of 1 GiB leaves room for that, but a small one does not. [fault-testing.md](fault-testing.md)
+describes the accounting that replaced this.
