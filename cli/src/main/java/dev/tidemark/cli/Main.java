@@ -4,6 +4,7 @@ import dev.tidemark.benchmark.command.BenchCommand;
 import dev.tidemark.benchmark.command.DemoCommand;
 import dev.tidemark.benchmark.driver.DriverClient;
 import dev.tidemark.benchmark.torture.TortureCommand;
+import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.UnavailableException;
 import dev.tidemark.operations.backup.BackupCommand;
@@ -16,6 +17,7 @@ import dev.tidemark.operations.transfer.ImportCommand;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.Commands;
 import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.server.command.Failures;
 import dev.tidemark.server.node.InitCommand;
 import dev.tidemark.server.node.ServerCommand;
 import dev.tidemark.testkit.simulation.SimulateCommand;
@@ -95,7 +97,11 @@ public final class Main {
     }
     if (failure instanceof TidemarkException) {
       ExitCode code =
-          failure instanceof UnavailableException ? ExitCode.UNAVAILABLE : ExitCode.FAILURE;
+          switch (failure) {
+            case UnavailableException _ -> ExitCode.UNAVAILABLE;
+            case RefusedException refusal -> Failures.getExitCode(refusal.getCode());
+            default -> ExitCode.FAILURE;
+          };
       return new CommandException(code, String.valueOf(failure.getMessage()), failure);
     }
     return failure;

@@ -1,8 +1,10 @@
 package dev.tidemark.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.awaitility.Awaitility.await;
 
+import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.protocol.Tids;
@@ -24,6 +26,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -176,6 +179,30 @@ class DataCommandsTest {
       commit(reader, firstOid, "edited");
       assertThat(run("import", "--servers", target.getAddress(), "--input", export).output())
           .contains("needs a new database");
+    }
+  }
+
+  @Test
+  void importExitsWithTheCodeOfTheServersRefusal() {
+    Path export = directory.resolve("export");
+    try (EmbeddedServer source = EmbeddedServer.start();
+        EmbeddedServer target = EmbeddedServer.start();
+        TidemarkClient writer = source.createClientBuilder().connect();
+        TidemarkClient prober = target.createClientBuilder().connect()) {
+      writer.run(tx -> tx.store(TidemarkClient.ROOT_OID, new byte[1]));
+      succeed("export", "--servers", source.getAddress(), "--output", export);
+      target.setDiskFull(true);
+      long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+      assertThatExceptionOfType(RefusedException.class)
+          .isThrownBy(
+              () -> {
+                while (System.nanoTime() - deadlineNanos < 0) {
+                  prober.run(tx -> tx.create(new byte[1]));
+                }
+              });
+
+      assertThat(run("import", "--servers", target.getAddress(), "--input", export).exitCode())
+          .isEqualTo(ExitCode.DISK_FULL.getCode());
     }
   }
 

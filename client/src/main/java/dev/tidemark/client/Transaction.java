@@ -33,7 +33,7 @@ public interface Transaction extends ReadTransaction {
 
   /**
    * Deletes an object. The commit conflicts if the object changed after the snapshot. A deletion is
-   * permanent: a later commit that writes {@code oid} fails with a {@link TidemarkException}.
+   * permanent: a later commit that writes {@code oid} fails with a {@link RefusedException}.
    */
   Transaction delete(long oid);
 

@@ -1,5 +1,6 @@
 package dev.tidemark.client.core;
 
+import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.UnavailableException;
@@ -22,7 +23,9 @@ final class Refusals {
     return switch (refused.code()) {
       case SNAPSHOT_TOO_OLD, CHANGES_EXPIRED -> new SnapshotTooOldException(message);
       default ->
-          isTransient(refused) ? new UnavailableException(message) : new TidemarkException(message);
+          isTransient(refused)
+              ? new UnavailableException(message)
+              : new RefusedException(refused.code(), message);
     };
   }
 }
