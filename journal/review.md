@@ -48,7 +48,7 @@ Not changed: `status` reports "Degraded" while `--servers` still lists a removed
 The three paths have no detour: a miss crosses two threads in the client and one in the server, and each
 hand-off of a commit is to the owner of the state that it needs.
 
-- Two decorators repeated eleven forwarding methods. They now extend `ForwardingObjectStore`.
+- Two decorators repeated about ten forwarding methods. They now extend `ForwardingObjectStore`.
 - Four pieces of Java code found free ports. One remains.
 - `Confirm(-1, 0)` and `AllocateOids(0, 0)` appeared five times unexplained, and are now named constants.
 - Two getters had no caller, and two different classes were named `ClusterCommand`.
