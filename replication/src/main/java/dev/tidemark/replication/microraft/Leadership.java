@@ -126,7 +126,7 @@ final class Leadership {
       reportMatches();
     }
     if (verified || gate.isExempt(id)) {
-      leaderState.getFollowerState(sender).responseReceived(0, node.getClock().millis());
+      recordResponse(sender);
     }
   }
 
@@ -180,9 +180,20 @@ final class Leadership {
       return;
     }
     List<Member> step = pending.findNextStep(committed.members(), this::isCaughtUp);
-    if (step != null) {
-      var _ = tryToAppend(LibraryModels.createMembersOperation(step));
+    if (step != null && tryToAppend(LibraryModels.createMembersOperation(step))) {
+      step.stream()
+          .filter(member -> member.voter() && !committed.members().contains(member))
+          .forEach(member -> recordResponse(Endpoint.forId(member.id())));
     }
+  }
+
+  /**
+   * Counts {@code voter} as reachable now. A read replica's replies are not counted, so a promoted
+   * one starts with this; otherwise the leader could find its enlarged quorum silent, and step
+   * down.
+   */
+  private void recordResponse(RaftEndpoint voter) {
+    leaderState.getFollowerState(voter).responseReceived(0, node.getClock().millis());
   }
 
   /** Completes a finished membership change, once its result is visible to the caller. */
