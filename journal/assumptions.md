@@ -1,0 +1,102 @@
+# Assumptions and defaults
+
+The durability and consistency paths were read by a model that had written none of them, against the
+sources of MicroRaft 0.9 and of Netty 4.2.21's buffers and channels. The caveats in `docs/` were then
+reread. Linux's error reporting was checked against the description of its `errseq` change in 4.17.
+The other Linux and JDK rows rest on their known contracts and were not compared with their sources.
+
+## Findings, worst first
+
+"Reproduced" means that the fault was observed before the fix; the others
+were found by reading.
+
+| Fault | Fix | Test |
+|---|---|---|
+| With four or six voters, a saved commit could be lost (below). Commits on two of four reproduced | Acknowledgments reach the library only as far as a majority has made them. A leader without a majority steps down | `RejoinTest` |
+| A backup copied a damaged record unnoticed, and a restore gave it to every server | The base is verified, and the next server is used if it is damaged | `BackupTest` |
+| One admitted 256 MiB commit ended two of three servers with 1,200 MiB heaps. Reproduced | Parts are encoded and decoded one at a time: two copies on the primary instead of five | `WritesEncoderTest` (format only) |
+| 40 clients that loaded 64 MiB objects ended a server with a 2 GiB heap. Reproduced | Large replies take turns within 256 MiB | `LargeObjectsTest` |
+| A commit at both limits never succeeded through a standby. Reproduced | The encoder's buffer is no longer grown, which was quadratic | `FrameCodecTest` |
+| A follower whose disk lagged behind the commits never purged its log. Reproduced | Segment headers get the commit point of the last write | `DurableLogTest` |
+| `backup` and `export` ran out of heap on many large objects, in every later run too. Reproduced | Large commits are read in turn; export batches follow the sizes seen | `SmallHeapTest` |
+| After a suspend of the machine, a client began transactions under its old lease. This was a documented caveat | `begin` compares the wall clock with the monotonic one, and the client verifies again | `LeaseTest` |
+| A call on a closed client waited forever once its event loop had ended | Callers then run their own tasks, which fail | `TransactionTest` |
+| `restore` failed while `backup --follow` ran, which deletes the increment that it extends | The restore switches to the longer increment | `BackupTest` |
+| A failed change log sync during an export did not stop the server, and the next one could succeed | A failed sync fails all later ones, and so the next checkpoint | `FileChangeLogTest` |
+| A commit above 128 MiB made the servers refuse all others meanwhile | It is counted apart | `ServerCoreTest` |
+
+### Half of the voters is no quorum
+
+`RaftState.logReplicationQuorumSize` returns a majority minus one for four or more voters, if their
+number is even and that server knows of no pending change. That is sound for a fixed membership. It
+is not sound with changes of one member, whose proof needs majorities of both memberships to overlap:
+
+1. A leads A, B, C, D. It appends the removal of D, and is cut off before sending it.
+2. B, C and D elect B. B commits an entry on B and D, and acknowledges it.
+3. C never got that entry. A's membership is A, B, C, so C's vote elects A, which overwrites it.
+
+`member replace` takes every cluster of three through this state. The docs stated the smaller quorum
+as a harmless fact. The whole sequence was derived from the source, not run; the test checks step 2.
+`RaftState` is final, so the quorum cannot be overridden, and the acknowledgments are capped instead.
+
+### A first fix that was wrong
+
+The closed client first ran tasks on the caller's thread from `close()` on. The simulation reported a
+P5 violation at once, because a load then completed, as a failure, within the call. The check stayed as
+it was; the session now leaves its scheduler only just before that scheduler ends.
+
+## The stated limits
+
+Three server processes and the clients shared one 8-core VM and its disk, with default settings
+apart from the heap. Each commit of random bytes went through one standby and was compared on the
+other, where a second client committed every 5 ms. Cells give the commit's seconds and, in
+parentheses, that client's longest commit. One run each.
+
+| Commit | Before, 8 GiB (default) | Before, 1,200 MiB | After, 8 GiB | After, 2 GiB | After, 1,200 MiB |
+|---|---|---|---|---|---|
+| 1 x 64 MiB | 3.6 (1.0) | 1.5 (0.5) | 1.0 (0.1) | 1.0 (0.2) | 1.0 (0.1) |
+| 4 x 64 MiB | 9.4 (4.9) | 2.9 (1.7) | 2.7 (0.2) | 7.5 (1.9) | 2.7 (0.4) |
+| 512 x 512 KiB | 4.2 (2.8) | two servers end | 2.0 (0.9) | 3.1 (1.2) | 2.7 (1.0) |
+| 1 million x 16 B | 4.0 (1.6) | 4.4 (2.0) | 4.2 (0.8) | 4.8 (1.7) | 4.0 (1.3) |
+| 1 million x 268 B | outcome unknown | not saved | 7.8 (1.5) | 8.4 (1.8) | 6.8 (1.3) |
+
+Before the oversized commit was counted apart, the second client's longest commit was 1.4 to 4.4 s in
+the last four rows. In the final 8 GiB run, the primary changed during the commit of a million small
+objects, which was saved nevertheless; the cause was not investigated. In the 2 GiB run a standby once
+sent its client away for a moment. That run's data then passed `backup` (base and increment),
+`export`, `verify` after `kill -9` of all servers, `restore` and `import`, each with a 2 GiB heap.
+
+## Assumptions that hold
+
+| Assumption | Checked in |
+|---|---|
+| The library acknowledges entries after `flush`, which here does not wait; `Acknowledger` reports only durable ones | `AppendEntriesRequestHandler` |
+| The leader counts itself only through `flushedLogIndex`. `FlushTask` runs directly only for a sole voter, whose `flush` waits | `findQuorumMatchIndex`, `toSingletonLeader` |
+| Term and vote are persisted before a vote is sent; `saveVote` first waits for the entries | `RaftState.grantVote`, `VoteRequestHandler` |
+| Only entries of the current term commit by counting, and a membership change waits for one | `tryAdvanceCommitIndex`, `canReplicateNewOperation` |
+| A repeated vote request is granted without comparing logs, and an append below the commit index is acknowledged unchecked. `Elections` and `checkHistory` guard both | The two request handlers |
+| The library swallows exceptions of handlers and of the transport, so `LibraryStore` stops the server itself | `RaftNodeImpl.handle`, `send` |
+| A write with a void promise reports its failure to `exceptionCaught`, which closes the connection | `VoidChannelPromise` |
+| Chunks fill a channel to 320 KiB, below the 384 KiB at which the ordered stream stops | `ChannelOutboundBuffer` |
+| A new descriptor's `fsync` reports an earlier write error once, if the inode stayed in memory. The change log relies on that; a loss beyond it fails a checksum and gives "unknown", never "not saved" | Linux 4.17 `errseq`; `ChangeSegments` |
+| Every short read or write is continued. A file is synced before the manifest or rename that names it, and then its directory | `DurableFiles`, `NativeFile`, `Manifest`, `SegmentFiles` |
+| Pages that a failed `fsync` left in the cache are never trusted: the store opens at its manifest, and the log bypasses the cache where it can | `Manifest`, `Blocks` |
+| A reused file's old records are refused: by salt in the log, by OID and TID in the store, by seed in the cache | `LogReader`, `VersionReader`, `RecordHeader` |
+| A file that an export links to is never reused or truncated: linking, trimming and the link count are under one lock | `Checkpointer`, `SpareFiles` |
+| The checkpoint's state is read before both syncs, and the log is purged only after it is written | `Maintenance` |
+| Every refusal of a finish precedes its entry or follows its fence; all other breaks give "unknown" | `Votes`, `Proposer`, `PrimaryLink`, `CommitOperation` |
+| The index publishes an address before its TID, the cache closes ranges before the watermark, and both ring buffers are validated after the copy | `IndexPage`, `Watermark`, `SegmentWriter`, `RecordLog` |
+
+## What remains
+
+- A commit is applied as a whole, so the others wait for the largest one (see the table).
+- A server with less than about 1.1 GiB of heap refuses the largest commit, and the client reports only
+  that it was not saved.
+- The reply budget charges the size of the current version. A large old version of an object that is
+  now small is not counted, nor is a load in the seconds before its index page is in memory.
+- An export predicts a batch from the previous one, so a sudden run of huge objects can exceed its heap.
+- A disk from the time when its server was the only voter starts as a single server. Nothing on that
+  disk says otherwise, and refusing every unproven start would stop single servers after each reboot.
+- A single server treats a damaged last log record as a torn write.
+- An open transaction may read its snapshot for one tick (100 ms) after a suspend. A pause of a virtual
+  machine that stops both clocks cannot be detected.
