@@ -12,6 +12,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
@@ -104,12 +105,29 @@ public final class NettyTransport implements Connector, AutoCloseable {
         new MultiThreadIoEventLoopGroup(
             threadCount,
             new DefaultThreadFactory(threadName, true),
-            EPOLL ? EpollIoHandler.newFactory(0, PollingStrategy::new) : NioIoHandler.newFactory());
+            createIoHandlerFactory(PollingStrategy.DEFAULT_MICROS));
     List<Scheduler> created = new ArrayList<>();
     for (EventExecutor loop : group) {
       created.add(new EventLoopScheduler((EventLoop) loop, failureHandler));
     }
     schedulers = List.copyOf(created);
+  }
+
+  /**
+   * Returns the handlers of event loops that poll for {@code defaultPollMicros} after each event.
+   *
+   * <p>The system property {@code tidemark.pollMicros} overrides that for all loops. A value of 600
+   * outlasts an fsync and halves an idle commit's latency. It is not the default because polling
+   * raises p99 where cores are scarce; set it on hosts with spare cores (journal/scale.md).
+   */
+  public static IoHandlerFactory createIoHandlerFactory(long defaultPollMicros) {
+    long pollMicros = Long.getLong("tidemark.pollMicros", defaultPollMicros);
+    if (!EPOLL) {
+      return NioIoHandler.newFactory();
+    }
+    return pollMicros == 0
+        ? EpollIoHandler.newFactory()
+        : EpollIoHandler.newFactory(0, () -> new PollingStrategy(pollMicros));
   }
 
   /** Returns the schedulers in turn. */

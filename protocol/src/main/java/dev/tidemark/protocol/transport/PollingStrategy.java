@@ -12,14 +12,15 @@ import java.util.concurrent.TimeUnit;
  */
 final class PollingStrategy implements SelectStrategy {
   /** With few cores, polling would take time from the thread that is being waited for. */
-  private static final long DEFAULT_MICROS =
-      Runtime.getRuntime().availableProcessors() >= 8 ? 100 : 0;
+  static final long DEFAULT_MICROS = Runtime.getRuntime().availableProcessors() >= 8 ? 100 : 0;
 
-  private static final long POLL_NANOS =
-      TimeUnit.MICROSECONDS.toNanos(Long.getLong("tidemark.pollMicros", DEFAULT_MICROS));
-
+  private final long pollNanos;
   private long lastEventNanos;
   private boolean handledEvents;
+
+  PollingStrategy(long pollMicros) {
+    pollNanos = TimeUnit.MICROSECONDS.toNanos(pollMicros);
+  }
 
   @Override
   @SuppressWarnings("ThreadPriorityCheck") // The yield only lends the core; nothing relies on it.
@@ -28,7 +29,7 @@ final class PollingStrategy implements SelectStrategy {
     if (handledEvents || hasTasks) {
       lastEventNanos = nowNanos;
     }
-    if (!hasTasks && nowNanos - lastEventNanos >= POLL_NANOS) {
+    if (!hasTasks && nowNanos - lastEventNanos >= pollNanos) {
       handledEvents = true;
       return SELECT;
     }

@@ -1,6 +1,7 @@
 package dev.tidemark.replication.microraft.peer;
 
 import dev.tidemark.protocol.transport.Addresses;
+import dev.tidemark.protocol.transport.NettyTransport;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.peer.PeerMessage.AppendReply;
@@ -10,7 +11,6 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.*;
 import io.netty.channel.epoll.*;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.CorruptedFrameException;
@@ -101,9 +101,7 @@ public final class PeerNetwork {
   /** Creates the single event loop. Shutting it down closes every connection. */
   public static EventLoopGroup createEventLoopGroup(String threadName) {
     return new MultiThreadIoEventLoopGroup(
-        1,
-        new DefaultThreadFactory(threadName, true),
-        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        1, new DefaultThreadFactory(threadName, true), NettyTransport.createIoHandlerFactory(0));
   }
 
   public ChannelFuture listen() {
