@@ -1,7 +1,9 @@
 package dev.tidemark.operations.member;
 
+import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Units;
 import dev.tidemark.protocol.transport.ControlClient;
+import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ConnectionOptions;
@@ -25,6 +27,8 @@ import picocli.CommandLine.Option;
 @SuppressWarnings("NullAway.Init")
 abstract class OnlineCommand implements Callable<Integer> {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+  private static final int MAX_CHANGE_ATTEMPTS = 3;
 
   record Result(String message, int primaryId, List<Member> members) {}
 
@@ -83,13 +87,32 @@ abstract class OnlineCommand implements Callable<Integer> {
       throw new CommandException(
           ExitCode.UNAVAILABLE, "The change would stop the cluster: " + problem);
     }
-    sendRequest(
-        view.getMember(view.primary().memberId()),
-        MemberRequests.CHANGE_COMMAND,
-        new MemberRequests.Change(view.getMembers(), members));
-    return waitUntil(
-        "the membership has changed",
-        next -> Set.copyOf(next.getMembers()).equals(Set.copyOf(members)));
+    requestChange(view, members);
+    return waitUntil("the membership has changed", next -> hasMembers(next, members));
+  }
+
+  /** Repeats a request that an election interrupts. The primary refuses one that is outdated. */
+  private void requestChange(ClusterView initialView, List<Member> members)
+      throws InterruptedException {
+    MemberRequests.Change change = new MemberRequests.Change(initialView.getMembers(), members);
+    ClusterView view = initialView;
+    for (int attempt = 1; !hasMembers(view, members); attempt++) {
+      try {
+        sendRequest(
+            view.getMember(view.primary().memberId()), MemberRequests.CHANGE_COMMAND, change);
+        return;
+      } catch (ControlException failure) {
+        if (failure.getCode() != ErrorCode.UNAVAILABLE || attempt == MAX_CHANGE_ATTEMPTS) {
+          throw failure;
+        }
+        Thread.sleep(RETRY_DELAY);
+        view = waitForPrimary();
+      }
+    }
+  }
+
+  private static boolean hasMembers(ClusterView view, List<Member> members) {
+    return Set.copyOf(view.getMembers()).equals(Set.copyOf(members));
   }
 
   final ClusterView promoteMember(ClusterView initialView, int memberId)
