@@ -33,9 +33,6 @@ public final class MicroRaftLog implements ReplicatedLog {
   /** The system property that moves the disk markers, which must stay on a tmpfs. */
   public static final String MARKER_DIRECTORY_PROPERTY = "tidemark.markerDirectory";
 
-  /** A leader whose disk finishes no write for this many election timeouts hands over. */
-  private static final int STALLED_DISK_TIMEOUTS = 5;
-
   private record Proposal(long term, byte[] entry) {}
 
   private interface LeaderTask {
@@ -57,8 +54,6 @@ public final class MicroRaftLog implements ReplicatedLog {
       RaftThread thread, DurableLog log, Applier applier, Retention retention, RaftDriver driver) {}
 
   // Owned by the Raft thread.
-  private long lastDurableIndex;
-  private int stalledTimeoutCount;
   private long maintenanceCount;
   private long lastCommitIndex;
 
@@ -188,16 +183,12 @@ public final class MicroRaftLog implements ReplicatedLog {
     if (started.applier().needsCopy()) {
       replaceOutdatedState(started);
     }
-    long durableIndex = started.log().getDurableIndex();
-    boolean stalled = durableIndex == lastDurableIndex && started.log().hasUnwrittenEntries();
-    lastDurableIndex = durableIndex;
-    stalledTimeoutCount = stalled ? stalledTimeoutCount + 1 : 0;
+    // Commits and leases on every server wait for a slow leader. Overload slows all servers alike,
+    // so it finds no successor.
     Leadership leadership = driver.findLeadership();
-    if (leadership != null && stalledTimeoutCount > STALLED_DISK_TIMEOUTS) {
-      handOver(leadership, driver, 0, "its disk is stalled");
+    if (leadership != null && started.log().getDurableIndex() < overdueIndex) {
+      handOver(leadership, driver, overdueIndex, "its disk is too slow");
     } else if (leadership != null && started.applier().getAppliedIndex() < overdueIndex) {
-      // Commits and leases wait for the leader's state machine. Overload slows every server's, so
-      // it finds no successor.
       handOver(leadership, driver, overdueIndex, "it applies entries too slowly");
     }
     overdueIndex = lastCommitIndex;

@@ -260,10 +260,6 @@ public final class DurableLog implements AutoCloseable {
         : commitIndex;
   }
 
-  public boolean hasUnwrittenEntries() {
-    return writer.getQueuedBytes() > 0;
-  }
-
   public void appendEntry(Entry entry) {
     tail.appendEntry(entry);
     unsubmittedEntries.add(entry);
