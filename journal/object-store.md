@@ -95,6 +95,18 @@ The surprise is that compacting harder saved no space: each emptied file waits o
 so faster compaction means more waiting files. Total space is lowest near garbage of
 `sqrt(live * history)`, and the allowance now has that term. Age weighting gains 3%.
 
+## Object count
+
+The store alone, reopened after a crash, with objects of 8 bytes (`ObjectStoreBenchmark DIRECTORY COUNT 0 0 0`).
+The benchmark counts read calls.
+
+| Objects | Process memory | First load after JVM start | Whole index loaded | Uniform load |
+|---|---|---|---|---|
+| 3 million | 126 MB | 0.40 s | 0.5 s | 1.4 µs, one read |
+| 30 million | 559 MB | 0.35 s | 0.5 s | 2.0 µs, one read |
+| 300 million, machine overloaded | 4,959 MB | 0.40 to 1.5 s | 7 to 15 s | 8 µs, one read |
+| The same, page cache evicted | 4,938 MB | 0.57 s | 7 s | 278 µs, 4,127 bytes from disk |
+
 ## Not done
 
 - A damaged index file is not rebuilt from the segments; the server is refilled from a peer.

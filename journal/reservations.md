@@ -67,3 +67,28 @@ with 64 date leaves did not finish within a minute of real time, so nothing is k
 
 A queue of reservations whose clients are gone would cost one timeout each. It is refused after two
 expiries.
+
+## On real servers
+
+`bench catalog`, with three servers and 400 clients on one 8-core virtual machine;
+[performance.md](../docs/performance.md#catalog) has the final comparison. The model was right about
+attempts: reservations held re-indexes to 2 or 3, where backoff needed up to 62. It was too hopeful
+about the date leaf. Once the cores are saturated, a reservation holds that leaf for about 9 ms, so it
+takes about 115 publications a second, and 1x offers 138. The same load at 0.5x gave publications a p99
+of 0.1 s on one machine and 7.7 s on a slower one.
+
+Two remedies were tried, with 10,000 articles and 15 s at each scale, one run each on a fast and a slow
+machine. Publish p99 in ms, at 0.5x and 0.7x:
+
+| Policy | Fast | Slow | Conflicts, fast, 0.7x |
+|---|---|---|---|
+| **Reserve after one conflict, from 8 objects** | 29, 115 | 4,272, 856 | 9.8% |
+| The same, and prefetch the reserved objects in one round trip | 66, 114 | | 10.3% |
+| Below 64 objects reserve after two conflicts; prefetch | | 282, 4,743 | |
+| Below 64 objects reserve after three conflicts; prefetch | 83, 134 | 6,042, 7,811 | 17.4% |
+| Backoff only | 48, 330 | 3,408, 2,544 | 17.6% |
+
+The guess was that a publication's first conflict shows only a stale watermark, so that it should retry
+without a reservation. The extra attempts cost the CPU that the holder lacks. Neither change was kept.
+A profile of the clients showed no single hot spot in the typed layer: decoding took 4% and the decoded
+cache 4%. The clients' collector paused for 16 to 80 ms every one to three seconds, which sets the p99.

@@ -118,7 +118,7 @@ public final class NettyTransport implements Connector, AutoCloseable {
    *
    * <p>The system property {@code tidemark.pollMicros} overrides that for all loops. A value of 600
    * outlasts an fsync and halves an idle commit's latency. It is not the default because polling
-   * raises p99 where cores are scarce; set it on hosts with spare cores (journal/scale.md).
+   * takes cores from other work; set it on hosts with spare cores (journal/scale.md).
    */
   public static IoHandlerFactory createIoHandlerFactory(long defaultPollMicros) {
     long pollMicros = Long.getLong("tidemark.pollMicros", defaultPollMicros);
