@@ -12,6 +12,8 @@ Until then, each module had only been tested alone. The Java checks ran from fre
 |---|---|---|
 | Error Prone, twice in ten minutes | Commits that had been built only with `-Pquick` | The warnings were fixed |
 | `MembershipTest`: address in use | Test ports went up to 32000, and that machine's ephemeral range starts at 16384. The replication tests took ephemeral ports outright, and bound them again after a restart | One `FreePorts` for all modules, below the real range |
+| `MembershipTest`: the primary stepped down during `member replace` | A product bug. A read replica's replies do not count toward the quorum check, so it looked silent when it was promoted. With one voter dead, three of four were needed, and the check ran before its first reply | A promotion counts as a reply, and the command repeats a change that an election interrupts. Before: 2 of 2 parallel builds and 1 of 8 single runs failed. With the first fix alone: 0 of 8 single runs |
+| `CopyDownloadTest`: a copy above its rate | The throttle charged each chunk after letting it pass. With four in flight, the last one could be a full chunk | Each chunk waits for its own bytes too |
 | `OutageTest` on 2 cores: no cache reset | The test waited for the exact changes to expire. A summary that ends at a bucket boundary outlives them, so the server rightly kept the cache | The test also waits for the summaries to expire |
 | `CacheEvictionTest`: 99 of 100 hot entries kept | A full index evicts the least used of eight adjacent entries, and the test's generator was unseeded. Of 2,000 seeds, 1,885 keep all 100, and the worst keeps 96 | A seeded generator; the assertion is unchanged. The policy stays, because independent samples would cost eight memory misses for each eviction |
 

@@ -11,11 +11,11 @@ final class Throttle {
     this.bytesPerSecond = bytesPerSecond;
   }
 
-  /** Waits until the bytes of all earlier calls are paid for. */
+  /** Waits until the rate allows {@code byteCount} and the bytes of all earlier calls. */
   void acquireBytes(long byteCount) {
-    long startNanos = reserveBytes(byteCount);
-    while (startNanos - System.nanoTime() > 0) {
-      LockSupport.parkNanos(startNanos - System.nanoTime());
+    long endNanos = reserveBytes(byteCount);
+    while (endNanos - System.nanoTime() > 0) {
+      LockSupport.parkNanos(endNanos - System.nanoTime());
     }
   }
 
@@ -23,6 +23,6 @@ final class Throttle {
     long nowNanos = System.nanoTime();
     long startNanos = nowNanos + Math.max(0, nextFreeNanos - nowNanos);
     nextFreeNanos = startNanos + (long) (byteCount * 1e9 / bytesPerSecond);
-    return startNanos;
+    return nextFreeNanos;
   }
 }
