@@ -3,6 +3,7 @@ package dev.tidemark.client;
 import dev.tidemark.client.cache.PinnedVersion;
 import dev.tidemark.client.core.ClientCore;
 import dev.tidemark.client.core.Snapshot;
+import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Version;
 import java.nio.ByteBuffer;
@@ -43,18 +44,22 @@ class BlockingReadTransaction implements ReadTransaction {
     try (PinnedVersion pinned = snapshot.pinCached(oid)) {
       if (pinned != null) {
         ByteBuffer envelope = requireExisting(oid, pinned.getEnvelope());
-        return reader.read(pinned.getStartTid(), Envelope.viewData(envelope));
+        return reader.read(pinned.getStartTid(), Envelope.viewData(Compression.expand(envelope)));
       }
     }
     Version version = fetchAfterMiss(oid);
-    ByteBuffer envelope = ByteBuffer.wrap(requireExisting(oid, version.envelope()));
+    ByteBuffer envelope =
+        ByteBuffer.wrap(Compression.expand(requireExisting(oid, version.envelope())));
     return reader.read(version.startTid(), Envelope.viewData(envelope.asReadOnlyBuffer()));
   }
 
   @Override
   public List<byte[]> loadAll(long... oids) {
     return Arrays.stream(fetch(oids.clone()))
-        .map(version -> Envelope.getData(requireExisting(version.oid(), version.envelope())))
+        .map(
+            version ->
+                Envelope.getData(
+                    Compression.expand(requireExisting(version.oid(), version.envelope()))))
         .toList();
   }
 
@@ -135,7 +140,8 @@ class BlockingReadTransaction implements ReadTransaction {
   }
 
   private ObjectVersion toObjectVersion(Version version) {
-    byte[] envelope = version.envelope();
+    byte[] stored = version.envelope();
+    byte[] envelope = stored == null ? null : Compression.expand(stored);
     return new ObjectVersion(
         version.oid(),
         version.startTid(),

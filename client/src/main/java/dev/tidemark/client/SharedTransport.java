@@ -18,7 +18,7 @@ final class SharedTransport {
   static synchronized NettyTransport acquire() {
     if (transport == null) {
       int defaultCount =
-          Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_DEFAULT_THREADS);
+          Math.clamp(Runtime.getRuntime().availableProcessors(), 1, MAX_DEFAULT_THREADS);
       transport =
           new NettyTransport(
               "tidemark-client", Integer.getInteger("tidemark.client.threads", defaultCount));

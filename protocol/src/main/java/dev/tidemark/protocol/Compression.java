@@ -18,6 +18,7 @@ import net.jpountz.lz4.LZ4SafeDecompressor;
  */
 public final class Compression {
   private static final int MIN_COMPRESSED_BYTES = 256;
+  private static final int MAX_SMALL_BYTES = 32 << 10;
   private static final int HEADER_BYTES = Envelope.HEADER_BYTES + Integer.BYTES;
   private static final LZ4Compressor COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
   private static final LZ4SafeDecompressor DECOMPRESSOR =
@@ -38,6 +39,24 @@ public final class Compression {
     ByteBuffer compressed = ByteBuffer.wrap(Arrays.copyOf(buffer, length));
     compressed.putInt(0).put(Envelope.FORMAT_LZ4).putInt(plain.length);
     return compressed.putInt(0, Envelope.computeChecksum(compressed.array())).array();
+  }
+
+  /**
+   * For an event loop, which a large object would hold up for a millisecond: such an object is
+   * cached compressed, and each reader expands it.
+   */
+  public static byte[] expandIfSmall(byte[] envelope) {
+    return envelope.length <= MAX_SMALL_BYTES ? expand(envelope) : envelope;
+  }
+
+  /** Like {@link #expand(byte[])}, for the envelope that fills {@code envelope} from index 0. */
+  public static ByteBuffer expand(ByteBuffer envelope) {
+    if (envelope.get(Integer.BYTES) != Envelope.FORMAT_LZ4) {
+      return envelope;
+    }
+    byte[] compressed = new byte[envelope.limit()];
+    envelope.get(0, compressed);
+    return ByteBuffer.wrap(expand(compressed)).asReadOnlyBuffer();
   }
 
   /**

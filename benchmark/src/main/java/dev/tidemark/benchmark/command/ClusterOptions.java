@@ -37,6 +37,9 @@ public final class ClusterOptions {
       description = "A JVM option for the servers. Repeatable.")
   private List<String> jvmOptions = new ArrayList<>();
 
+  @Option(names = "--tls", description = "Use mutual TLS between all clients and servers.")
+  private boolean tls;
+
   public int getServerCount() {
     return serverCount;
   }
@@ -53,7 +56,7 @@ public final class ClusterOptions {
   }
 
   public void configure(LocalClusterBuilder builder) {
-    builder.serverCount(serverCount).jvmOptions(_ -> jvmOptions);
+    builder.serverCount(serverCount).tls(tls).jvmOptions(_ -> jvmOptions);
     DEFAULT_SETTINGS.forEach((key, value) -> builder.setting(key, value));
     settings.forEach((key, value) -> builder.setting(key, value));
     if (!cpuLists.isEmpty()) {

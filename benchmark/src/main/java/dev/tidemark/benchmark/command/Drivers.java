@@ -3,6 +3,7 @@ package dev.tidemark.benchmark.command;
 import dev.tidemark.benchmark.driver.Driver;
 import dev.tidemark.benchmark.driver.TidemarkDriver;
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.protocol.transport.Role;
 import dev.tidemark.testkit.LocalCluster;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,7 +20,11 @@ public final class Drivers {
 
   public static Driver createForCluster(LocalCluster cluster, Path cacheDirectory) {
     return new TidemarkDriver(
-        _ -> TidemarkClient.builder().servers(cluster.getServers()),
+        _ -> {
+          var builder = TidemarkClient.builder().servers(cluster.getServers());
+          Path certificates = cluster.getCertificates(Role.WRITE);
+          return certificates == null ? builder : builder.certificates(certificates);
+        },
         cacheDirectory,
         () ->
             cluster.getServerIndexes().stream()

@@ -125,7 +125,7 @@ final class LoadRequest implements Link.ReplyHandler {
             fill.oid,
             received.startTid(),
             Math.min(invalidationTid, received.endTid()),
-            envelope == null ? null : Compression.expand(envelope));
+            envelope == null ? null : Compression.expandIfSmall(envelope));
     link.fills.unregister(fill);
     answeredCount++;
     Waiter waiters = fill.waiters;

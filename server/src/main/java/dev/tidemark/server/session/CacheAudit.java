@@ -11,6 +11,7 @@ import dev.tidemark.protocol.Version;
 import dev.tidemark.storage.DamagedRecordException;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,9 +38,8 @@ final class CacheAudit {
       } catch (DamagedRecordException | UncheckedIOException e) {
         return new Refused(ErrorCode.DAMAGED_RECORD, e.toString());
       }
-      byte[] envelope = version.envelope();
-      int checksum = envelope == null ? 0 : Envelope.getChecksum(Compression.expand(envelope));
-      if (version.startTid() != audit.startTids()[index] || checksum != audit.checksums()[index]) {
+      if (version.startTid() != audit.startTids()[index]
+          || !hasChecksum(version.envelope(), audit.checksums()[index])) {
         mismatchedOids.add(oids[index]);
       }
     }
@@ -55,5 +55,13 @@ final class CacheAudit {
           mismatchedOids);
     }
     return new AuditResult(mismatchedOids.toLongArray());
+  }
+
+  /** A client may cache the compressed or the plain form. */
+  private static boolean hasChecksum(byte @Nullable [] envelope, int checksum) {
+    return envelope == null
+        ? checksum == 0
+        : checksum == Envelope.getChecksum(envelope)
+            || checksum == Envelope.getChecksum(Compression.expand(envelope));
   }
 }
