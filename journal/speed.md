@@ -1,0 +1,78 @@
+# What limits the score
+
+## Roofline at scale 10
+
+| Resource | Demand | Supply on one 32-core machine |
+|---|---|---|
+| Misses | 250,000 a second. The hit rate is 69% and an infinite cache gives 70%, since invalidations and first reads cause the misses | |
+| System calls per miss | Two sends at about 12 µs each on loopback, two receives, one `preadv2`, up to four wake-ups | About 45 µs, or 11 cores |
+| Invalidations | 400 clients probe 91,000 OIDs a second each, at 38 ns in a cold filter | 1.4 cores |
+| Hits, payload checks and the generator | 550,000 hits a second, of about 4 KB | About 6 cores, from the profile at scale 7 |
+| Commits | 12,000 a second through coordinator, log and apply | Under 1.5 cores a server |
+| Disk | 150 MB/s compressed, logged and stored by three servers, plus compaction | About 1.2 of 2.8 GB/s |
+
+That is about 24 cores of 32, so the throughput fits, barely. The render limit does not follow from
+it. The 99th-percentile render makes about 20 dependent misses, so 5 ms allows 250 µs for each, with
+all queueing, on threads that are then 70% busy. One render in 60 also reads an object of 600 KB on
+average, which alone takes a millisecond or more.
+
+Re-indexes have their own ceiling. Two of them share an object about half the time, and must then run
+one after the other. At 120 a second, each may hold its reservation for little more than 10 ms.
+
+## Measuring was the first problem
+
+The development machine returns free memory to its host, so touching new pages showed up as 20 to
+65% steal, and tail latencies there meant nothing. It served for CPU profiles. All latencies below
+come from a separate 32-core machine, with steal under 13% and mostly under 3%.
+
+## Steps
+
+1. **Ratis and RocksDB** did not sustain scale 1 (`baseline.md`). MicroRaft with our own log files and
+   the segment store sustain scale 5 (`replicated-log.md`, `object-store.md`).
+2. **A backlog never drained.** A vote that waited for one lock kept its place on all its other
+   objects, so one reservation stalled a convoy. The convoy's bytes then filled the commit queue, which
+   refused the reservation holder's own vote. Waiting votes now delay no writer, are rejected as soon as
+   they have lost, and a holder's vote has room of its own. Not measured by itself.
+3. **Compression** (`compression.md`).
+4. **Wake-ups.** At scale 2, futex calls were a quarter of the clients' CPU. Event loops now poll for a
+   moment before they sleep. By itself (rows 2 and 3 below) that cut the median render at scale 3 from
+   1.22 to 0.85 ms for 2.7 more cores, and gained nothing at scale 5 and above, where the loops are busy
+   anyway.
+5. **Invalidation probes** took 44 ns. We guessed that the varint decoder's branches kept their cache
+   misses from overlapping, and decoded in batches of 64 first. They then took 40 ns, within the noise:
+   the guess was wrong, and the cost is probably TLB misses over 400 filters. A real host has one client.
+6. **Edits waited behind the whole queue of reservations** under overload, because each reservation
+   entered the lock table after four overtakes. Now only the oldest does, and small ones go first. At
+   scale 7 the edit p99 was 39 to 155 ms with it (five runs) and 46 to 464 ms without (five runs), with
+   other settings varying too.
+7. **Client event loops saturate first**, while a third of the cores idle. Their number mattered more
+   than any other setting, so the default is now one per core.
+
+## Settings
+
+One run each, 10 s per scale, 400 clients, three servers. Rows marked * have step 6. Render p50 / p99
+in ms.
+
+| Collector | Client loops | Carrier threads | Server loops | Poll, µs | Scale 3 | Scale 5 | Scale 7 |
+|---|---|---|---|---|---|---|---|
+| G1 | 8 | 8 | 3 | 100 | 0.78 / 9.8 | 1.73 / 22 | 4.01 / 57 |
+| ZGC * | 8 | 8 | 3 | 100 | 0.85 / 8.6 | 1.65 / 23 | 2.80 / 47 |
+| ZGC | 8 | 8 | 3 | 0 | 1.22 / 10.5 | 1.64 / 21 | 2.61 / 49 |
+| ZGC * | 6 | 6 | 2 | 100 | 0.67 / 7.5 | 1.01 / 78 | 2.85 / 56 |
+| ZGC | 10 | 12 | 3 | 50 | 0.76 / 5.0 | 0.95 / 8.9 | 1.47 / 21 |
+| Shenandoah * | 8 | 8 | 3 | 100 | 0.78 / 7.6 | 1.42 / 26 | 2.43 / 44 |
+| G1, 128 MB young | 8 | 8 | 3 | 100 | 0.63 / 7.1 | 0.95 / 16 | 2.46 / 52 |
+| ZGC * | 8 | 16 | 4 | 30 | 0.93 / 7.6 | 1.57 / 35 | 4.24 / 66 |
+| ZGC | 8 | 8 | 3 | 400 | 0.63 / 4.9 | 0.86 / 12 | 1.43 / 25 |
+| ZGC, caches on tmpfs * | 8 | 8 | 3 | 100 | 0.71 / 6.3 | 0.96 / 18 | 1.59 / 29 |
+
+The collector makes no clear difference, so servers keep the JVM's default. `bin/score` combines what
+helped: more client loops and longer polling.
+
+## Not tried
+
+- Letting the caller's thread send its own request, which would save one hand-off in each miss. It
+  needs pending loads to be registered under a lock, against the rule that one thread owns a session.
+- Assigning clients to event loops by load. The busiest clients run at six times the others' rate.
+- io_uring, deltas in votes and in the log, and pushing hot objects with their invalidations. The hot
+  node causes at most 6% of the misses at scale 10.
