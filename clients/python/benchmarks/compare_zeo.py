@@ -34,7 +34,7 @@ from ZODB.interfaces import IStorage
 from tidemark_zodb import TidemarkStorage
 
 _PAYLOAD_BYTES = 1024
-_MAX_ATTEMPTS = 10  # With 400 writers, ZEO sometimes disconnects one.
+_MAX_ATTEMPTS = 10
 _barrier: Barrier
 
 # An operation count, with the monotonic times of the first start and the last end.
@@ -95,6 +95,7 @@ def _open_connection(open_storage: Callable[[int], IStorage], index: int) -> Ite
     """Open a client's connection. A failure releases the other clients from the barrier."""
     try:
         with contextlib.closing(ZODB.DB(open_storage(index))) as database:
+            _barrier.wait()  # A ZEO client that connects while others commit may never get ready.
             yield database.open()
     except Exception as error:
         if not isinstance(error, BrokenBarrierError):

@@ -1,0 +1,87 @@
+# Comparing with Valkey, PostgreSQL and ZEO
+
+The goal was twice the best peer on sustained load, peak commits and p99, with the same workload,
+cores and durability. A ratio is worth only as much as the peer's configuration, so most of the work
+went into that. [docs/peers.md](../docs/peers.md) has the method, and
+[docs/performance.md](../docs/performance.md#peers) the result.
+
+All trials ran on 8-core virtual machines, the server on four cores and 400 clients on the others,
+with 500,000 objects. Trials are single runs with steps of 10 s, often on different machines, and
+those machines differed up to twofold. They were good enough to choose a setting, and no more.
+
+## Valkey
+
+| I/O threads, clients' collector | Render p99 at 0.5x | at 0.75x | at 1x | Peak commits/s |
+|---|---|---|---|---|
+| 1, ZGC | 237 ms | 950 ms | 1,291 ms | 5,800 |
+| 3, ZGC | 125 ms | 520 ms | 777 ms | 5,200 |
+| 3, G1 | 74 ms | 90 ms | 553 ms | 6,100 |
+| **4, ZGC** | 46 ms | 67 ms | 177 ms | 6,000 |
+
+The first and last rows come from one machine. G1 with four I/O threads was not tried.
+
+Valkey ends by starving re-indexes. Its commit is optimistic and nothing orders the retries: at 1x a
+re-index took 24 attempts on average and 137 at most. Locks in Lua would fix that, but would be
+Tidemark's reservations written again, and no longer what a Valkey user has. The driver does look
+for a conflict in its cache before it uploads, as Tidemark's client does.
+
+Valkey has no snapshots, so the history checker does not apply. The commit script returns a
+counter, which orders all commits, and `VersionCheck` calls a transaction torn if the latest start
+among its versions is not before the earliest end. The same check finds none on Tidemark.
+
+## PostgreSQL
+
+| Pool, `wal_init_zero` | Render p99 at 0.5x | Longest commit gap | Peak commits/s |
+|---|---|---|---|
+| 16, off | 72 ms | 26 ms | 2,800 |
+| **32, on** | 79 ms | 117 ms | 4,600 |
+| 64, off | 306 ms | 50 ms | 3,300 |
+
+The gaps of 100 ms went away without zero-filled log segments, but those runs had lower peaks, so the
+default stayed. The gaps raise PostgreSQL's edit p99; a server that recycles segments would not have
+them, and would write full pages after each checkpoint instead. The server's four cores saturate
+near 0.75x, because every load is a round trip. Locking the rows before a retry's snapshot kept
+every re-index to two attempts in the first trial.
+
+## ZEO
+
+With 400 clients ZEO commits 50 to 60 times a second, and the hot node alone is updated 50 times a
+second at every scale. So ZEO barely sustains 0.005x, with hot updates waiting 20 s. `--hot-rate 1`
+shows what it can do otherwise, 0.03x. Its default logging writes a line for every wait on the commit
+lock; the script turns that off.
+
+## Tidemark
+
+The first result was 1x to 1.25x, hardly above Valkey. At 1.5x edits waited seconds while a quarter
+of the clients' cores and most of the server's were idle. **Wrong guess:** a convoy behind
+reservations. The clients' CPU use stopped at 3.0 cores on every machine and at every overloaded
+scale, which pointed at a fixed number of threads instead: the 400 clients of the benchmark's JVM
+shared two network threads, where Lettuce had four. Waiting for reservations only made the
+saturation visible.
+
+| On one machine | Sustained | Peak commits/s |
+|---|---|---|
+| 2 client threads, 3 server event loops | 1.25x | 9,300 |
+| 4 client threads, 2 server event loops | 2.5x, the last step tried | 14,700 |
+
+On the three machines of the final runs, with steps of 20 s, the defaults (2 threads, 1 loop) gave
+1.25x, 1.5x and 0.75x, and peaks of 7,300, 8,000 and 5,600. The second row's settings gave 2x, 2x
+and 1x. The clients' cores are then the limit (3.8 of 4, against 1.9 for the server), so this
+comparison measures the cost of 400 clients and their generator more than that of the server.
+
+## What "sustained" means
+
+The first rule looked at failures and at the render and edit p99 only. It passed Tidemark at 2x and
+Valkey at 1x while their median re-index waited 11 s and 5 s, which is a growing backlog. The rule
+now bounds the median re-index too. The runs of the peers, and of Tidemark's defaults, were made under
+the first rule and judged again from their recorded percentiles. They therefore ran more overloaded
+steps before their peak was measured, and Valkey's share of torn reads includes those steps.
+
+## Weaknesses
+
+- Steps of 20 s, and a quarter of the default objects, so conflicts are more frequent than in
+  `vandel` proper.
+- No system met the render limit at any scale. A long render is dozens of dependent round trips,
+  and waking an idle core of these machines is slow: a bare Unix-socket round trip takes 50 to 90 µs.
+- Tidemark's final runs came up to 13 minutes after the peers' on the same machines, whose hosts
+  were shared.
