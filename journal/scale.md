@@ -85,6 +85,15 @@ and the cores, and the receiver's JVM was cold, so this is an upper bound.
 With a memory limit, one of three periods had a stall of 0.6 s in some loads, while commits continued.
 Its cause was not found.
 
+## 4,000 clients
+
+With every process on one machine, 4,000 clients were overloaded at 0.25x, although 100 clients held
+0.5x with a render p50 near 1 ms. The guess was fan-out, at up to 200,000 socket writes a second. Raising
+`network.max_fan_out_delay` from 20 to 200 ms confirmed it: render p50 fell from 78 to 255 ms to under
+4 ms on one machine, and from 123 to 318 ms to under 5 ms on another. So cores for fan-out, on servers and
+clients, grow with the client count and not with the load. Two read replicas on the same cores made it
+worse on all three machines tried. Replicas on separate machines were not tested.
+
 ## On paper
 
 None of this section was run.
