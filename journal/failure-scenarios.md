@@ -1,8 +1,9 @@
 # The three load failures, run at full size
 
-`docs/scenarios.md` describes the four commands. All runs below were on a 32-core VM shared with other
+`docs/scenarios.md` describes the commands. The runs of the first five sections were on a 32-core VM shared with other
 builds and load tests, at load averages of 40 to 150 and up to 22% steal. Counts and checked answers
-are valid. Times say little, and each full-size scenario ran once.
+are valid. Times say little, and each full-size scenario ran once. The later sections are from quiet
+8-core VMs, which differed from each other by up to a factor of two.
 
 ## Lock requests filled a connection
 
@@ -65,3 +66,77 @@ Without injected delays, no reply crossed an invalidation in either run. Presuma
 the server answers loads of resident objects on the event loop that also sends the invalidations. So
 an undisturbed run proves nothing about the race. With replies held for up to 40 ms, 737 and 1,570
 crossed, and no read was stale.
+
+## On quiet machines
+
+Most earlier misses were the overloaded machine. Unchanged code gave a visibility p99 of 24 ms, restarts
+of 2.3 to 3.7 s, and single returns of 0.7 to 2.0 s. What remained is below.
+
+## Late clients queued behind the first ones
+
+After a single server's restart, the first and the last client were 0.65 to 1.43 s apart, against a target of
+1 s. Class-loading logs showed the port opening at 1.6 s and the first `Welcome` 0.15 s later. The clients'
+backoff spreads their attempts over 0.32 s, so the first ones released their backlog on a cold JVM while
+the others had yet to connect.
+
+| 400 clients, three restarts | Until all serve, s | First to last, s |
+|---|---|---|
+| Before | 2.66, 2.61, 2.67 | 0.94, 0.96, 0.94 |
+| C1 only (another VM); rejected, since it would lower the peak throughput | 2.21, 2.36, 2.15 | 0.43, 0.83, 0.80 |
+| Listen before recovery, and read nothing until it ends (chosen) | 1.53, 1.54, 1.60 | 0.05, 0.04, 0.05 |
+
+Only a single server listens early: a client of a cluster is better off with a refused connection. A shorter
+backoff was not tried, because thousands of clients would pay for it in every outage. The rest is JVM start
+(about 4,800 classes). An ahead-of-time cache took 2.4 to 2.7 s down to 1.3 to 1.6 s on a slower VM. It
+needs a training run for each build and JDK, so it is left to the operator. A sole voter's election takes 50 ms.
+
+## Summaries without a sort
+
+The client now builds its bitmap of cached OIDs with a radix pass, and decodes parts from a buffer instead of a
+stream, with the server's `OidSet`. The third, warm return of 2 million entries went from 0.74 to 0.66, 0.28
+and 0.25 s in later runs, and the slowest of 100 at once from 21.7 to 8.5 s. The first return stays at 1.0 to
+1.7 s. Moving the scan off the event loop was not built: the returning client serves nothing meanwhile, and
+a JVM with several clients has `dedicatedThread`.
+
+## A mass return delayed everyone
+
+With 400 returning, the other clients' edit p99 was 4.9 s. The first guess was the server, whose cursors wrote
+until the socket was full. Pacing them changed nothing (4.5 s). A profile showed why: the harness opened the
+caches on virtual threads, which took every carrier from the measured transactions. With that fixed, the
+server's part appeared:
+
+| 400 clients, three runs, two VMs | Others' edit p99 while caches open, ms | Afterwards, ms | Until all serve, s |
+|---|---|---|---|
+| Unpaced | 3,150; 3,373; 2,175 | 135; 474; 153 | 12.2, 12.4, 13.6 |
+| One batch a turn, then an equal pause (chosen) | 306; 425; 637 | 30; 486; 122 | 14.2, 16.3, 13.3 |
+
+Pacing costs the returning clients up to 4 s. The remaining delay is unexplained. A quarter of the load did not
+lower it (332 and 313 ms), and the returning clients use the same eight cores. The next step is to run them on
+another machine.
+
+## A stall of a million commits
+
+A stall of 100,000 commits fits in the socket buffers and so tests little. A million showed two faults.
+
+- Each stalled client held 2.5 MiB of direct memory. The write queue is bounded at 256 KiB, but that counts
+  bytes, and each small batch kept a 16 KiB buffer. Buffers that join a queue are now copied to their size.
+- A client that reads at a trickle kept pinging with its old watermark as its oldest snapshot, which held the
+  horizon back. This was found by reading. Without a lease it now pins only its open snapshots.
+
+The others' p99 rose by 42% and 61% in two early runs, and by -30% to 14% afterwards (5% to 46% with 64 slow
+clients, which held 0.1 to 0.3 MiB each). The harness had forced a
+full collection, which shrinks the heap, before the stall but not before the normal period. That, the heap size and
+the pin changed together, so the cause is not isolated.
+
+## Rebalancing
+
+After a rolling restart, the last server had 0 to 3 of 400 clients, for good.
+
+| Option | Verdict |
+|---|---|
+| Servers exchange client counts and send some away | Not built: needs a new message, a damping rule, and knowledge of which addresses a client can reach |
+| Reconnect at random now and then | Not built: interrupts a balanced fleet forever, and a dead server costs a timeout |
+| Each client ranks the servers at random, and probes a better one (chosen) | No protocol change, and no work once balanced. The original distribution returned exactly within two intervals in four runs |
+
+It balances counts only statistically (121 to 156 of 400), and ignores load. A client that never has an idle
+moment stays where it is. The simulation ran 150,000 seeds with 126,601 answered probes and no violation.
