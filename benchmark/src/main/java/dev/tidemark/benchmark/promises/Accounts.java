@@ -35,10 +35,11 @@ record Accounts(long firstOid) {
     return LongStream.range(groupOid, groupOid + GROUP_SIZE);
   }
 
-  /** Returns 24 bytes to 20 KB, half of them compressible, that follow from the arguments. */
+  /** Returns 24 bytes to 160 KB, half of them compressible, that follow from the arguments. */
   static byte[] encodePayload(long oid, long attemptId, long balance) {
     SplittableRandom random = new SplittableRandom(31 * (31 * oid + attemptId) + balance);
-    int wordCount = 1 + random.nextInt(random.nextInt(100) == 0 ? 2500 : 60);
+    int permille = random.nextInt(1000);
+    int wordCount = 1 + random.nextInt(permille == 0 ? 20_000 : permille < 10 ? 2500 : 60);
     ByteBuffer payload = ByteBuffer.allocate(HEADER_BYTES + wordCount * Long.BYTES);
     payload.putLong(attemptId).putLong(balance);
     for (int index = 0; index <= wordCount / 2 && payload.hasRemaining(); index++) {
