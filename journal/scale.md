@@ -63,7 +63,7 @@ The cache is 44 MB and belongs to one JDK build and class path, so the operator 
 CDS archive gained less (2.0 s to 1.2 s, against 1.0 s). Parsing the TOML file takes another 225 ms,
 nearly all of it Jackson's class loading.
 
-A server killed directly after a bulk load needs 3.2 to 8.0 s, because it replays up to one checkpoint
+A server killed directly after a bulk load needs 3.2 to 9.1 s, because it replays up to one checkpoint
 interval of writes at 200 MB/s or more. A checkpoint triggered by bytes would bound that; it was not
 built.
 
@@ -92,7 +92,7 @@ With every process on one machine, 4,000 clients were overloaded at 0.25x, altho
 `network.max_fan_out_delay` from 20 to 200 ms confirmed it: render p50 fell from 78 to 255 ms to under
 4 ms on one machine, and from 123 to 318 ms to under 5 ms on another. So cores for fan-out, on servers and
 clients, grow with the client count and not with the load. Two read replicas on the same cores made it
-worse on all three machines tried. Replicas on separate machines were not tested.
+worse on all three machines tried.
 
 ## On paper
 
