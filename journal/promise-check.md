@@ -1,0 +1,150 @@
+# Independent check of the promises
+
+## Problem
+
+`torture`, the benchmark and the simulation were written with the product, and could share its wrong
+assumptions. This check was written from the customer's requirements, the README and `docs/`, by
+someone who had written none of the product and had not read those checkers. It uses only the public
+client API. The code is `dev.tidemark.benchmark.promises`, and `docs/torture.md` lists its steps.
+
+## Method
+
+Four client processes with 8 clients each, and 7 threads a client, run without think time. They move
+balances within 4,096 groups of 6 objects, so every snapshot of a group must add up to 0. A quarter of
+the choices are log-uniform, which makes a few groups contended. The 8 MiB disk caches evict.
+
+- Writers use `commit`, `vote` with `finish` or `abort`, and `run`. Some are serializable, call
+  `checkCurrent`, write an unread object, create, delete, or write 100 objects.
+- Readers use every kind of `begin`. One thread of each client keeps a transaction open for 10 s.
+- A quarter of the clients know one server only, and so stay behind its faults. A quarter have a
+  `commitTimeout` of 250 ms, and so get unknown outcomes.
+- Every attempt, commit ID, outcome, read and exception is written to a file before the next call.
+  All clients run on one machine, so the real-time rules use one clock and no tolerance.
+- Afterwards, a new process resolves the commit IDs that killed clients left, records the change log,
+  and reads every object from each server and through a warm cache. The backup is restored to three
+  TIDs, and each result is read through a cache of the old history.
+
+Every run had TLS on and `backup --follow` running. Each server, client process and the backup got a
+`SIGKILL`, `SIGTERM` or a pause of 1 to 7 s about once a minute. One voter's data directory was
+rolled back (runs 2, 3 and 7) or emptied (run 5) after some of its restarts. `history.retention` was 2 or 3 minutes, so that
+reclamation ran.
+
+| Layout | Hardware | Further faults |
+|---|---|---|
+| One machine | An 8-core VM | All servers paused for 5 s and then killed, once a minute |
+| Separate machines | Three voters and a read replica on 4-core VMs, clients and backup on an 8-core VM; round trips of about 3 ms | Power loss, which drops unsynced writes, with the rejoin marker deleted: the primary, all voters at once, the clients' machine. Single machines cut off. A disk capped at 150 to 200 operations a second |
+
+## The promises
+
+| Promise | Source | Rule or check |
+|---|---|---|
+| A saved commit survives crashes, power loss, and a lost or rolled-back minority | Customer, P1 | `P1`: each server's final state equals the acknowledged history |
+| One snapshot at one TID, also across reconnections and reopened caches | Customer, P2 | `P2`: bytes, start TID and end TID of every read; balances add up |
+| A snapshot includes own commits and received invalidations; `beginAtLeast` | Customer, P3 | `P3` |
+| The later writer gets a conflict | Customer, P4 | `P4`: no commit between a writer's snapshot and its TID wrote its objects |
+| A conflict follows the winner's invalidation | I6 | `P4`: each conflict names an object that changed at or below the watermark |
+| A disconnected client refuses reads, hits and open transactions included | Customer, P5 | `P5`: no read later than 3 s into an outage, or with a watermark 3 s old |
+| A snapshot lags by at most the lease; `beginLatest` not at all | P6 | `P6` |
+| The true outcome is learned, by another process too; no commit applies twice; other exceptions saved nothing | P7, `client.md` | `P7`: all answers for an attempt agree. The change log holds exactly the saved commits |
+| TIDs are unique and increase in commit order | Customer | `TIDS_INCREASE` |
+| Invalidations arrive complete and in order; `changesSince` | Customer, `client.md` | `INVALIDATIONS_MATCH_COMMITS` |
+| `checkCurrent` and `SERIALIZABLE` prevent write skew | `consistency.md` | `CHECKED_OBJECTS_UNCHANGED` |
+| An OID is never issued twice | `consistency.md` | `OIDS_ARE_NEW` |
+| `beginAt` is exact; an open snapshot is retained | `client.md` | `BEGIN_AT_IS_EXACT`; `SnapshotTooOldException` is a violation |
+| A returning or crashed client keeps its cache; no cache fault | Customer, `cache.md` | `CACHE_IS_KEPT` |
+| A read replica has a voter's promises | `operations.md` | All rules, on its clients |
+| A wall clock jump on a server changes nothing | `operations.md` | All rules, with every voter 2 days back and then 2 days ahead (run 2) |
+| Promotion and transfer of the primary are safe under load | `operations.md` | All rules (run 5) |
+| A backup holds every earlier commit, resumes, and restores exactly to a TID; old caches are discarded | `backup.md` | `RESTORE_IS_EXACT` |
+| An export is one snapshot, and an import keeps its OIDs | `backup.md` | `RESTORE_IS_EXACT` on an import of an export made under faults (from run 4) |
+| The replicas agree | `backup.md` | `tidemark verify` after each run |
+| Roles and mutual TLS are enforced | `security.md` | A write with `read`, a backup with `write` and a status without a certificate are refused (from run 4) |
+| Memory and descriptors are flat; disk follows live data | `storage.md` | [Soak](#soak) |
+
+Not checked here:
+
+- The customer's scale and its three load scenarios (`docs/scenarios.md`), and every speed or
+  failover time. These runs are bound by contention and by the clients' CPUs, at 200 to 1,100 commits
+  a second, and have 32 clients.
+- That a disconnected client refuses to commit. It has no connection to commit on, and P7 covers
+  what it reports.
+- Partial and one-way partitions, five voters, `member remove`, `replace`, `drain`, `recover` and
+  `trust-disk`, the rollback of a single server, full disks and damaged records or caches.
+- Outcomes after 24 hours, catch-up by summary, a cache older than 30 days, clients that run through
+  a restore, `restore --to TIME`, and a suspend or clock jump of a client.
+- The typed layer, the agent and ZODB, size limits, certificate renewal, metrics and configuration.
+
+## Can it fail?
+
+`PromiseCheckerTest` plants at least one violation of each rule, and requires exactly that rule to
+report it. A build was also run on the separate machines with two faults planted in the product:
+
+- With the lease check removed, the checker reported 3,134 violations of P5 and 998 of P6.
+- With the log's writes not synced, the cluster elected no primary after a power loss of all voters,
+  while the real build did each time. So the power loss does drop unsynced writes. It did not show a
+  P1 violation, because the final reads need a primary.
+
+## Results
+
+No run had a violation of any rule, and `verify` found no problem. No run was repeated or discarded.
+Each had 2.5 to 9 minutes of load.
+
+| Run | Commit | Layout | Saved commits | Reads checked | Conflicts | Unknown outcomes | Warm caches reopened | Crossed replies |
+|---|---|---|---|---|---|---|---|---|
+| 1 | `7609de1` | One machine, 3 servers | 31,265 | 1,469,542 | 5,371 | 85 | 40 | 0 |
+| 2 | `7609de1` | Separate | 286,943 | 11,470,582 | 47,991 | 144 | 175 | 69 |
+| 3 | `d2a46ef` | One machine, 3 servers | 133,663 | 4,161,444 | 6,046 | 341 | 111 | 9 |
+| 4 | `63040fe` | One machine, 1 server | 186,715 | 5,324,500 | 8,507 | 56 | 96 | 7 |
+| 5 | `9e538bf` | Separate | 390,598 | 11,017,596 | 18,240 | 430 | 144 | 412 |
+| 6 | `5a440e9` | One machine, 3 servers | 139,767 | 4,366,249 | 6,786 | 349 | 72 | 17 |
+| 7 | `5a440e9` | Separate | 321,702 | 9,087,346 | 14,276 | 161 | 174 | 226 |
+
+Conflicts exclude those that `run` retried. In run 7 no machine was cut off, and the power loss meant
+for the primary hit a server that had been paused 2 s earlier.
+
+## Findings
+
+| Finding | Action |
+|---|---|
+| `import` with a `read` certificate exited with 1, not the documented 7, because the client dropped the server's code. Full disks and damaged records took the same path | `RefusedException` keeps the code; regression test in `DataCommandsTest` |
+| A deleted object can never be written again, and no page said so. The first workload assumed that it could | Documented |
+| `history.retention` silently drops to 10 s on a nearly full disk, which also affects backups | Documented |
+| "A wall clock jump: nothing" was too strong. A clock outside the certificates' validity refuses new connections. After a primary's clock was ahead, TIDs stay ahead, so `restore --to TIME` chooses an earlier state than meant | Documented, not fixed: it needs commit times that are stored apart from TIDs |
+| With every group choice log-uniform, one retry of `run` in ten waited more than 2 s for its reservation, and the load stayed at 550 commits a second | No promise is broken. From run 3, three choices in four are uniform |
+
+A load reply crosses an invalidation only if the server reads the disk, and never did in run 1. Later
+runs evict the servers' segments from the page cache three times a second. The count stays small, so
+`bench hot-node` and the simulation remain the main evidence for that race.
+
+## Soak
+
+45 minutes, not a full hour, at commit `0f2d7d9`, with three servers (`-Xmx2g`) and 400 clients on one
+8-core VM. The objects are a quarter of their size, so that the run fits the disk:
+
+```sh
+tidemark bench --objects 400000 --size-factor 0.25 --scale 1 --duration 2700 --server-jvm-option=-Xmx2g
+```
+
+It sustained 79,736 loads and 1,200 commits a second without a failed transaction. The benchmark's
+checker found no violation in 228 million loads and 3.3 million commits. The machine was overloaded,
+and exceeded the limits of render p99 (25 ms) and edit p99 (22 ms). Samples were taken every 30 s:
+
+| Server 0, at minute | 6 | 15 | 25 | 35 | 44 |
+|---|---|---|---|---|---|
+| Resident memory, MiB | 811 | 821 | 829 | 837 | 846 |
+| File descriptors | 262 | 269 | 276 | 282 | 289 |
+| Threads | 75 | 75 | 75 | 75 | 75 |
+| Replicated log, MiB | 1,217 | 1,217 | 1,217 | 1,217 | 1,217 |
+| Change log, MiB | 20 | 53 | 87 | 122 | 154 |
+| Object store, MiB | 903 | 1,108 | 1,276 | 1,472 | 1,651 |
+
+The other servers grew alike. The workload creates about 455 objects a second, so the live data grows.
+
+- **Memory** is nearly flat: it grows by 0.9 MiB a minute. The index accounts for about half of that,
+  at 16 bytes an OID; the rest was not attributed. The live Java heap of server 2 was 32.5 MB at
+  minute 25 and 32.4 MB at minute 41. The clients' process stayed within 4,162 to 4,170 MiB.
+- **Descriptors** grow by one for each new segment, as `docs/storage.md` states. The clients' process
+  stayed at 1,688.
+- **Disk.** The log is flat. The change log grows by 50 bytes a commit, as documented. The store grows
+  by about 740 bytes for each created object, although 19 other objects are written for each, and its
+  history was 95 MiB at minute 41.
