@@ -64,10 +64,23 @@ saturation visible.
 | 2 client threads, 3 server event loops | 1.25x | 9,300 |
 | 4 client threads, 2 server event loops | 2.5x, the last step tried | 14,700 |
 
-On the three machines of the final runs, with steps of 20 s, the defaults (2 threads, 1 loop) gave
+On the three machines of the final runs, with steps of 20 s, the defaults of the time (2 threads, 1 loop) gave
 1.25x, 1.5x and 0.75x, and peaks of 7,300, 8,000 and 5,600. The second row's settings gave 2x, 2x
 and 1x. The clients' cores are then the limit (3.8 of 4, against 1.9 for the server), so this
 comparison measures the cost of 400 clients and their generator more than that of the server.
+
+One client thread for each core then became the default, and the runs were repeated 12 minutes later
+with the final code. The manual shows that repeat, which is worse in several rows:
+
+| Tidemark, three machines | Sustained | Peak commits/s | Render p99 at 0.5x | Edit p99 at 0.5x |
+|---|---|---|---|---|
+| First runs with four threads | 2, 2, 1 | 11,200, 12,091, 7,959 | 8.6, 8.8, 20 ms | 6.7, 6.8, 14 ms |
+| Final code | 2, 1.5, 1 | 12,872, 10,360, 8,183 | 9.0, 14, 36 ms | 80, 13, 95 ms |
+
+The second machine was slower at every scale in the repeat, so the runs cannot tell a regression from
+the hosts' load. In four of these six runs, one step below saturation has an edit p99 of 80 to 135 ms
+that the next higher step lacks, while renders suffer far less. That looks like a stall of commits. It
+was not investigated.
 
 ## What "sustained" means
 
@@ -83,5 +96,5 @@ steps before their peak was measured, and Valkey's share of torn reads includes 
   `vandel` proper.
 - No system met the render limit at any scale. A long render is dozens of dependent round trips,
   and waking an idle core of these machines is slow: a bare Unix-socket round trip takes 50 to 90 µs.
-- Tidemark's final runs came up to 13 minutes after the peers' on the same machines, whose hosts
+- Tidemark's final runs came up to 30 minutes after the peers' on the same machines, whose hosts
   were shared.
