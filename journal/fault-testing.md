@@ -21,6 +21,8 @@ machines with about 3 ms between them.
 | d8d1787 | Separate machines at 0.5x: rolling restart, failovers, slow and wiped disks | 176,744 | No violation, no failed transaction |
 | da124a1 | `torture`, 5 minutes, seeds 301 to 320, voters as before | 863,545 | Passed |
 | da124a1 | Separate machines: power loss, partitions, clock jumps, a slow disk, a replaced machine | 149,243 | No violation |
+| 5a440e9 | `simulate`, the second million; `torture` seeds 203 and 321 to 323; `torture catalog` seeds 11 and 12 | | Passed |
+| d4e08c2 | `torture`, 5 minutes, seeds 401 to 420, voters as before; `simulate`, the third million | 844,172 | Passed |
 
 ## A slow disk on the primary stopped every server
 
@@ -88,7 +90,8 @@ state directory, and the next start treats that state like one that does not ope
 - **The simulation** compared compressed stored bytes with plain ones once clients compressed. The oracle
   now expands what servers store; what clients return must still be plain.
 - **The P7 check** had been relaxed so that a restarted client dropped the outcomes that it could not
-  resolve at once. Its next instance now inherits them.
+  resolve at once. Its next instance now inherits them. A run with client restarts but no killed client
+  process (seed 323) then left one of 25,728 attempts without an outcome; why was not established.
 - **"Acknowledged, but absent"** in an earlier catalog run had been blamed on a counter, whose side commit
   could throw its own unknown outcome through the publication. The checker then resolved the wrong commit
   ID as saved. That fits the log: all three were publications, in a run with 1,737 unknown outcomes. The log
