@@ -27,6 +27,14 @@ most three modules overlap. `bin/test` therefore uses three threads, and runs th
 them; below 8 cores it runs everything in sequence. Concurrent test JVMs could take the port of each
 other's stopped server, so `FreePorts` reserves each TCP port by binding the UDP port of the same number.
 
+All of `.ci/run`, with its dependencies already downloaded, took 467 and 489 s on an 8-core VM. Without the
+Python checks, it took 609 and 637 s beside eight spinning processes. `bin/test-distribution` passed, and
+each of the three fuzz targets ran for 30 s without a finding.
+
+No run on 2 cores was free of failures. In the last, `member remove` of the primary waited for its
+drain until the timeout. The likely cause, not confirmed from logs: a drain request transfers the primary
+role only once, and only if another voter serves at that moment.
+
 ## A new user
 
 A bank-transfer application was written from the README, and three servers were deployed with TLS on
