@@ -26,7 +26,7 @@ the choices are log-uniform, which makes a few groups contended. The 8 MiB disk 
 
 Every run had TLS on and `backup --follow` running. Each server, client process and the backup got a
 `SIGKILL`, `SIGTERM` or a pause of 1 to 7 s about once a minute. One voter's data directory was
-rolled back (runs 2, 3 and 7) or emptied (run 5) after some of its restarts. `history.retention` was 2 or 3 minutes, so that
+rolled back (runs 2, 3 and 7) or emptied (runs 5 and 8) after some of its restarts. `history.retention` was 2 or 3 minutes, so that
 reclamation ran.
 
 | Layout | Hardware | Further faults |
@@ -98,9 +98,12 @@ Each had 2.5 to 9 minutes of load.
 | 5 | `9e538bf` | Separate | 390,598 | 11,017,596 | 18,240 | 430 | 144 | 412 |
 | 6 | `5a440e9` | One machine, 3 servers | 139,767 | 4,366,249 | 6,786 | 349 | 72 | 17 |
 | 7 | `5a440e9` | Separate | 321,702 | 9,087,346 | 14,276 | 161 | 174 | 226 |
+| 8 | `33304c5` | One machine, 3 servers | 153,628 | 4,736,343 | 7,361 | 341 | 88 | 16 |
+| 9 | `33304c5` | Separate | 274,752 | 7,764,139 | 12,369 | 238 | 80 | 130 |
 
 Conflicts exclude those that `run` retried. In run 7 no machine was cut off, and the power loss meant
-for the primary hit a server that had been paused 2 s earlier.
+for the primary hit a server that had been paused 2 s earlier. Runs 8 and 9 add objects of up to
+160 KB, which clients cache compressed.
 
 ## Findings
 
