@@ -38,7 +38,10 @@ record CommandResult(int exitCode, String output, String errors) {
                 System.getProperty("java.class.path"),
                 Main.class.getName()));
     Stream.of(arguments).map(Object::toString).forEach(command::add);
-    return new ProcessBuilder(command).start();
+    ProcessBuilder builder = new ProcessBuilder(command);
+    // The JVM announces these options on standard error, which the tests compare.
+    builder.environment().remove("JAVA_TOOL_OPTIONS");
+    return builder.start();
   }
 
   /** Runs a command with short output in a JVM of its own. */

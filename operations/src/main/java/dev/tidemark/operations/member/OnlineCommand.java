@@ -151,10 +151,24 @@ abstract class OnlineCommand implements Callable<Integer> {
     return waitUntil(
         "server " + member.id() + " has no clients and is not the primary",
         view -> {
+          if (view.primary().memberId() == member.id()) {
+            repeatDrain(member);
+            return false;
+          }
           var status = view.statuses().get(member.id());
-          return view.primary().memberId() != member.id()
-              && (status == null || status.clientCount() == 0);
+          return status == null || status.clientCount() == 0;
         });
+  }
+
+  /** One request is not enough if no successor served then, or if an election returned the role. */
+  private void repeatDrain(Member member) {
+    try {
+      sendRequest(member, MemberRequests.DRAIN_COMMAND, new MemberRequests.Drain(true));
+    } catch (ControlException failure) {
+      if (failure.getCode() != ErrorCode.UNAVAILABLE) {
+        throw failure;
+      }
+    }
   }
 
   private ClusterView waitForPrimary() throws InterruptedException {
