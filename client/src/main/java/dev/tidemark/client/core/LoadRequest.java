@@ -125,7 +125,7 @@ final class LoadRequest implements Link.ReplyHandler {
             fill.oid,
             received.startTid(),
             Math.min(invalidationTid, received.endTid()),
-            envelope == null ? null : Compression.expandIfSmall(envelope));
+            envelope == null ? null : expandEnvelope(envelope));
     link.fills.unregister(fill);
     answeredCount++;
     Waiter waiters = fill.waiters;
@@ -139,6 +139,13 @@ final class LoadRequest implements Link.ReplyHandler {
     for (Waiter waiter = waiters; waiter != null; waiter = waiter.next()) {
       waiter.operation().acceptVersion(link, waiter.index(), version);
     }
+  }
+
+  /** A scan has many loads in flight; expanding them here, one at a time, bounds its memory. */
+  private byte[] expandEnvelope(byte[] envelope) {
+    return owner.isAdmittedToCache()
+        ? Compression.expandIfSmall(envelope)
+        : Compression.expand(envelope);
   }
 
   private LoadFill findFill(long oid) {
