@@ -152,7 +152,7 @@ abstract class OnlineCommand implements Callable<Integer> {
         "server " + member.id() + " has no clients and is not the primary",
         view -> {
           if (view.primary().memberId() == member.id()) {
-            repeatDrain(member);
+            repeatRequest(member, MemberRequests.DRAIN_COMMAND, new MemberRequests.Drain(true));
             return false;
           }
           var status = view.statuses().get(member.id());
@@ -160,10 +160,10 @@ abstract class OnlineCommand implements Callable<Integer> {
         });
   }
 
-  /** One request is not enough if no successor served then, or if an election returned the role. */
-  private void repeatDrain(Member member) {
+  /** Requests a transfer again, because an election or a slow successor can undo the first. */
+  final void repeatRequest(Member member, String command, Object request) {
     try {
-      sendRequest(member, MemberRequests.DRAIN_COMMAND, new MemberRequests.Drain(true));
+      sendRequest(member, command, request);
     } catch (ControlException failure) {
       if (failure.getCode() != ErrorCode.UNAVAILABLE) {
         throw failure;

@@ -27,7 +27,17 @@ final class TransferPrimaryCommand extends OnlineCommand {
           MemberRequests.TRANSFER_COMMAND,
           new MemberRequests.Transfer(memberId));
       waitUntil(
-          "server " + memberId + " is the primary", next -> next.primary().memberId() == memberId);
+          "server " + memberId + " is the primary",
+          next -> {
+            int currentId = next.primary().memberId();
+            if (currentId != memberId) {
+              repeatRequest(
+                  next.getMember(currentId),
+                  MemberRequests.TRANSFER_COMMAND,
+                  new MemberRequests.Transfer(memberId));
+            }
+            return currentId == memberId;
+          });
     }
     return "Server " + memberId + " is the primary.";
   }
