@@ -1,8 +1,29 @@
 # Baseline
 
-The first version that ran end to end: commit `2b9b7a0`, three servers, Apache Ratis and RocksDB.
+Commit `1a974a6` is tagged `baseline`: the first that was run for 300 s at scale 1 on the full database
+and sustained it. Later versions are measured against it.
 
-It is tagged `baseline`. **It gave no wrong answer, but does not sustain the load at scale 1.**
+```sh
+bin/tidemark bench --clients 400 --scale 1 --duration 300
+```
+
+Three servers and the clients on one KVM guest with 32 AMD EPYC cores, 125 GB of memory and one ext4
+disk, Java 25, on a shared host. One run: 79,629 loads/s, 1,201 commits/s, no failed transaction, and
+no violation in 30,397,340 loads and 393,029 commits. Cache hits 69.6%, conflicts 1.9%; the clients
+used 7.9 cores and the servers 6.6, polling included.
+
+| ms | p50 | p99 | p99.9 |
+|---|---|---|---|
+| Render | 0.76 | 4.3 | 9.3 |
+| Edit | 2.5 | 201 | 393 |
+| Publish | 5.7 | 222 | 803 |
+| Re-index | 15 | 63 | 1,992 |
+| Visibility | 4.2 | 10 | 13 |
+
+The edit limit was exceeded; `speed.md` describes that, and the runs at higher scales.
+
+The plan was to tag the first version that ran end to end: `2b9b7a0`, on Apache Ratis and RocksDB. **It
+gave no wrong answer, but did not sustain scale 1.** The rest of this entry is about that commit.
 
 ## On a machine of its own
 

@@ -21,7 +21,8 @@ followed contain other changes too.
 
 Objects above 32 KiB compressed are an exception: they are cached compressed and expanded by each
 reader. One render in 60 reads a large object, and expanding it on the event loop delays every client
-of that loop. This too was measured only together with other changes.
+of that loop. This too was measured only together with other changes. Scans are exempt: with the
+expansion on 32 callers' threads at once, a backup exceeded a 256 MiB heap.
 
 Sending a delta against the version read would cut the log's bytes about fivefold more. It was not
 tried, because the profile put the log at under a third of a core per server, and no longer on the

@@ -68,3 +68,7 @@ The other matches of a duplicate search are picocli option declarations with dif
 builder setters, and a small `ManualScheduler` in both the client's and the server's tests. Sharing that
 would need a test artifact for `protocol`. The client's `Session` is the longest file, at about 450 lines,
 but it is one state machine, and splitting it would spread the transitions over several files.
+
+On 2 cores `MembershipTest` failed in 2 of 10 runs: the primary role did not stay where `drain` or
+`transfer-primary` had put it. Both commands now repeat their request, and 16 of 16 runs passed. Why the
+role moves was not established, and no whole build has been run on 2 cores since.

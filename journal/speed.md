@@ -69,6 +69,34 @@ in ms.
 The collector makes no clear difference, so servers keep the JVM's default. `bin/score` combines what
 helped: more client loops and longer polling.
 
+## Before and after
+
+`84ce0c4` (MicroRaft and segments, before steps 2 to 7; G1 and default threads) and `1a974a6`
+(`bin/score`) ran alternately, with seeds 1 to 3. The gain includes those settings. Render and edit
+p99 in ms; the host delayed the first `84ce0c4` run and the 300 s run most (197 and 133 s of
+virtual-CPU wait, against 5 to 73 s for the others).
+
+| Scale | `84ce0c4` render | `1a974a6` render | `84ce0c4` edit | `1a974a6` edit |
+|---|---|---|---|---|
+| 1 | 9.2, 6.2, 6.9 | 4.0, 3.7 | 14, 5.5, 6.3 | 5.2, 5.3 |
+| 3 | 21, 9.3, 17 | 5.3, 3.8; 8.2 over 300 s | 27, 12, 21 | 28, 7.5; 2,832 over 300 s |
+| 5 | 102, 30, 46 | 16, 8.2 | 425, 30, 47 | 19, 11 |
+
+## Open: periods of slow commits
+
+Tuning on 10 s steps hid the worst problem. In the 300 s run at scale 1, 57 of the 59 logged 5 s
+periods had an edit p99 below 23 ms, and two adjacent ones had 463 and 143 ms. The render p99 stayed
+under 8 ms in them, and the longest gap between commits was 161 ms, so commits were slow rather than
+stopped. The 300 s run at scale 3 has a normal median and an edit p99 of 2.8 s, and also a render
+p99.9 of 1.1 s; its periods were not captured. Single-server runs in `peers.md` show something similar.
+
+The suspect is the log's sync waiting behind the store's writes on the one shared disk, when
+compaction first starts or files are freed. Nothing confirms that yet. The next step is to record the
+duration of every log write beside checkpoints, compactions and deletions, over 5 minutes.
+
+At scale 10 the re-indexes take seconds while the CPU use falls, which fits the roofline's ceiling:
+they queue behind each other's reservations, and edits that share their objects wait too.
+
 ## Not tried
 
 - Letting the caller's thread send its own request, which would save one hand-off in each miss. It
