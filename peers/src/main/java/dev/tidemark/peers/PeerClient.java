@@ -5,10 +5,12 @@ import dev.tidemark.benchmark.driver.Snapshot;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
@@ -26,7 +28,7 @@ abstract class PeerClient implements DriverClient {
   private static final AtomicLong NEXT_OID = new AtomicLong(1);
 
   /** One run of a transaction's body. One thread uses it. */
-  abstract static class Attempt implements Snapshot.Writable, AutoCloseable {
+  abstract static class Attempt implements Snapshot.Writable {
     final Map<Long, byte[]> creates = new TreeMap<>();
 
     /** In OID order, so that writers that lock rows cannot deadlock. */
@@ -34,9 +36,6 @@ abstract class PeerClient implements DriverClient {
 
     /** Saves the writes, and returns the commit's ID or {@link PeerClient#CONFLICT}. */
     abstract long commit();
-
-    @Override
-    public abstract void close();
 
     @Override
     public long getTid() {
@@ -65,14 +64,21 @@ abstract class PeerClient implements DriverClient {
     }
   }
 
-  /** Begins an attempt; {@code contendedOids} are the updates of the one that just conflicted. */
-  abstract Attempt beginAttempt(Set<Long> contendedOids);
+  /**
+   * Runs {@code action} in a new attempt, on any thread, and returns its result.
+   *
+   * @param contendedOids the updates of the attempt that just conflicted
+   */
+  abstract long runAttempt(Set<Long> contendedOids, ToLongFunction<Attempt> action);
 
   @Override
   public final void read(Consumer<Snapshot> body) {
-    try (Attempt attempt = beginAttempt(Set.of())) {
-      body.accept(attempt);
-    }
+    runAttempt(
+        Set.of(),
+        attempt -> {
+          body.accept(attempt);
+          return 0;
+        });
   }
 
   @Override
@@ -83,15 +89,18 @@ abstract class PeerClient implements DriverClient {
   @Override
   public final long write(Consumer<Snapshot.Writable> body) {
     long startNanos = System.nanoTime();
-    Set<Long> contendedOids = Set.of();
+    AtomicReference<Set<Long>> updatedOids = new AtomicReference<>(Set.of());
     for (int retryCount = 0; ; retryCount++) {
-      try (Attempt attempt = beginAttempt(contendedOids)) {
-        body.accept(attempt);
-        long commitId = attempt.commit();
-        if (commitId != CONFLICT) {
-          return commitId;
-        }
-        contendedOids = attempt.updates.keySet();
+      long commitId =
+          runAttempt(
+              Objects.requireNonNull(updatedOids.get()),
+              attempt -> {
+                body.accept(attempt);
+                updatedOids.set(attempt.updates.keySet());
+                return attempt.commit();
+              });
+      if (commitId != CONFLICT) {
+        return commitId;
       }
       if (System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos()) {
         throw new NotSavedException(new IllegalStateException("Conflicts for " + RETRY_TIMEOUT));

@@ -14,11 +14,18 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * PostgreSQL with synchronous commits. The clients share one pool of connections, as they would
  * behind a transaction pooler, but without that pooler's CPU time and extra round trip.
+ *
+ * <p>An attempt runs on a platform thread, which blocks in its socket. A virtual thread would be
+ * woken through the JDK's poller after every load.
  */
 final class PostgresqlDriver implements Driver {
   private static final List<String> DEFAULT_SETTINGS =
@@ -54,6 +61,9 @@ final class PostgresqlDriver implements Driver {
   private final PeerServer server;
   private final BlockingQueue<PostgresqlSession> pool;
 
+  /** One thread for each connection. The generator's limit on transactions bounds the queue. */
+  private final ExecutorService executor;
+
   PostgresqlDriver(PeerServer server, Map<String, String> overrides, int poolSize)
       throws IOException, InterruptedException {
     this.server = server;
@@ -65,7 +75,10 @@ final class PostgresqlDriver implements Driver {
     server.startServer(command, List.of("pg_isready", "-h", "127.0.0.1", "-p", port));
     String url =
         "jdbc:postgresql://127.0.0.1:%s/postgres?user=postgres&prepareThreshold=1".formatted(port);
-    pool = new ArrayBlockingQueue<>(poolSize, true);
+    pool = new ArrayBlockingQueue<>(poolSize);
+    executor =
+        Executors.newFixedThreadPool(
+            poolSize, Thread.ofPlatform().name("postgresql-", 0).daemon().factory());
     try (Connection connection = DriverManager.getConnection(url);
         Statement statement = connection.createStatement()) {
       statement.execute(SCHEMA);
@@ -92,15 +105,28 @@ final class PostgresqlDriver implements Driver {
     return List.of(server.getCpuTime());
   }
 
+  private void releaseSession(PostgresqlSession session) {
+    try {
+      session.endTransaction();
+    } finally {
+      pool.add(session);
+    }
+  }
+
   private final class Client extends PeerClient {
     @Override
-    Attempt beginAttempt(Set<Long> contendedOids) {
-      try {
-        return new PooledAttempt(pool.take(), contendedOids);
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-        throw new IllegalStateException("Interrupted while waiting for a connection", e);
-      }
+    long runAttempt(Set<Long> contendedOids, ToLongFunction<Attempt> action) {
+      return CompletableFuture.supplyAsync(
+              () -> {
+                PostgresqlSession session = pool.remove();
+                try {
+                  return action.applyAsLong(new PooledAttempt(session, contendedOids));
+                } finally {
+                  releaseSession(session);
+                }
+              },
+              executor)
+          .join();
     }
 
     @Override
@@ -116,7 +142,7 @@ final class PostgresqlDriver implements Driver {
    * A retry locks its rows before it takes its snapshot, so that a re-index is not starved. The
    * rows are locked in OID order by every writer.
    */
-  private final class PooledAttempt extends PeerClient.Attempt {
+  private static final class PooledAttempt extends PeerClient.Attempt {
     private final PostgresqlSession session;
     private Set<Long> oidsToLock;
 
@@ -137,15 +163,6 @@ final class PostgresqlDriver implements Driver {
     @Override
     long commit() {
       return session.commitWrites(creates, updates);
-    }
-
-    @Override
-    public void close() {
-      try {
-        session.endTransaction();
-      } finally {
-        pool.add(session);
-      }
     }
   }
 }

@@ -69,8 +69,8 @@ final class ValkeyClient extends PeerClient {
   }
 
   @Override
-  Attempt beginAttempt(Set<Long> contendedOids) {
-    return new CheckedAttempt();
+  long runAttempt(Set<Long> contendedOids, ToLongFunction<Attempt> action) {
+    return action.applyAsLong(new CheckedAttempt());
   }
 
   @Override
@@ -185,8 +185,5 @@ final class ValkeyClient extends PeerClient {
     private boolean isStale(long oid, byte[] loaded) {
       return !Arrays.equals(loadValue(oid), 0, VERSION_BYTES, loaded, 0, VERSION_BYTES);
     }
-
-    @Override
-    public void close() {}
   }
 }
