@@ -5,14 +5,23 @@ import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.server.state.StateMachine;
 import dev.tidemark.server.state.Timeline;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /** Takes checkpoints and compacts the change log, each on the maintenance executor. */
 final class Maintenance {
+  /** A write takes as long to replay as about this many bytes of an entry. */
+  private static final int WRITE_OVERHEAD_BYTES = 100;
+
   private final ServerSettings settings;
   private final ServerEnvironment environment;
   private final StateMachine stateMachine;
   private final LongSupplier neededTid;
+  private final Executor executor;
+
+  /** The log that was applied since the last checkpoint began. */
+  private final AtomicLong replayBytes = new AtomicLong();
+
   private volatile ReplicatedState checkpoint;
 
   /** {@code neededTid} is the TID after which connected clients need exact invalidations. */
@@ -20,32 +29,44 @@ final class Maintenance {
       ServerSettings settings,
       ServerEnvironment environment,
       StateMachine stateMachine,
-      LongSupplier neededTid) {
+      LongSupplier neededTid,
+      Executor executor) {
     this.settings = settings;
     this.environment = environment;
     this.stateMachine = stateMachine;
     this.neededTid = neededTid;
+    this.executor = executor;
     this.checkpoint = stateMachine.getCheckpointableState();
   }
 
-  void start(Scheduler scheduler, Executor executor) {
-    repeat(scheduler, executor, this::takeCheckpoint);
-    repeat(scheduler, executor, this::compactChangeLog);
+  void start(Scheduler scheduler) {
+    repeat(scheduler, this::takeCheckpoint);
+    repeat(scheduler, this::compactChangeLog);
   }
 
-  private void repeat(Scheduler scheduler, Executor executor, Runnable task) {
+  private void repeat(Scheduler scheduler, Runnable task) {
     scheduler.schedule(
         settings.checkpointInterval().toNanos(),
         () ->
             executor.execute(
                 () -> {
                   task.run();
-                  repeat(scheduler, executor, task);
+                  repeat(scheduler, task);
                 }));
+  }
+
+  /** Starts a checkpoint when this entry makes the log to replay reach {@code checkpointBytes}. */
+  void onEntryApplied(int entryBytes, int writeCount) {
+    long addedBytes = entryBytes + (long) writeCount * WRITE_OVERHEAD_BYTES;
+    long remainingBytes = settings.checkpointBytes() - replayBytes.getAndAdd(addedBytes);
+    if (remainingBytes > 0 && remainingBytes <= addedBytes) {
+      executor.execute(this::takeCheckpoint);
+    }
   }
 
   /** The state is read first, so the syncs cover everything up to its position. */
   synchronized ReplicatedState takeCheckpoint() {
+    replayBytes.set(0);
     ReplicatedState state = stateMachine.getCheckpointableState();
     if (!state.getPosition().equals(checkpoint.getPosition())) {
       environment.changeLog().sync();

@@ -86,7 +86,7 @@ public final class ServerCore {
     router = new PrimaryRouter(commitContext, () -> barriers.request(true));
     maintenance =
         new Maintenance(
-            settings, environment, stateMachine, () -> findMinimum(SessionGroup::getNeededTid));
+            settings, environment, stateMachine, () -> findMinimum(SessionGroup::getNeededTid), scheduler.guard(environment.maintenanceExecutor()));
     sessionContext =
         new SessionContext(
             settings,
@@ -106,7 +106,7 @@ public final class ServerCore {
   /** Starts the timers. */
   public void start() {
     barriers.start();
-    maintenance.start(scheduler, scheduler.guard(environment.maintenanceExecutor()));
+    maintenance.start(scheduler);
   }
 
   /** Serves a new connection. Call it on that connection's scheduler. */
@@ -116,7 +116,7 @@ public final class ServerCore {
 
   /** See {@link LogListener#apply}. An exception goes to the failure handler. */
   public void apply(LogPosition position, byte[] entry) {
-    scheduler.guard(() -> stateMachine.apply(position, entry)).run();
+    scheduler.guard(() -> maintenance.onEntryApplied(entry.length, stateMachine.apply(position, entry))).run();
   }
 
   /** See {@link LogListener#onLeaderChanged}. */

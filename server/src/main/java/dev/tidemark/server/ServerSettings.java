@@ -15,7 +15,8 @@ import java.time.Duration;
  * @param voteTimeout how long a granted vote holds its locks without a finish
  * @param reservationTimeout how long a reservation holds its locks without a vote
  * @param maxFanOutDelay the longest that invalidations wait to share a socket write
- * @param checkpointInterval bounds the log that a restart replays
+ * @param checkpointInterval the longest time between checkpoints
+ * @param checkpointBytes the applied log that starts a checkpoint sooner, which bounds a replay
  * @param minFreeBytes the free disk space below which commits are refused
  * @param changeTailBytes the size of the change log's in-memory tail
  * @param maxInlineCommitBytes the size above which a commit is logged in parts
@@ -31,6 +32,7 @@ public record ServerSettings(
     Duration reservationTimeout,
     Duration maxFanOutDelay,
     Duration checkpointInterval,
+    long checkpointBytes,
     long minFreeBytes,
     int changeTailBytes,
     int maxInlineCommitBytes) {
@@ -47,6 +49,7 @@ public record ServerSettings(
           Duration.ofMillis(500),
           Duration.ofMillis(20),
           Duration.ofSeconds(5),
+          256L << 20,
           1L << 30,
           8 << 20,
           ReplicatedLog.MAX_ENTRY_BYTES / 4);

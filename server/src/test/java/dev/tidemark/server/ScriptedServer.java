@@ -40,6 +40,7 @@ final class ScriptedServer {
 
   final ManualScheduler scheduler = new ManualScheduler();
   final ServerCore core;
+  final List<ReplicatedState> checkpoints = new ArrayList<>();
   long freeBytes = 1L << 40;
   Instant wallTime = Instant.parse("2027-01-01T00:00:00Z");
   private final Queue<byte[]> uncommittedEntries = new ArrayDeque<>();
@@ -55,7 +56,7 @@ final class ScriptedServer {
             new MemoryObjectStore(),
             new MemoryChangeLog(0),
             new Log(),
-            _ -> {},
+            checkpoints::add,
             () -> new DiskSpace(freeBytes, 1L << 41),
             null,
             scheduler,

@@ -33,6 +33,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -60,6 +61,19 @@ class ServerCoreTest {
     server.setCommitting(true);
     runFor(Duration.ofMillis(100));
     assertThat(first.getReply(commit)).isEqualTo(new Saved(second.watermark));
+  }
+
+  @Test
+  void takesOneCheckpointForEachCheckpointSizeOfLog() {
+    int commitsPerCheckpoint = 256;
+    byte[] data = new byte[(int) (ServerSettings.DEFAULTS.checkpointBytes() / commitsPerCheckpoint)];
+    new SplittableRandom(1).nextBytes(data);
+    Write write = new Write(1, Write.BLIND, Envelope.encode(data, new long[0]));
+    // No time passes, so the checkpoint interval never ends.
+    for (int count = 1; count <= 2 * commitsPerCheckpoint; count++) {
+      first.commit(write);
+      assertThat(server.checkpoints).hasSize(count / commitsPerCheckpoint);
+    }
   }
 
   @Test

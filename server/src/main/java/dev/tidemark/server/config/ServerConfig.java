@@ -135,6 +135,7 @@ public final class ServerConfig {
         get(Settings.RESERVATION_TIMEOUT),
         get(Settings.MAX_FAN_OUT_DELAY),
         get(Settings.CHECKPOINT_INTERVAL),
+        get(Settings.CHECKPOINT_SIZE),
         get(Settings.MIN_FREE_SPACE),
         Math.toIntExact(get(Settings.CHANGE_TAIL_SIZE)),
         ServerSettings.DEFAULTS.maxInlineCommitBytes());

@@ -42,6 +42,7 @@ public final class StateMachine {
 
   private final List<Change> unpublishedChanges = new ArrayList<>();
   private @Nullable WritesDecoder stagedWrites;
+  private int entryWriteCount;
   private volatile ReplicatedState state;
   private volatile ReplicatedState checkpointableState;
 
@@ -95,7 +96,8 @@ public final class StateMachine {
         state.lastCommitTid);
   }
 
-  public void apply(LogPosition position, byte[] bytes) {
+  /** Applies one entry, and returns the number of objects that it wrote. */
+  public int apply(LogPosition position, byte[] bytes) {
     Entry entry = EntryCodec.decode(bytes);
     ReplicatedState next = state.copy();
     next.position = position;
@@ -103,16 +105,18 @@ public final class StateMachine {
     long expectedSequence = entry.term() == next.term ? next.nextSequence : 0;
     if (entry.term() != position.term() || entry.sequence() != expectedSequence) {
       publish(next);
-      return;
+      return 0;
     }
     next.term = entry.term();
     next.nextSequence = expectedSequence + 1;
+    entryWriteCount = 0;
     Set<CommitId> rejectedCommits = new HashSet<>();
     for (Command command : entry.commands()) {
       applyCommand(next, command, rejectedCommits);
     }
     publish(next);
     listener.onEntryApplied(entry, rejectedCommits);
+    return entryWriteCount;
   }
 
   private void applyCommand(ReplicatedState next, Command command, Set<CommitId> rejectedCommits) {
@@ -178,6 +182,7 @@ public final class StateMachine {
     long[] oids = new long[writes.size()];
     Arrays.setAll(oids, index -> writes.get(index).oid());
     appendChange(next, tid, commitId, InvalidationRecords.encodeCommit(tid, oids));
+    entryWriteCount += oids.length;
     counters.appliedCommits.increment();
     counters.appliedWrites.add(oids.length);
   }

@@ -76,6 +76,7 @@ record Scenario(
         Duration.ofMillis(random.choose(50, 500)),
         defaults.maxFanOutDelay(),
         Duration.ofMillis(random.choose(200, 1000, 5000)),
+        random.choose(2000, 1_000_000),
         defaults.minFreeBytes(),
         random.choose(40, 200, 4096),
         random.choose(150, 100_000));
