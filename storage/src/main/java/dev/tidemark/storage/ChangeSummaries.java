@@ -14,10 +14,11 @@ import org.jspecify.annotations.Nullable;
  * Builds and serves the summaries of a change log. One thread at a time calls {@link #compact}; any
  * thread reads.
  *
- * <p>A client gets three unions. The head runs from exactly its watermark to the end of that
+ * <p>A client gets four unions. The head runs from exactly its watermark to the end of that
  * bucket, so that the summary names no unchanged object while exact records exist. The middle runs
- * to a coarse boundary, and the body from there to the end; clients that left at about the same
- * time share one cached copy of each.
+ * to a coarse boundary, and the body from there to the tail, which has the newest buckets of the
+ * finest tier. Clients that left at about the same time share one cached copy of each, and a new
+ * bucket leaves the body, by far the largest, as it is.
  */
 final class ChangeSummaries {
   private static final int READ_BYTES = 256 << 10;
@@ -80,12 +81,18 @@ final class ChangeSummaries {
           && sumRecordBytes(cover.subList(0, headCount + 1)) <= recordBytes / HEAD_FRACTION) {
         headCount++;
       }
+      int tailIndex = cover.size();
+      while (tailIndex > headCount && cover.get(tailIndex - 1).tier() == 0) {
+        tailIndex--;
+      }
       List<byte[]> head = getUnion(afterTid, cover.subList(0, 1));
       List<byte[]> middle = getUnion(cover.getFirst().lastTid(), cover.subList(1, headCount));
       List<byte[]> body =
-          getUnion(cover.get(headCount - 1).lastTid(), cover.subList(headCount, cover.size()));
-      if (head != null && middle != null && body != null) {
-        List<byte[]> parts = Stream.of(head, middle, body).flatMap(List::stream).toList();
+          getUnion(cover.get(headCount - 1).lastTid(), cover.subList(headCount, tailIndex));
+      List<byte[]> tail =
+          getUnion(cover.get(tailIndex - 1).lastTid(), cover.subList(tailIndex, cover.size()));
+      if (head != null && middle != null && body != null && tail != null) {
+        List<byte[]> parts = Stream.of(head, middle, body, tail).flatMap(List::stream).toList();
         return new Summary(
             cover.getLast().lastTid(), parts.isEmpty() ? List.of(new byte[Long.BYTES]) : parts);
       }

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -184,6 +185,26 @@ abstract class ChangeLogContract {
     Summary summary = log.readSummary(INITIAL_TID, tid);
     assertThat(decodeSummary(summary).size()).isEqualTo(oids.length);
     assertThat(log.readSummary(INITIAL_TID, tid).parts().get(2)).isSameAs(summary.parts().get(2));
+  }
+
+  @Test
+  void newBucketReusesTheUnionOfCoarserRanges() throws IOException {
+    appendCommits(3000);
+    long bucketMask = (1L << 16) - 1;
+    long coarseLastTid = log.getLastTid() | (bucketMask << SummaryTiers.SHIFT_PER_TIER) | bucketMask;
+    List<List<byte[]>> summaries = new ArrayList<>();
+    for (int bucket = 1; bucket <= 4; bucket++) {
+      long tid = coarseLastTid + bucket * bucketMask;
+      commits.put(tid, new long[] {bucket});
+      log.append(tid, getCommitId(tid), InvalidationRecords.encodeCommit(tid, commits.get(tid)));
+      log.compact(tid, 0);
+      Summary summary = log.readSummary(INITIAL_TID, tid);
+      assertThat(decodeSummary(summary)).isEqualTo(getChangedOids(INITIAL_TID, tid));
+      summaries.add(summary.parts());
+    }
+    Comparator<byte[]> bySize = Comparator.comparingInt(part -> part.length);
+    assertThat(Collections.max(summaries.getLast(), bySize))
+        .isSameAs(Collections.max(summaries.getFirst(), bySize));
   }
 
   @Test
