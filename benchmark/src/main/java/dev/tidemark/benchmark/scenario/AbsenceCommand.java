@@ -21,6 +21,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -66,6 +67,12 @@ public final class AbsenceCommand extends ScenarioCommand {
           "Let the exact invalidations expire, as they do after a day, so that only summaries remain.")
   private boolean expireExact;
 
+  @Option(
+      names = "--returning-cpus",
+      paramLabel = "CPU_LIST",
+      description = "CPUs for the process of the clients that return at once, such as 5-7.")
+  private @Nullable String returningCpuList;
+
   public AbsenceCommand() {
     super(400);
   }
@@ -100,7 +107,7 @@ public final class AbsenceCommand extends ScenarioCommand {
     }
     LargeCaches caches = new LargeCaches(testbed, entryCount, firstOid, oidCount);
     caches.createCopies("single", SINGLE_RETURN_COUNT);
-    caches.createCopies("returning", clientCount);
+    caches.createCopies(ReturningClients.NAME, clientCount);
     commitFillers(testbed, firstOid);
 
     // They stand for other hosts, so they share no event loop with the returning clients.
@@ -122,10 +129,10 @@ public final class AbsenceCommand extends ScenarioCommand {
 
       Testbed.RunningLoad load = testbed.startLoad(residents, testbed.workload(), scale);
       for (int index = 0; index < SINGLE_RETURN_COUNT; index++) {
-        try (Fleet single = connectReturning(testbed, caches, "single", index)) {
+        try (Fleet single = testbed.connectFleet("single", index, 1, Fleet.MIN_CACHE_BYTES, caches::configure)) {
           report.addAtMost(
               "single return " + (index + 1) + ": verification, s",
-              getVerificationSeconds(single),
+              ReturningClients.createResult(List.of(single)).longestVerificationSeconds(),
               2);
           if (index == SINGLE_RETURN_COUNT - 1) {
             CacheCensus.take(
@@ -139,26 +146,24 @@ public final class AbsenceCommand extends ScenarioCommand {
         }
       }
       load.stop();
-      measureMassReturn(testbed, caches, residents, report);
+      try (ReturningClients returning = new ReturningClients(testbed, clientCount, entryCount, returningCpuList)) {
+        measureMassReturn(testbed, returning, residents, report);
+        returning.awaitExit();
+      }
     }
   }
 
   private void measureMassReturn(
-      Testbed testbed, LargeCaches caches, Fleet residents, ScenarioReport.Builder report)
-      throws InterruptedException {
+      Testbed testbed, ReturningClients returning, Fleet residents, ScenarioReport.Builder report)
+      throws IOException, InterruptedException {
     testbed.log().accept(clientCount + " clients return");
     Testbed.RunningLoad earlyLoad = testbed.startLoad(residents, testbed.workload(), scale);
     long startNanos = System.nanoTime();
     double earlierCpuSeconds = testbed.getServerCpuSeconds();
-    List<Future<Fleet>> returns =
-        IntStream.range(0, clientCount)
-            .mapToObj(
-                index ->
-                    Testbed.startTask(() -> connectReturning(testbed, caches, "returning", index)))
-            .toList();
-    // Opening the caches takes every core of this machine, which says nothing about the servers.
+    Future<ReturningClients.Result> pendingResult = returning.connectAll();
+    // Opening the caches competes for memory and the disk, which says nothing about the servers.
     while (testbed.countConnectedClients() < RESIDENT_CLIENTS + clientCount
-        && !returns.stream().allMatch(Future::isDone)) {
+        && !pendingResult.isDone()) {
       Thread.sleep(100);
     }
     report.addFigure(
@@ -167,47 +172,15 @@ public final class AbsenceCommand extends ScenarioCommand {
     report.addFigure(
         "mass return: others' edit p99 until then, ms",
         Testbed.getP99Millis(earlyLoad.stop(), Measurement.Series.EDIT));
-    List<Fleet> fleets = returns.stream().map(Testbed::awaitTask).toList();
+    ReturningClients.Result result = Testbed.awaitTask(pendingResult);
     report.addFigure("mass return: until all serve, s", Testbed.getSecondsSince(startNanos));
     report.addFigure(
         "mass return: server CPU, s", testbed.getServerCpuSeconds() - earlierCpuSeconds);
     report.addFigure(
         "mass return: others' edit p99 during the rest, ms",
         Testbed.getP99Millis(load.stop(), Measurement.Series.EDIT));
-    report.addFigure(
-        "mass return: longest verification, s",
-        fleets.stream().mapToDouble(AbsenceCommand::getVerificationSeconds).max().orElseThrow());
-    report.addAtMost(
-        "mass return: caches discarded",
-        (double)
-            fleets.stream()
-                .mapToLong(
-                    fleet -> Testbed.getClients(fleet).getFirst().getStatistics().cacheResetCount())
-                .sum(),
-        0);
-
-    SplittableRandom random = new SplittableRandom(Testbed.SEED);
-    for (Fleet fleet : fleets) {
-      try (fleet) {
-        for (int count = 0; count < 20; count++) {
-          fleet
-              .getClient(0)
-              .execute(
-                  testbed.workload().createPlan(TransactionType.RENDER, 0, random),
-                  testbed.workload());
-        }
-      }
-    }
-  }
-
-  private static Fleet connectReturning(
-      Testbed testbed, LargeCaches caches, String name, int index) {
-    return testbed.connectFleet(name, index, 1, Fleet.MIN_CACHE_BYTES, caches::configure);
-  }
-
-  private static double getVerificationSeconds(Fleet fleet) {
-    return Testbed.getClients(fleet).getFirst().getStatistics().lastVerificationDuration().toNanos()
-        / 1e9;
+    report.addFigure("mass return: longest verification, s", result.longestVerificationSeconds());
+    report.addAtMost("mass return: caches discarded", (double) result.cacheResetCount(), 0);
   }
 
   private void commitFillers(Testbed testbed, long firstOid) throws InterruptedException {

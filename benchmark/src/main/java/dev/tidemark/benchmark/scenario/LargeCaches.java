@@ -38,7 +38,7 @@ final class LargeCaches {
     this.paddingStride = Math.max(1, paddingOidCount / entryCount);
     testbed.log().accept("filling a cache with " + entryCount + " entries");
     try (Fleet template =
-        testbed.connectFleet("template", 0, 1, Fleet.MIN_CACHE_BYTES, this::limitEntries)) {
+        testbed.connectFleet("template", 0, 1, Fleet.MIN_CACHE_BYTES, builder -> limitEntries(builder, entryCount))) {
       template.warmCaches(testbed.workload(), Testbed.SEED, testbed.log());
       loadAll(Testbed.getClients(template).getFirst(), getPaddingOids());
     }
@@ -52,11 +52,15 @@ final class LargeCaches {
 
   /** Configures a client of a copy. Checkpoints of all copies would write tens of gigabytes. */
   void configure(TidemarkClientBuilder builder) {
-    limitEntries(builder.cacheCheckpointInterval(Duration.ZERO));
+    configure(builder, entryCount);
+  }
+
+  static void configure(TidemarkClientBuilder builder, int entryCount) {
+    limitEntries(builder.cacheCheckpointInterval(Duration.ZERO), entryCount);
   }
 
   /** Leaves room for the workload's entries. */
-  private void limitEntries(TidemarkClientBuilder builder) {
+  private static void limitEntries(TidemarkClientBuilder builder, int entryCount) {
     builder.cacheMaxEntryCount(entryCount + entryCount / 8 + 100_000);
   }
 

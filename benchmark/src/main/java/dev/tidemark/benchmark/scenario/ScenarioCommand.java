@@ -97,8 +97,7 @@ abstract class ScenarioCommand implements Callable<Integer> {
       try (HistoryRecorder recorder = new HistoryRecorder(record, false)) {
         dataset = Population.populate(driver, recorder, objectCount, sizeFactor, log);
         VandelWorkload workload =
-            new VandelWorkload(
-                dataset, Testbed.SEED, VandelWorkload.READ_SKEW, VandelWorkload.WRITE_SKEW);
+            Testbed.createWorkload(dataset);
         runScenario(new Testbed(cluster, caches, recorder, dataset, workload, log), figures);
       }
       ScenarioReport report = figures.build(Verification.verify(driver, dataset, record, log));

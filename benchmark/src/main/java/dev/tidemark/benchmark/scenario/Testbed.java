@@ -64,15 +64,7 @@ record Testbed(
       int count,
       long cacheBytes,
       Consumer<TidemarkClientBuilder> settings) {
-    Driver driver =
-        new TidemarkDriver(
-            _ -> {
-              TidemarkClientBuilder builder = createBuilder();
-              settings.accept(builder);
-              return builder;
-            },
-            cacheDirectory,
-            List::of);
+    Driver driver = createDriver(cluster.getServers(), cacheDirectory, settings);
     return new Fleet(driver, recorder, dataset, name, firstIndex, count, cacheBytes);
   }
 
@@ -85,7 +77,7 @@ record Testbed(
 
   /** Connects a client with an empty cache, whose transactions are not recorded. */
   TidemarkClient connectUnrecorded() {
-    return createBuilder().inMemoryCache().cacheSizeBytes(Fleet.MIN_CACHE_BYTES).connect();
+    return createBuilder(cluster.getServers()).inMemoryCache().cacheSizeBytes(Fleet.MIN_CACHE_BYTES).connect();
   }
 
   /** Returns the publisher's commits, with each render cut to one load. */
@@ -129,8 +121,23 @@ record Testbed(
         .sum();
   }
 
-  private TidemarkClientBuilder createBuilder() {
-    return TidemarkClient.builder().servers(cluster.getServers()).unavailableTimeout(WAIT_TIMEOUT);
+  static Driver createDriver(String servers, Path cacheDirectory, Consumer<TidemarkClientBuilder> settings) {
+    return new TidemarkDriver(
+        _ -> {
+          TidemarkClientBuilder builder = createBuilder(servers);
+          settings.accept(builder);
+          return builder;
+        },
+        cacheDirectory,
+        List::of);
+  }
+
+  static VandelWorkload createWorkload(Dataset dataset) {
+    return new VandelWorkload(dataset, SEED, VandelWorkload.READ_SKEW, VandelWorkload.WRITE_SKEW);
+  }
+
+  private static TidemarkClientBuilder createBuilder(String servers) {
+    return TidemarkClient.builder().servers(servers).unavailableTimeout(WAIT_TIMEOUT);
   }
 
   static List<TidemarkClient> getClients(Fleet fleet) {

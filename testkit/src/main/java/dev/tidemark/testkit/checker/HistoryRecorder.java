@@ -58,6 +58,10 @@ public final class HistoryRecorder implements AutoCloseable {
             + Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
   }
 
+  public Path getDirectory() {
+    return directory;
+  }
+
   /** Starts the history of one client instance. A name already in use gets a numeric suffix. */
   public synchronized Consumer<HistoryEvent> openHistory(String name) {
     Path path = directory.resolve(name + HistoryFile.SUFFIX);
