@@ -28,7 +28,7 @@ import picocli.CommandLine.Option;
 abstract class OnlineCommand implements Callable<Integer> {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
-  private static final int MAX_CHANGE_ATTEMPTS = 3;
+  private static final int MAX_REQUEST_ATTEMPTS = 3;
 
   record Result(String message, int primaryId, List<Member> members) {}
 
@@ -87,22 +87,25 @@ abstract class OnlineCommand implements Callable<Integer> {
       throw new CommandException(
           ExitCode.UNAVAILABLE, "The change would stop the cluster: " + problem);
     }
-    requestChange(view, members);
+    requestFromPrimary(
+        view,
+        MemberRequests.CHANGE_COMMAND,
+        new MemberRequests.Change(view.getMembers(), members),
+        next -> hasMembers(next, members));
     return waitUntil("the membership has changed", next -> hasMembers(next, members));
   }
 
   /** Repeats a request that an election interrupts. The primary refuses one that is outdated. */
-  private void requestChange(ClusterView initialView, List<Member> members)
+  final void requestFromPrimary(
+      ClusterView initialView, String command, Object request, Predicate<ClusterView> done)
       throws InterruptedException {
-    MemberRequests.Change change = new MemberRequests.Change(initialView.getMembers(), members);
     ClusterView view = initialView;
-    for (int attempt = 1; !hasMembers(view, members); attempt++) {
+    for (int attempt = 1; !done.test(view); attempt++) {
       try {
-        sendRequest(
-            view.getMember(view.primary().memberId()), MemberRequests.CHANGE_COMMAND, change);
+        sendRequest(view.getMember(view.primary().memberId()), command, request);
         return;
       } catch (ControlException failure) {
-        if (failure.getCode() != ErrorCode.UNAVAILABLE || attempt == MAX_CHANGE_ATTEMPTS) {
+        if (failure.getCode() != ErrorCode.UNAVAILABLE || attempt == MAX_REQUEST_ATTEMPTS) {
           throw failure;
         }
         Thread.sleep(RETRY_DELAY);

@@ -20,25 +20,23 @@ final class TransferPrimaryCommand extends OnlineCommand {
     if (!view.isServing(memberId)) {
       throw new CommandException(ExitCode.UNAVAILABLE, "Server " + memberId + " is not serving");
     }
-    int primaryId = view.primary().memberId();
-    if (primaryId != memberId) {
-      sendRequest(
-          view.getMember(primaryId),
-          MemberRequests.TRANSFER_COMMAND,
-          new MemberRequests.Transfer(memberId));
-      waitUntil(
-          "server " + memberId + " is the primary",
-          next -> {
-            int currentId = next.primary().memberId();
-            if (currentId != memberId) {
-              repeatRequest(
-                  next.getMember(currentId),
-                  MemberRequests.TRANSFER_COMMAND,
-                  new MemberRequests.Transfer(memberId));
-            }
-            return currentId == memberId;
-          });
-    }
+    MemberRequests.Transfer transfer = new MemberRequests.Transfer(memberId);
+    requestFromPrimary(view, MemberRequests.TRANSFER_COMMAND, transfer, this::isPrimary);
+    waitUntil(
+        "server " + memberId + " is the primary",
+        next -> {
+          if (!isPrimary(next)) {
+            repeatRequest(
+                next.getMember(next.primary().memberId()),
+                MemberRequests.TRANSFER_COMMAND,
+                transfer);
+          }
+          return isPrimary(next);
+        });
     return "Server " + memberId + " is the primary.";
+  }
+
+  private boolean isPrimary(ClusterView view) {
+    return view.primary().memberId() == memberId;
   }
 }

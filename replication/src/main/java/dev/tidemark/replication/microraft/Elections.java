@@ -18,15 +18,24 @@ import java.util.stream.Collectors;
 final class Elections {
   private static final int MAX_BACKOFF_DOUBLINGS = 3;
 
+  /**
+   * The election timeouts that the target of a leadership transfer has to itself. It has no
+   * competitor, so an earlier retry could only elect another server (journal/steady-state.md).
+   */
+  private static final int TRANSFER_TIMEOUTS = 3;
+
   private final RaftContext context;
   private final long baseTimeoutNanos;
+  private final long transferTimeoutNanos;
   private int candidacyTerm;
   private int undecidedElectionCount;
   private long quietUntilNanos = System.nanoTime();
+  private long transferEndNanos = quietUntilNanos;
 
   Elections(RaftContext context, Duration electionTimeout) {
     this.context = context;
     baseTimeoutNanos = electionTimeout.toNanos() / 2;
+    transferTimeoutNanos = electionTimeout.toNanos() * TRANSFER_TIMEOUTS;
   }
 
   /** Returns the time allowed for an election, which grows so that slow disks finish one too. */
@@ -37,6 +46,16 @@ final class Elections {
   void onLeaderKnown() {
     undecidedElectionCount = 0;
     quietUntilNanos = System.nanoTime();
+    transferEndNanos = quietUntilNanos;
+  }
+
+  /** Starts no other election while that of a leadership transfer may still succeed. */
+  void awaitTransfer() {
+    transferEndNanos = System.nanoTime() + transferTimeoutNanos;
+  }
+
+  boolean isAwaitingTransfer() {
+    return System.nanoTime() - transferEndNanos < 0;
   }
 
   /**
@@ -57,13 +76,18 @@ final class Elections {
       context.getGate().startPreVote();
       RaftState state = context.getNode().state();
       // The election in which this server last voted may still succeed.
-      if (System.nanoTime() - quietUntilNanos < 0 || !state.isVotingMember(state.localEndpoint())) {
+      if (System.nanoTime() - quietUntilNanos < 0
+          || isAwaitingTransfer()
+          || !state.isVotingMember(state.localEndpoint())) {
         return;
       }
     } else if (request.term() != candidacyTerm) {
       candidacyTerm = request.term();
       context.getGate().startCandidacy();
       onVoteCast();
+      if (!request.sticky()) {
+        awaitTransfer();
+      }
     }
     context.getNetwork().sendMessage(target, request);
   }
@@ -87,6 +111,11 @@ final class Elections {
     // forgotten the term, and the library would repeat its vote without comparing the logs.
     if (request.preVote() || request.term() != state.term() || state.votedEndpoint() == null) {
       context.getNode().handle(LibraryModels.convertMessage(sender, request));
+      if (!request.sticky()
+          && request.term() == state.term()
+          && sender.equals(state.votedEndpoint())) {
+        awaitTransfer();
+      }
     }
   }
 

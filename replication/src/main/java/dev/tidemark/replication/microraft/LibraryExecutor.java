@@ -44,12 +44,24 @@ final class LibraryExecutor implements RaftNodeExecutor {
   public void schedule(Runnable task, long delay, TimeUnit unit) {
     int term = context.getNode().state().term();
     if (task instanceof LeaderElectionTimeoutTask) {
-      scheduleWithJitter(() -> elections.onCandidacyTimeout(term), elections.getTimeoutNanos());
+      scheduleCandidacyTimeout(term);
     } else if (task instanceof HeartbeatTask) {
       scheduleWithJitter(() -> runHeartbeat(task, delay, unit), clock.toRealNanos(delay, unit));
     } else {
       scheduleWithJitter(task::run, clock.toRealNanos(delay, unit));
     }
+  }
+
+  private void scheduleCandidacyTimeout(int term) {
+    scheduleWithJitter(
+        () -> {
+          if (elections.isAwaitingTransfer()) {
+            scheduleCandidacyTimeout(term);
+          } else {
+            elections.onCandidacyTimeout(term);
+          }
+        },
+        elections.getTimeoutNanos());
   }
 
   /**

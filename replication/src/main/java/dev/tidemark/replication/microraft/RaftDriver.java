@@ -160,7 +160,12 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
         if (leading != null && reply.term() == leading.getTerm()) {
           leading.onReply(sender, reply);
         } else if (leading != null && reply.term() > leading.getTerm()) {
+          boolean transferring = state.leadershipTransferState() != null;
           node.handle(LibraryModels.convertMessage(sender, reply));
+          // The target's refusal of a heartbeat can overtake its vote request.
+          if (transferring) {
+            elections.awaitTransfer();
+          }
         }
       }
     }

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link LogCluster} of real logs whose disks, markers and connections a test can break. */
 final class FaultyCluster implements AutoCloseable {
@@ -38,15 +39,22 @@ final class FaultyCluster implements AutoCloseable {
 
   private final Map<Integer, PeerProxy> proxies = new HashMap<>();
   private final Map<Integer, LogSettings> settingsById = new HashMap<>();
+  private final Duration electionTimeout;
   private final LogCluster cluster;
   private final List<Node> nodes;
   private volatile Set<Integer> cutOffIds = Set.of();
+  private volatile int delayedRequesterId = -1;
   private long nextValue;
 
   /** The longest sequence of values that any server has applied. */
   private List<Long> appliedValues = List.of();
 
   FaultyCluster(Path directory, int voterCount) {
+    this(directory, voterCount, ELECTION_TIMEOUT);
+  }
+
+  FaultyCluster(Path directory, int voterCount, Duration electionTimeout) {
+    this.electionTimeout = electionTimeout;
     cluster = new LogCluster(directory, voterCount, this::openLog);
     nodes = new ArrayList<>(IntStream.range(0, voterCount).mapToObj(cluster::getNode).toList());
   }
@@ -68,7 +76,7 @@ final class FaultyCluster implements AutoCloseable {
             id,
             given.initialMembers(),
             proxies.get(id).getTarget(),
-            ELECTION_TIMEOUT,
+            electionTimeout,
             given.retainedBytes(),
             given.bootstrap(),
             null));
@@ -77,12 +85,17 @@ final class FaultyCluster implements AutoCloseable {
 
   private boolean isCutOff(int firstId, int secondId) {
     Set<Integer> ids = cutOffIds;
-    return ids.contains(firstId) != ids.contains(secondId);
+    return firstId == delayedRequesterId || ids.contains(firstId) != ids.contains(secondId);
   }
 
   /** Separates the given servers from the others; without any, heals the network. */
   void partition(List<Node> side) {
     cutOffIds = Set.copyOf(side.stream().map(node -> node.getMember().id()).toList());
+  }
+
+  /** Holds back the requests that {@code node} sends, but not its replies. Null releases them. */
+  void delayRequests(@Nullable Node node) {
+    delayedRequesterId = node == null ? -1 : node.getMember().id();
   }
 
   List<Node> getNodes() {
@@ -237,7 +250,7 @@ final class FaultyCluster implements AutoCloseable {
   void assertNoLeaderIsElected() {
     await()
         .pollInterval(Duration.ofMillis(5))
-        .during(ELECTION_TIMEOUT.multipliedBy(4))
+        .during(electionTimeout.multipliedBy(4))
         .failFast(() -> getRunningNodes().stream().anyMatch(node -> node.getLedTerm() >= 0))
         .until(() -> cluster.getFailures().isEmpty());
   }
