@@ -86,7 +86,11 @@ public final class ServerCore {
     router = new PrimaryRouter(commitContext, () -> barriers.request(true));
     maintenance =
         new Maintenance(
-            settings, environment, stateMachine, () -> findMinimum(SessionGroup::getNeededTid), scheduler.guard(environment.maintenanceExecutor()));
+            settings,
+            environment,
+            stateMachine,
+            () -> findMinimum(SessionGroup::getNeededTid),
+            scheduler.guard(environment.maintenanceExecutor()));
     sessionContext =
         new SessionContext(
             settings,
@@ -116,7 +120,9 @@ public final class ServerCore {
 
   /** See {@link LogListener#apply}. An exception goes to the failure handler. */
   public void apply(LogPosition position, byte[] entry) {
-    scheduler.guard(() -> maintenance.onEntryApplied(entry.length, stateMachine.apply(position, entry))).run();
+    scheduler
+        .guard(() -> maintenance.onEntryApplied(entry.length, stateMachine.apply(position, entry)))
+        .run();
   }
 
   /** See {@link LogListener#onLeaderChanged}. */

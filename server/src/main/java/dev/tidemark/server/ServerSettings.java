@@ -49,7 +49,7 @@ public record ServerSettings(
           Duration.ofMillis(500),
           Duration.ofMillis(20),
           Duration.ofSeconds(5),
-          256L << 20,
+          128L << 20,
           1L << 30,
           8 << 20,
           ReplicatedLog.MAX_ENTRY_BYTES / 4);

@@ -65,8 +65,9 @@ class ServerCoreTest {
 
   @Test
   void takesOneCheckpointForEachCheckpointSizeOfLog() {
-    int commitsPerCheckpoint = 256;
-    byte[] data = new byte[(int) (ServerSettings.DEFAULTS.checkpointBytes() / commitsPerCheckpoint)];
+    int commitsPerCheckpoint = 128;
+    byte[] data =
+        new byte[(int) (ServerSettings.DEFAULTS.checkpointBytes() / commitsPerCheckpoint)];
     new SplittableRandom(1).nextBytes(data);
     Write write = new Write(1, Write.BLIND, Envelope.encode(data, new long[0]));
     // No time passes, so the checkpoint interval never ends.

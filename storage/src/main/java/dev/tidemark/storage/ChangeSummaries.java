@@ -14,11 +14,11 @@ import org.jspecify.annotations.Nullable;
  * Builds and serves the summaries of a change log. One thread at a time calls {@link #compact}; any
  * thread reads.
  *
- * <p>A client gets four unions. The head runs from exactly its watermark to the end of that
- * bucket, so that the summary names no unchanged object while exact records exist. The middle runs
- * to a coarse boundary, and the body from there to the tail, which has the newest buckets of the
- * finest tier. Clients that left at about the same time share one cached copy of each, and a new
- * bucket leaves the body, by far the largest, as it is.
+ * <p>A client gets four unions. The head runs from exactly its watermark to the end of that bucket,
+ * so that the summary names no unchanged object while exact records exist. The middle runs to a
+ * coarse boundary, and the body from there to the tail, which has the newest buckets of the finest
+ * tier. Clients that left at about the same time share one cached copy of each, and a new bucket
+ * leaves the body, by far the largest, as it is.
  */
 final class ChangeSummaries {
   private static final int READ_BYTES = 256 << 10;

@@ -191,7 +191,8 @@ abstract class ChangeLogContract {
   void newBucketReusesTheUnionOfCoarserRanges() throws IOException {
     appendCommits(3000);
     long bucketMask = (1L << 16) - 1;
-    long coarseLastTid = log.getLastTid() | (bucketMask << SummaryTiers.SHIFT_PER_TIER) | bucketMask;
+    long coarseLastTid =
+        log.getLastTid() | (bucketMask << SummaryTiers.SHIFT_PER_TIER) | bucketMask;
     List<List<byte[]>> summaries = new ArrayList<>();
     for (int bucket = 1; bucket <= 4; bucket++) {
       long tid = coarseLastTid + bucket * bucketMask;

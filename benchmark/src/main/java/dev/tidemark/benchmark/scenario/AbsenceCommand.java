@@ -5,14 +5,12 @@ import dev.tidemark.benchmark.command.Options;
 import dev.tidemark.benchmark.load.Fleet;
 import dev.tidemark.benchmark.load.Measurement;
 import dev.tidemark.benchmark.report.StepReport;
-import dev.tidemark.benchmark.workload.TransactionType;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.testkit.LocalClusterBuilder;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -129,7 +127,8 @@ public final class AbsenceCommand extends ScenarioCommand {
 
       Testbed.RunningLoad load = testbed.startLoad(residents, testbed.workload(), scale);
       for (int index = 0; index < SINGLE_RETURN_COUNT; index++) {
-        try (Fleet single = testbed.connectFleet("single", index, 1, Fleet.MIN_CACHE_BYTES, caches::configure)) {
+        try (Fleet single =
+            testbed.connectFleet("single", index, 1, Fleet.MIN_CACHE_BYTES, caches::configure)) {
           report.addAtMost(
               "single return " + (index + 1) + ": verification, s",
               ReturningClients.createResult(List.of(single)).longestVerificationSeconds(),
@@ -146,7 +145,8 @@ public final class AbsenceCommand extends ScenarioCommand {
         }
       }
       load.stop();
-      try (ReturningClients returning = new ReturningClients(testbed, clientCount, entryCount, returningCpuList)) {
+      try (ReturningClients returning =
+          new ReturningClients(testbed, clientCount, entryCount, returningCpuList)) {
         measureMassReturn(testbed, returning, residents, report);
         returning.awaitExit();
       }

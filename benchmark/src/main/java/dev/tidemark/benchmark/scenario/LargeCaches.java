@@ -38,7 +38,12 @@ final class LargeCaches {
     this.paddingStride = Math.max(1, paddingOidCount / entryCount);
     testbed.log().accept("filling a cache with " + entryCount + " entries");
     try (Fleet template =
-        testbed.connectFleet("template", 0, 1, Fleet.MIN_CACHE_BYTES, builder -> limitEntries(builder, entryCount))) {
+        testbed.connectFleet(
+            "template",
+            0,
+            1,
+            Fleet.MIN_CACHE_BYTES,
+            builder -> limitEntries(builder, entryCount))) {
       template.warmCaches(testbed.workload(), Testbed.SEED, testbed.log());
       loadAll(Testbed.getClients(template).getFirst(), getPaddingOids());
     }

@@ -113,7 +113,13 @@ final class ReturningClients implements AutoCloseable {
                       Testbed.startTask(
                           () ->
                               new Fleet(
-                                  driver, recorder, dataset, NAME, index, 1, Fleet.MIN_CACHE_BYTES)))
+                                  driver,
+                                  recorder,
+                                  dataset,
+                                  NAME,
+                                  index,
+                                  1,
+                                  Fleet.MIN_CACHE_BYTES)))
               .toList();
       List<Fleet> fleets = returns.stream().map(Testbed::awaitTask).toList();
       String result = new String(Json.encode(createResult(fleets)), StandardCharsets.UTF_8);
@@ -138,7 +144,9 @@ final class ReturningClients implements AutoCloseable {
     for (Fleet fleet : fleets) {
       try (fleet) {
         for (int count = 0; count < RENDERS_PER_CLIENT; count++) {
-          fleet.getClient(0).execute(workload.createPlan(TransactionType.RENDER, 0, random), workload);
+          fleet
+              .getClient(0)
+              .execute(workload.createPlan(TransactionType.RENDER, 0, random), workload);
         }
       }
     }

@@ -96,8 +96,7 @@ abstract class ScenarioCommand implements Callable<Integer> {
       Dataset dataset;
       try (HistoryRecorder recorder = new HistoryRecorder(record, false)) {
         dataset = Population.populate(driver, recorder, objectCount, sizeFactor, log);
-        VandelWorkload workload =
-            Testbed.createWorkload(dataset);
+        VandelWorkload workload = Testbed.createWorkload(dataset);
         runScenario(new Testbed(cluster, caches, recorder, dataset, workload, log), figures);
       }
       ScenarioReport report = figures.build(Verification.verify(driver, dataset, record, log));

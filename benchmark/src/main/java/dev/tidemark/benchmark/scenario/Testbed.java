@@ -77,7 +77,10 @@ record Testbed(
 
   /** Connects a client with an empty cache, whose transactions are not recorded. */
   TidemarkClient connectUnrecorded() {
-    return createBuilder(cluster.getServers()).inMemoryCache().cacheSizeBytes(Fleet.MIN_CACHE_BYTES).connect();
+    return createBuilder(cluster.getServers())
+        .inMemoryCache()
+        .cacheSizeBytes(Fleet.MIN_CACHE_BYTES)
+        .connect();
   }
 
   /** Returns the publisher's commits, with each render cut to one load. */
@@ -121,7 +124,8 @@ record Testbed(
         .sum();
   }
 
-  static Driver createDriver(String servers, Path cacheDirectory, Consumer<TidemarkClientBuilder> settings) {
+  static Driver createDriver(
+      String servers, Path cacheDirectory, Consumer<TidemarkClientBuilder> settings) {
     return new TidemarkDriver(
         _ -> {
           TidemarkClientBuilder builder = createBuilder(servers);

@@ -49,7 +49,8 @@ public final class Settings {
           Setting.createDuration(
               "storage.checkpoint_interval", CORE.checkpointInterval(), "100ms", "1h"));
   public static final Setting<Long> CHECKPOINT_SIZE =
-      register(Setting.createSize("storage.checkpoint_size", CORE.checkpointBytes(), "1MiB", "1TiB"));
+      register(
+          Setting.createSize("storage.checkpoint_size", CORE.checkpointBytes(), "1MiB", "1TiB"));
   public static final Setting<Long> MIN_FREE_SPACE =
       register(Setting.createSize("storage.min_free_space", CORE.minFreeBytes(), "0B", "1024TiB"));
 
