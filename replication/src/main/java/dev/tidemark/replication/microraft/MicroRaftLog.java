@@ -1,5 +1,6 @@
 package dev.tidemark.replication.microraft;
 
+import dev.tidemark.replication.microraft.store.MembershipRecord;
 import dev.tidemark.protocol.Invariant;
 import dev.tidemark.replication.LogListener;
 import dev.tidemark.replication.LogPosition;
@@ -40,7 +41,7 @@ public final class MicroRaftLog implements ReplicatedLog {
   }
 
   private final LogSettings settings;
-  private final Path markerDirectory;
+  private final @Nullable MembershipRecord membershipRecord;
   private final Queue<Proposal> proposals = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean proposalsScheduled = new AtomicBoolean();
   private final AtomicBoolean maintenanceRunning = new AtomicBoolean();
@@ -61,13 +62,13 @@ public final class MicroRaftLog implements ReplicatedLog {
   private long overdueIndex;
 
   public MicroRaftLog(LogSettings settings) {
-    this(settings, getDefaultMarkerDirectory());
+    this(settings, null);
   }
 
-  /** Keeps the marker that proves the disk after a process restart in {@code markerDirectory}. */
-  public MicroRaftLog(LogSettings settings, Path markerDirectory) {
+  /** Keeps the {@link MembershipRecord} in {@code membershipFile}, unless that is null. */
+  public MicroRaftLog(LogSettings settings, @Nullable Path membershipFile) {
     this.settings = settings;
-    this.markerDirectory = markerDirectory;
+    membershipRecord = membershipFile == null ? null : new MembershipRecord(membershipFile, settings);
   }
 
   public static Path getDefaultMarkerDirectory() {
@@ -117,13 +118,13 @@ public final class MicroRaftLog implements ReplicatedLog {
     Invariant.check(parts == null && !closed.isDone(), "the log is started once");
     RaftThread thread = new RaftThread(settings.memberId(), listener::onFailure);
     try {
-      DurableLog log = new DurableLog(settings, markerDirectory, createDiskListener(thread));
+      DurableLog log = new DurableLog(settings, getDefaultMarkerDirectory(), createDiskListener(thread));
       try {
         log.recover(checkpoint);
         String threadName = "tidemark-apply-" + settings.memberId();
         Applier applier = new Applier(log, listener, checkpoint, thread::fail, threadName);
-        RaftDriver driver = new RaftDriver(settings, thread, log, applier, listener);
-        listen(driver);
+        RaftDriver driver = new RaftDriver(settings, thread, log, applier, listener, membershipRecord);
+listen(driver);
         Parts started =
             new Parts(thread, log, applier, new Retention(log, settings.retainedBytes()), driver);
         parts = started;

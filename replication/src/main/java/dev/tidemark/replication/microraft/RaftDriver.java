@@ -1,5 +1,6 @@
 package dev.tidemark.replication.microraft;
 
+import dev.tidemark.replication.microraft.store.MembershipRecord;
 import dev.tidemark.protocol.Invariant;
 import dev.tidemark.replication.LogListener;
 import dev.tidemark.replication.LogSettings;
@@ -55,7 +56,8 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
   private final PeerNetwork network;
   private final Elections elections;
   private final Acknowledger acknowledger;
-  private final RaftNodeImpl node;
+  private final SoleVoterGuard soleVoterGuard;
+private final RaftNodeImpl node;
   private final RaftState state;
   private @Nullable Leadership leadership;
   private @Nullable Member reportedLeader;
@@ -67,8 +69,7 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
       LogSettings settings,
       RaftThread thread,
       DurableLog log,
-      Applier applier,
-      LogListener listener)
+      Applier applier, LogListener listener, @Nullable MembershipRecord membershipRecord)
       throws IOException {
     this.settings = settings;
     this.thread = thread;
@@ -86,7 +87,8 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
     network = new PeerNetwork(settings, thread.getLoop(), this);
     elections = new Elections(this, settings.electionTimeout());
     acknowledger = new Acknowledger(this, applier);
-    LibraryStore store = new LibraryStore(log, this::isSoleVoter, thread::fail);
+    soleVoterGuard = new SoleVoterGuard(this, settings, membershipRecord);
+LibraryStore store = new LibraryStore(log, this::isSoleVoter, thread::fail);
     node =
         (RaftNodeImpl)
             RaftNode.newBuilder()
@@ -102,12 +104,13 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
     state = node.state();
   }
 
-  void start() {
+  void start() throws IOException {
     thread.setAfterEvent(this::finishEvent);
     if (!verified) {
       LOG.info("Member {} is unverified until it has rejoined the cluster", settings.memberId());
     }
     node.start().join();
+soleVoterGuard.start(thread);
   }
 
   /** Releases the files of the streams, after the Raft thread has stopped. */
@@ -140,6 +143,16 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
   }
 
   @Override
+  public long getMembersIndex() {
+    return log.getTail().getCommitPoint().membersIndex();
+  }
+
+  @Override
+  public void onHello(Member sender, long membersIndex) {
+    thread.runGuarded(() -> soleVoterGuard.onHello(sender, membersIndex));
+  }
+
+  @Override
   public void onMessage(Member sender, PeerMessage message) {
     thread.runGuarded(() -> handleMessage(new Endpoint(sender), message));
   }
@@ -147,7 +160,10 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
   private void handleMessage(Endpoint sender, PeerMessage message) throws IOException {
     Leadership leading = findLeadership();
     switch (message) {
-      case VoteRequest request -> elections.onRequest(sender, request);
+      case VoteRequest request -> {
+soleVoterGuard.onVoteRequest(sender.member(), request);
+elections.onRequest(sender, request);
+}
       case VoteReply reply -> elections.onReply(sender, reply);
       case TimeoutNow request -> node.handle(LibraryModels.convertMessage(sender, request));
       case Append append -> {
@@ -243,8 +259,8 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
       verified = true;
       LOG.info("Member {} is verified in term {}", settings.memberId(), state.term());
     }
-    publishMembers();
-    reportLeader();
+    soleVoterGuard.recordMembership();
+publishMembers(); reportLeader();
     applier.applyThrough(log.getApplicableIndex());
     long consumedIndex = applier.getAppliedIndex();
     if (leading != null) {

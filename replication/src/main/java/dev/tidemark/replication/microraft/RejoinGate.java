@@ -57,6 +57,11 @@ final class RejoinGate {
     return nonce == VERIFIED;
   }
 
+  /** Verifies a server that has no other voter to do it; see {@link SoleVoterGuard}. */
+  void verifySoleVoter() {
+    nonce = VERIFIED;
+  }
+
   void startPreVote() {
     preVotes.clear();
   }

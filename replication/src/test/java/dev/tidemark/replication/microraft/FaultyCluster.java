@@ -80,7 +80,16 @@ final class FaultyCluster implements AutoCloseable {
             given.retainedBytes(),
             given.bootstrap(),
             null));
-    return new MicroRaftLog(settingsById.get(id));
+    return new MicroRaftLog(settingsById.get(id), getMembershipFile(given));
+  }
+
+  private static Path getMembershipFile(LogSettings settings) {
+    return settings.directory().resolveSibling("membership-" + settings.memberId());
+  }
+
+  /** Deletes the stopped server's membership record, as a rollback of its whole machine does. */
+  void deleteMembershipRecord(Node node) throws IOException {
+    Files.delete(getMembershipFile(getSettings(node)));
   }
 
   private boolean isCutOff(int firstId, int secondId) {
@@ -248,10 +257,13 @@ final class FaultyCluster implements AutoCloseable {
   }
 
   void assertNoLeaderIsElected() {
+    assertNoLeaderAmong(getRunningNodes(), electionTimeout.multipliedBy(4));
+  }
+
+  void assertNoLeaderAmong(List<Node> candidates, Duration period) {
     await()
         .pollInterval(Duration.ofMillis(5))
-        .during(electionTimeout.multipliedBy(4))
-        .failFast(() -> getRunningNodes().stream().anyMatch(node -> node.getLedTerm() >= 0))
+        .during(period).failFast(() -> candidates.stream().anyMatch(node -> node.getLedTerm() >= 0))
         .until(() -> cluster.getFailures().isEmpty());
   }
 

@@ -84,6 +84,11 @@ public final class ServerConfig {
     return resolvePath(get(Settings.DATA_DIRECTORY));
   }
 
+  /** Returns the file, outside the data directory, that records the last membership's index. */
+  public Path getMembershipFile() {
+    return resolvePath("membership-" + self.id());
+  }
+
   public Optional<Path> findCertificateDirectory() {
     return values.find(Settings.CERTIFICATES).map(this::resolvePath);
   }

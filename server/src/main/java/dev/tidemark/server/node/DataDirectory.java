@@ -140,7 +140,7 @@ public final class DataDirectory implements AutoCloseable {
           ExitCode.USAGE,
           "The data directory "
               + path
-              + " is empty and there is no other member to copy from. Mount its disk, or use 'tidemark restore' or 'tidemark init'");
+              + " is empty and there is no other member to copy from. Mount its disk, list the other [[members]] in the configuration, or use 'tidemark restore' or 'tidemark init'");
     }
   }
 

@@ -106,7 +106,7 @@ public final class TidemarkServer implements AutoCloseable {
           resources.add(
               new MicroRaftLog(
                   config.createLogSettings(
-                      directory.getLogDirectory(), directory.isBootstrapPending(), credentials)));
+                      directory.getLogDirectory(), directory.isBootstrapPending(), credentials), config.getMembershipFile()));
       node =
           new NodeResources(
               config,

@@ -18,7 +18,7 @@ import java.util.zip.CRC32C;
  *
  * <pre>
  * frame:   length:i32 crc32c:i32 body      length counts the checksum and the body
- * hello:   magic:i32 version:i32 databaseId:uuid member
+ * hello:   magic:i32 version:i32 databaseId:uuid member membersIndex:i64
  * message: type:u8 term:i32 fields
  * </pre>
  */
@@ -36,22 +36,24 @@ final class PeerCodec {
   private static final int VOTE_REPLY = 5;
   private static final int TIMEOUT_NOW = 6;
 
+  /** {@code membersIndex} is the index of the last membership that the sender knows as committed. */
+  record Hello(Member sender, long membersIndex) {}
+
   private PeerCodec() {}
 
   static LengthFieldBasedFrameDecoder createFrameDecoder() {
     return new LengthFieldBasedFrameDecoder(MAX_FRAME_BYTES, 0, 4, 0, 4);
   }
 
-  static ByteBuf encodeHello(ByteBufAllocator allocator, UUID databaseId, Member self) {
+  static ByteBuf encodeHello(ByteBufAllocator allocator, UUID databaseId, Hello hello) {
     ByteBuf frame = allocator.ioBuffer().writerIndex(FRAME_HEADER_BYTES);
     frame.writeInt(MAGIC).writeInt(VERSION);
     frame.writeLong(databaseId.getMostSignificantBits());
     frame.writeLong(databaseId.getLeastSignificantBits());
-    MemberCodec.writeMember(frame, self);
-    return finishFrame(frame);
+    MemberCodec.writeMember(frame, hello.sender()); return finishFrame(frame.writeLong(hello.membersIndex()));
   }
 
-  static Member decodeHello(ByteBuf frame, UUID databaseId) {
+  static Hello decodeHello(ByteBuf frame, UUID databaseId) {
     verifyChecksum(frame);
     if (frame.readInt() != MAGIC) {
       throw new CorruptedFrameException("The peer is not a Tidemark server");
@@ -66,7 +68,8 @@ final class PeerCodec {
       throw new CorruptedFrameException(
           "The peer serves database " + peerDatabaseId + ", this server database " + databaseId);
     }
-    return MemberCodec.readMember(frame);
+    // The first release sends no membersIndex.
+return new Hello(MemberCodec.readMember(frame), frame.isReadable() ? frame.readLong() : 0);
   }
 
   static ByteBuf encodeMessage(ByteBufAllocator allocator, PeerMessage message) {

@@ -51,6 +51,12 @@ public final class PeerNetwork {
 
   /** Receives the events, on the event loop. */
   public interface Handler {
+    /** Returns the index of the last committed membership, which each hello announces. */
+    long getMembersIndex();
+
+    /** Precedes the messages of each connection, whichever side has opened it. */
+    void onHello(Member sender, long membersIndex);
+
     void onMessage(Member sender, PeerMessage message);
 
     /** Ends a burst of messages. */
@@ -254,9 +260,8 @@ public final class PeerNetwork {
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-      var _ =
-          context.writeAndFlush(
-              PeerCodec.encodeHello(context.alloc(), settings.databaseId(), settings.getSelf()));
+      var hello = new PeerCodec.Hello(settings.getSelf(), handler.getMembersIndex());
+var _ = context.writeAndFlush(PeerCodec.encodeHello(context.alloc(), settings.databaseId(), hello));
     }
 
     @Override
@@ -271,11 +276,13 @@ public final class PeerNetwork {
       }
     }
 
-    private void acceptHello(Member member) {
+    private void acceptHello(PeerCodec.Hello hello) {
+Member member = hello.sender();
       if (target == null ? member.id() == settings.memberId() : member.id() != target.id()) {
         throw new CorruptedFrameException("The peer has the unexpected member ID " + member.id());
       }
       peer = member;
+handler.onHello(member, hello.membersIndex());
       if (target == null) {
         Link replaced = inboundLinks.put(member.id(), this);
         if (replaced != null) {

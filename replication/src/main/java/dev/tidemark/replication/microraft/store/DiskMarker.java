@@ -26,14 +26,15 @@ import org.slf4j.LoggerFactory;
  * Only a verified server has one, and deleting one is always safe. Thread-safe.
  *
  * <pre>
- * version:i64 incarnation:i64 stateWriteCounter:i64 logWriteCounter:i64 logDirectory:utf8
+ * version:i64 incarnation:i64 stateWriteCounter:i64 logWriteCounter:i64 membersIndex:i64
+ * logDirectory:utf8
  * </pre>
  */
 final class DiskMarker implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DiskMarker.class);
   private static final String SUFFIX = ".marker";
-  private static final long FORMAT_VERSION = 1;
-  private static final int HEADER_BYTES = 32;
+  private static final long FORMAT_VERSION = 2;
+  private static final int HEADER_BYTES = 40;
   private static final Set<PosixFilePermission> OWNER_ONLY =
       PosixFilePermissions.fromString("rwx------");
 
@@ -110,6 +111,12 @@ final class DiskMarker implements AutoCloseable {
         && content.getLong(24) <= logWriteCounter;
   }
 
+  /** Returns the index of the last membership that was committed since the reboot, or 0. */
+  long readMembersIndex() throws IOException {
+    ByteBuffer content = path == null ? null : readMarker(path);
+    return content == null ? 0 : content.getLong(32);
+  }
+
   /** Returns whether there was a marker. */
   boolean deleteMarker() throws IOException {
     return path != null && Files.deleteIfExists(path);
@@ -133,6 +140,10 @@ final class DiskMarker implements AutoCloseable {
 
   synchronized void recordLogWrite(long counter) throws IOException {
     writeCounter(24, counter);
+  }
+
+  synchronized void recordMembersIndex(long index) throws IOException {
+    writeCounter(32, index);
   }
 
   private void writeCounter(int offset, long counter) throws IOException {

@@ -49,6 +49,7 @@ public final class DurableLog implements AutoCloseable {
   private final LogTail tail = new LogTail();
   private final List<Entry> unsubmittedEntries = new ArrayList<>();
   private boolean verifiedAtStart;
+ private boolean unprovenSoleVoter;
 
   /** Locks the directory. {@link #recover} or {@link #forceMembers} must follow. */
   public DurableLog(LogSettings settings, Path markerDirectory, Listener listener)
@@ -77,6 +78,9 @@ public final class DurableLog implements AutoCloseable {
    * intact prefix and is unverified; on a sole voter, which nobody can repair, it is refused.
    */
   public void recover(LogPosition checkpoint) throws IOException {
+    if (stateFile.getDiskStatus() == DiskStatus.DIVERGED) {
+      throw createDivergedException();
+    }
     boolean isNew = files.getList().segments().isEmpty() && stateFile.getSegmentSequence() == 0;
     Scan scan = scanSegments(checkpoint);
     boolean isEmpty = tail.getLastIndex() == 0;
@@ -86,7 +90,7 @@ public final class DurableLog implements AutoCloseable {
       diskStatus = DiskStatus.MEMBER;
     }
     boolean isSoleVoter =
-        isSoleVoter(isEmpty ? settings.initialMembers() : tail.getLatestMembers());
+        isSoleVoter(isEmpty ? settings.initialMembers() : tail.getLatestPoint().members());
     if (isSoleVoter && !(isNew && settings.bootstrap())) {
       checkSoleVoterLog(scan, checkpoint, diskStatus);
     }
@@ -100,19 +104,22 @@ public final class DurableLog implements AutoCloseable {
         scan.intact()
             && marker.provesDisk(
                 stateFile.getIncarnation(), stateFile.getWriteCounter(), scan.writeCounter());
-    verifiedAtStart =
-        proven
-            || diskStatus == DiskStatus.TRUSTED
-            || (isSoleVoter && diskStatus == DiskStatus.MEMBER);
+    verifiedAtStart = proven || diskStatus == DiskStatus.TRUSTED;
     if (!proven) {
+      if (isSoleVoter
+          && diskStatus == DiskStatus.MEMBER
+          && marker.readMembersIndex() > tail.getLatestPoint().membersIndex()) {
+        diskStatus = DiskStatus.OUTDATED;
+      }
+      unprovenSoleVoter = isSoleVoter && diskStatus == DiskStatus.MEMBER;
+      stateFile.saveDiskStatus(
+          diskStatus == DiskStatus.TRUSTED ? DiskStatus.MEMBER : diskStatus,
+          new SecureRandom().nextLong());
       if (marker.deleteMarker() && !isEmpty) {
         LOG.warn(
             "The log in {} lacks writes that this machine made: it was rolled back or damaged",
             settings.directory());
       }
-      stateFile.saveDiskStatus(
-          diskStatus == DiskStatus.JOINING ? diskStatus : DiskStatus.MEMBER,
-          new SecureRandom().nextLong());
     }
     openForAppends(isEmpty);
     if (verifiedAtStart) {
@@ -213,12 +220,42 @@ public final class DurableLog implements AutoCloseable {
     return verifiedAtStart;
   }
 
+  /** Returns whether the log makes this server the only voter, and nothing proves or refutes it. */
+  public boolean isUnprovenSoleVoter() {
+    return unprovenSoleVoter;
+  }
+
+  /** Keeps this server from leading alone, in later starts too, until the cluster verifies it. */
+  public void markOutdated() throws IOException {
+    stateFile.saveDiskStatus(DiskStatus.OUTDATED, stateFile.getIncarnation());
+  }
+
+  /** Makes every later start fail, and returns the exception that stops this one. */
+  public IOException markDiverged() throws IOException {
+    stateFile.saveDiskStatus(DiskStatus.DIVERGED, stateFile.getIncarnation());
+    return createDivergedException();
+  }
+
+  private IOException createDivergedException() {
+    return new IOException(
+        ("This server has run as the only voter on the log in %s, but another member knows a later"
+                + " membership. Move its data aside, list the current [[members]] in its"
+                + " configuration, and start it empty")
+            .formatted(settings.directory()));
+  }
+
+  /** Notes in the marker that the membership at {@code membersIndex} is committed. */
+  public void recordMembersIndex(long membersIndex) throws IOException {
+    marker.recordMembersIndex(membersIndex);
+  }
+
   /** Records that the disk holds all that this server has ever acknowledged. */
   public void markVerified() throws IOException {
     if (stateFile.getDiskStatus() != DiskStatus.MEMBER) {
       stateFile.saveDiskStatus(DiskStatus.MEMBER, stateFile.getIncarnation());
     }
-    marker.activate(stateFile.getIncarnation());
+    marker.recordMembersIndex(tail.getCommitPoint().membersIndex());
+marker.activate(stateFile.getIncarnation());
   }
 
   public StateFile getStateFile() {

@@ -69,13 +69,13 @@ public final class LogTail {
         .toList();
   }
 
-  /** Returns the newest membership, committed or not. */
-  synchronized List<Member> getLatestMembers() {
+  /** Returns the end of the log with the newest membership, committed or not. */
+ synchronized CommitPoint getLatestPoint() {
     CommitPoint point = commitPoint;
     for (Entry entry : getUncommittedEntries()) {
       point = point.advanceTo(entry);
     }
-    return point.members();
+    return point;
   }
 
   synchronized int getTerm(long index) {

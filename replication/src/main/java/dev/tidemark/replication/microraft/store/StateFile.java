@@ -24,7 +24,11 @@ public final class StateFile implements AutoCloseable {
     JOINING,
     MEMBER,
     /** An operator has declared the disk current, for the next start only. */
-    TRUSTED
+    TRUSTED,
+    /** The log makes this server the only voter, but a later membership is known to exist. */
+    OUTDATED,
+    /** This server has led alone on an outdated log, so its entries may contradict the cluster's. */
+    DIVERGED
   }
 
   private static final List<DiskStatus> DISK_STATUSES = List.of(DiskStatus.values());

@@ -112,8 +112,8 @@ class PeerNetworkTest implements PeerNetwork.Handler {
     return bytes;
   }
 
-  private static ByteBuf encodeHello(UUID id, Member sender) {
-    return PeerCodec.encodeHello(ALLOCATOR, id, sender);
+  private ByteBuf encodeHello(UUID id, Member sender) {
+    return PeerCodec.encodeHello(ALLOCATOR, id, new PeerCodec.Hello(sender, getMembersIndex()));
   }
 
   private static ByteBuf encodeRequest() {
@@ -133,4 +133,8 @@ class PeerNetworkTest implements PeerNetwork.Handler {
 
   @Override
   public void onRequesterLost(int memberId) {}
+
+@Override public long getMembersIndex() { return 1; }
+
+@Override public void onHello(Member sender, long membersIndex) {}
 }
