@@ -1,5 +1,6 @@
 package dev.tidemark.storage;
 
+import dev.tidemark.protocol.io.FullDisks;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Invariant;
 import dev.tidemark.protocol.io.DurableFiles;
@@ -107,10 +108,11 @@ final class ChangeSegments implements ChangeRecords {
     Header header = Header.parse(activeBytes, block);
     if (activeChannel == null) {
       ChangeSegment segment = new ChangeSegment(directory, header.afterTid());
-      activeChannel = segment.createFile();
+      activeChannel = FullDisks.writeWhenSpace(directory, segment::createFile);
       segments.put(header.afterTid(), segment);
     }
-    DurableFiles.writeFully(activeChannel, block, activeBytes);
+    FileChannel channel = activeChannel;
+FullDisks.writeWhenSpace(directory, () -> { DurableFiles.writeFully(channel, block.duplicate(), header.offset()); return header; });
     segments.lastEntry().getValue().addHeader(header);
     pendingBlock = new ChangeBlock(lastTid);
     activeBytes = header.getEndOffset();

@@ -1,5 +1,8 @@
 package dev.tidemark.operations.member;
 
+import static org.awaitility.Awaitility.await;
+import java.nio.file.FileAlreadyExistsException;
+import dev.tidemark.server.node.ClusterDirectory;
 import static dev.tidemark.operations.member.TestCluster.readLog;
 import static dev.tidemark.operations.member.TestCluster.restartServer;
 import static dev.tidemark.operations.member.TestCluster.waitUntil;
@@ -184,6 +187,31 @@ class DiskFaultTest {
       }
       server.setDiskFull(false);
       waitUntil("commits are accepted", () -> findRefusal(client, oid) == null);
+    }
+  }
+
+  /** Writes to /dev/full fail with ENOSPC, as on a disk that another program has just filled. */
+  @Test
+  void writeThatFindsTheDiskFullWaitsWhileReadsContinue() throws IOException {
+    try (EmbeddedServer server =
+            EmbeddedServer.start(directory, Map.of("storage.checkpoint_interval", "200ms"));
+        TidemarkClient client = server.createClientBuilder().connect()) {
+      long oid = client.allocateOids(1);
+      long tid = client.begin().store(oid, new byte[] {1}).commit();
+      Path link = new ClusterDirectory(directory).getServerDirectory(0).resolve("data/state/checkpoint.tmp");
+      await().ignoreException(FileAlreadyExistsException.class).until(() -> Files.isSymbolicLink(Files.createSymbolicLink(link, Path.of("/dev/full"))));
+
+      waitUntil("commits are refused", () -> findRefusal(client, oid) != null);
+      assertThat(server.getServer().getFailure()).isNotDone();
+      assertThat(findRefusal(client, oid)).hasMessageContaining("DISK_FULL");
+      try (TidemarkClient reader = server.createClientBuilder().connect();
+          Transaction transaction = reader.beginLatest()) {
+        assertThat(transaction.getStartTid(oid)).isGreaterThanOrEqualTo(tid);
+      }
+
+      Files.delete(link);
+      waitUntil("commits are accepted", () -> findRefusal(client, oid) == null);
+      assertThat(server.getServer().getFailure()).isNotDone();
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.tidemark.server.node;
 
+import dev.tidemark.protocol.io.FullDisks;
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.tidemark.protocol.tls.TlsCredentials;
 import dev.tidemark.protocol.transport.Addresses;
@@ -55,7 +56,8 @@ public final class TidemarkServer implements AutoCloseable {
   private final Resources resources = new Resources();
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private final AtomicBoolean closed = new AtomicBoolean();
-  private final NodeResources node;
+  private final FullDisks.Registration spaceWaits;
+private final NodeResources node;
   private final ReplicaHolder replicaHolder;
   private final MemberCommands memberCommands;
 
@@ -76,7 +78,9 @@ public final class TidemarkServer implements AutoCloseable {
     TlsCredentials credentials = loadCredentials(config);
     try {
       DataDirectory directory = resources.add(DataDirectory.open(config));
-      checkPortIsFree(config.getListenAddress());
+      spaceWaits = FullDisks.registerDirectory(directory.getPath());
+resources.add(spaceWaits);
+checkPortIsFree(config.getListenAddress());
       checkPortIsFree(config.getPeerListenAddress());
       String metricsAddress = config.findMetricsAddress().orElse(null);
       if (metricsAddress != null) {
@@ -161,6 +165,7 @@ public final class TidemarkServer implements AutoCloseable {
    */
   @Override
   public void close() {
+spaceWaits.close();
     if (closed.compareAndSet(false, true) && !failure.isDone()) {
       resources.add(() -> getCore().takeCheckpoint());
       resources.add(memberCommands::prepareShutdown);
@@ -169,7 +174,8 @@ public final class TidemarkServer implements AutoCloseable {
   }
 
   private synchronized void reportFailure(DataDirectory directory, Throwable cause) {
-    if (!failure.isDone() && !closed.get()) {
+    spaceWaits.close();
+if (!failure.isDone() && !closed.get()) {
       DamageRecovery.recordDamage(directory.getState(), cause);
     }
     failure.complete(cause);
@@ -223,7 +229,9 @@ public final class TidemarkServer implements AutoCloseable {
                 directory.getPath(), config.get(Settings.MIN_FREE_SPACE) / SPACE_RESERVE_DIVISOR));
     Supplier<DiskSpace> source =
         () -> {
-          DiskSpace actual = directory.getDiskSpace();
+          DiskSpace reported = directory.getDiskSpace();
+// A disk can also run out of inodes, which its free bytes do not show.
+DiskSpace actual = spaceWaits.hasWaitingWrites() ? new DiskSpace(0, reported.totalBytes()) : reported;
           try {
             reserve.updateAllocation(actual.freeBytes());
           } catch (UncheckedIOException allocationFailure) {

@@ -1,5 +1,6 @@
 package dev.tidemark.storage.segment;
 
+import dev.tidemark.protocol.io.FullDisks;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.segment.Libc.CFunction;
 import java.lang.foreign.Arena;
@@ -34,10 +35,6 @@ final class NativeFile implements AutoCloseable {
   private static final int SYNC_FILE_RANGE_WRITE = 2;
   private static final int SYNC_FILE_RANGE_WAIT_AFTER = 4;
 
-  /** A write that finds the disk full waits this long for the {@link SpaceReserve}'s release. */
-  private static final int MAX_FULL_DISK_RETRIES = 200;
-
-  private static final long FULL_DISK_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final Path path;
   private final long descriptor;
@@ -45,7 +42,9 @@ final class NativeFile implements AutoCloseable {
   private NativeFile(Path path, int flags) {
     this.path = path;
     try (Arena arena = Arena.ofConfined()) {
-      long result = OPEN.call(arena.allocateFrom(path.toString()).address(), flags, FILE_MODE);
+      long name = arena.allocateFrom(path.toString()).address();
+long result;
+do { result = OPEN.call(name, flags, FILE_MODE); } while (awaitSpace(result));
       if (result == -Libc.ENOENT && flags == O_RDONLY_CLOEXEC) {
         throw new DamagedRecordException("File " + path + " is missing");
       }
@@ -108,7 +107,6 @@ final class NativeFile implements AutoCloseable {
   }
 
   void writeBytes(MemorySegment source, long offset) {
-    int retryCount = 0;
     for (long byteCount = 0; byteCount < source.byteSize(); ) {
       long result =
           PWRITE.call(
@@ -116,15 +114,16 @@ final class NativeFile implements AutoCloseable {
               source.address() + byteCount,
               source.byteSize() - byteCount,
               offset + byteCount);
-      if (result == -Libc.ENOSPC && retryCount++ < MAX_FULL_DISK_RETRIES) {
-        LockSupport.parkNanos(FULL_DISK_RETRY_NANOS);
-      } else {
+      if (!awaitSpace(result)) {
         byteCount += PWRITE.checkResult(result, path);
       }
     }
   }
 
-  /** Sends a range to the device, and waits for it if {@code wait}. It does not make it durable. */
+  /** Returns whether a call with this {@code result} found the disk full and is to be repeated. */
+private boolean awaitSpace(long result) { return result == -Libc.ENOSPC && FullDisks.awaitSpace(path); }
+
+/** Sends a range to the device, and waits for it if {@code wait}. It does not make it durable. */
   void startWriteBack(long offset, long length, boolean wait) {
     int flags = SYNC_FILE_RANGE_WRITE | (wait ? SYNC_FILE_RANGE_WAIT_AFTER : 0);
     SYNC_FILE_RANGE.checkResult(SYNC_FILE_RANGE.call(descriptor, offset, length, flags), path);

@@ -1,5 +1,6 @@
 package dev.tidemark.storage.segment;
 
+import dev.tidemark.protocol.io.FullDisks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -39,7 +40,7 @@ final class SpareFiles {
       return NativeFile.createFile(path);
     }
     try {
-      Files.move(spare.path(), path, StandardCopyOption.ATOMIC_MOVE);
+      FullDisks.writeWhenSpace(path, () -> Files.move(spare.path(), path, StandardCopyOption.ATOMIC_MOVE));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,5 +1,7 @@
 package dev.tidemark.replication.microraft.store;
 
+import java.nio.file.Path;
+import dev.tidemark.protocol.io.FullDisks;
 import dev.tidemark.protocol.Invariant;
 import dev.tidemark.replication.ReplicatedLog;
 import java.io.IOException;
@@ -93,14 +95,15 @@ final class LogWriter implements AutoCloseable {
       throws IOException {
     List<Segment> segments = files.getList().segments();
     long lastSequence = segments.isEmpty() ? 0 : segments.getLast().sequence();
-    Segment segment =
-        new Segment(
-            files.takeFile(), lastSequence + 1, random.nextLong(), startsLog, previousIndex, point);
+    Path path = files.takeFile();
+Segment segment = new Segment(
+            path, lastSequence + 1, random.nextLong(), startsLog, previousIndex, point);
     if (file != null) {
       file.close();
     }
-    file = Blocks.openFile(segment.path());
-    segment.writeHeader(file, buffer);
+    FileChannel opened = Blocks.openFile(path);
+file = opened;
+FullDisks.writeWhenSpace(path, () -> { segment.writeHeader(opened, buffer); return segment; });
     stateFile.saveSegmentSequence(segment.sequence());
     files.addSegment(segment);
     offset = Blocks.BLOCK_BYTES;
@@ -169,9 +172,8 @@ final class LogWriter implements AutoCloseable {
       startSegment(durableIndex, durableTerm, durablePoint, false);
     }
     Segment segment = files.getList().segments().getLast();
-    offset +=
-        Blocks.writeRecord(
-            Objects.requireNonNull(file), offset, buffer, segment.salt(), batch::writeTo);
+    FileChannel current = Objects.requireNonNull(file);
+offset += FullDisks.writeWhenSpace(segment.path(), () -> Blocks.writeRecord(current, offset, buffer, segment.salt(), batch::writeTo));
     marker.recordLogWrite(segment.getWriteCounter(offset));
     if (point.index() <= batch.getLastIndex()) {
       durablePoint = point;

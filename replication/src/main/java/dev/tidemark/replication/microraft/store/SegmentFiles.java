@@ -1,5 +1,6 @@
 package dev.tidemark.replication.microraft.store;
 
+import dev.tidemark.protocol.io.FullDisks;
 import dev.tidemark.protocol.io.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -67,7 +68,7 @@ final class SegmentFiles {
     synchronized (this) {
       spare = spareFiles.pollFirst();
     }
-    return spare != null ? spare.path() : createFile(0);
+    return spare != null ? spare.path() : FullDisks.writeWhenSpace(directory, () -> createFile(0));
   }
 
   synchronized void addSegment(Segment segment) {

@@ -1,5 +1,6 @@
 package dev.tidemark.replication.microraft.store;
 
+
 import dev.tidemark.protocol.io.DurableFiles;
 import dev.tidemark.replication.LogSettings;
 import io.netty.buffer.ByteBuf;

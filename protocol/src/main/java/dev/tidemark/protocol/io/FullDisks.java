@@ -1,0 +1,92 @@
+package dev.tidemark.protocol.io;
+
+import java.nio.file.Files;import java.nio.file.StandardOpenOption;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets the writes below a server's data directory wait for space, where a failure would stop the
+ * server. Everywhere else a full disk remains an error. Only repeatable writes may wait: after a
+ * failed sync the kernel may have dropped the data. Thread-safe.
+ */
+public final class FullDisks {
+  private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long WAITING_NANOS = 10 * RETRY_NANOS;
+private static final List<Registration> REGISTRATIONS = new CopyOnWriteArrayList<>();
+
+  /** A write that has the same effect when it is repeated after a failure. */
+  public interface RepeatableWrite<T extends @Nullable Object> {
+    T run() throws IOException;
+  }
+
+  /** A directory whose writes wait. Closing it makes the waiting writes fail. */
+  public static final class Registration implements AutoCloseable {
+    private final Path directory;
+    private volatile long lastWaitNanos = System.nanoTime() - WAITING_NANOS;
+
+    private Registration(Path directory) {
+      this.directory = directory;
+    }
+
+    /** Returns whether a write has found the disk full within the last few retries. */
+public boolean hasWaitingWrites() { return System.nanoTime() - lastWaitNanos < WAITING_NANOS;
+    }
+
+    @Override
+    public void close() {
+      REGISTRATIONS.remove(this);
+    }
+  }
+
+  private FullDisks() {}
+
+  /** Applies to the paths that start with {@code directory} as it is spelled here. */
+  public static Registration registerDirectory(Path directory) {
+    Registration registration = new Registration(directory);
+    REGISTRATIONS.add(registration);
+    return registration;
+  }
+
+  /** Repeats {@code write} for as long as it finds the disk full and {@code file} may wait. */
+  public static <T extends @Nullable Object> T writeWhenSpace(Path file, RepeatableWrite<T> write)
+      throws IOException {
+    while (true) {
+      try {
+        return write.run();
+      } catch (IOException failure) {
+        if (!isDiskFull(failure) || !awaitSpace(file)) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  /** Waits briefly after a write has found the disk full. Returns false if it must fail instead. */
+  public static boolean awaitSpace(Path file) {
+    for (Registration registration : REGISTRATIONS) {
+      if (file.startsWith(registration.directory) && !Thread.currentThread().isInterrupted()) {
+        registration.lastWaitNanos = System.nanoTime();
+        LockSupport.parkNanos(RETRY_NANOS);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The JDK reports ENOSPC only as text in the process's locale, which /dev/full also yields. */
+  private static boolean isDiskFull(IOException failure) {
+    try (OutputStream device = Files.newOutputStream(Path.of("/dev/full"), StandardOpenOption.WRITE)) {
+      device.write(0);
+      return false;
+    } catch (IOException reference) {
+      return String.valueOf(failure.getMessage()).endsWith(String.valueOf(reference.getMessage()));
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package dev.tidemark.storage.segment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.tidemark.protocol.io.FullDisks;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NativeFileTest {
+  @Test
+  void writeToFullDiskWaitsOnlyWhileItsDirectoryIsRegistered(@TempDir Path directory) throws IOException {
+    Path path = Files.createSymbolicLink(directory.resolve("segment"), Path.of("/dev/full"));
+    try (NativeFile file = NativeFile.openForWriting(path)) {
+      CompletableFuture<Void> write;
+      try (FullDisks.Registration registration = FullDisks.registerDirectory(directory)) {
+        write = CompletableFuture.runAsync(() -> file.writeBytes(Arena.global().allocate(8), 0), Thread::startVirtualThread);
+        await().until(registration::hasWaitingWrites);
+        assertThat(write).isNotDone();
+      }
+      assertThatThrownBy(write::join).hasCauseInstanceOf(UncheckedIOException.class);
+    }
+  }
+}
