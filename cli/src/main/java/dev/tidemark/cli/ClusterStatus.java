@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the servers of a cluster report at about one moment.
  *
- * @param healthy whether there is a primary and every server serves
+ * @param healthy whether there is a primary and every member serves
  * @param primary the primary's address, or null if none answered
  */
 record ClusterStatus(
@@ -35,7 +35,7 @@ record ClusterStatus(
   /**
    * One server's row.
    *
-   * @param role primary, standby, replica or unreachable
+   * @param role primary, standby, replica, removed or unreachable
    * @param lagEntries how many log entries it has applied fewer than the most advanced server
    */
   record Server(
@@ -117,8 +117,12 @@ record ClusterStatus(
             .orElse(null);
     boolean healthy =
         primary != null
-            && statuses.size() == answers.size()
-            && statuses.stream().allMatch(ServerStatus::serving);
+            && newest.members().stream()
+                .allMatch(
+                    member ->
+                        statuses.stream()
+                            .anyMatch(
+                                status -> status.memberId() == member.id() && status.serving()));
     List<Client> clients =
         answers.stream()
             .flatMap(answer -> answer.clients().stream())
@@ -134,6 +138,9 @@ record ClusterStatus(
     ServerStatus status = answer.status();
     if (status == null) {
       return new Server(answer.address(), "unreachable", 0, null, describeFailure(answer));
+    }
+    if (newest.members().stream().noneMatch(member -> member.id() == status.memberId())) {
+      return new Server(answer.address(), "removed", 0, status, null);
     }
     boolean voter =
         newest.members().stream()

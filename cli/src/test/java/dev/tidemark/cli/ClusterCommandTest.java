@@ -12,6 +12,7 @@ import dev.tidemark.objects.ObjectDatabase;
 import dev.tidemark.protocol.transport.Addresses;
 import dev.tidemark.protocol.transport.FreePorts;
 import dev.tidemark.server.command.Json;
+import dev.tidemark.testkit.LocalCluster;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -65,6 +66,26 @@ class ClusterCommandTest {
         .contains(survivorId, readProcessId(1))
         .doesNotContain(target.pid());
     await().atMost(TIMEOUT).until(() -> fetchStatus().healthy());
+  }
+
+  @Test
+  void removedServerDoesNotDegradeTheCluster(@TempDir Path directory) {
+    try (LocalCluster cluster = LocalCluster.builder(directory).serverCount(3).create().start()) {
+      String addresses = cluster.getServers();
+      assertThat(runCommand("member", "remove", 1, "--servers", addresses).exitCode()).isZero();
+
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () ->
+                  assertThat(runCommand("status", "--servers", addresses).output())
+                      .startsWith("Healthy")
+                      .contains("removed"));
+      cluster.killServer(1);
+      assertThat(runCommand("status", "--servers", addresses).output())
+          .startsWith("Healthy")
+          .contains("unreachable");
+    }
   }
 
   @Test
