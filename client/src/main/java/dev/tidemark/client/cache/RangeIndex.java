@@ -11,7 +11,8 @@ import java.util.random.RandomGenerator;
  */
 final class RangeIndex {
   private static final int MIN_ENTRY_CAPACITY = 12;
-  private static final int EVICTION_SAMPLE_COUNT = 8;
+  private static final int MIN_SAMPLE_COUNT = 8;
+  private static final int MAX_SAMPLE_COUNT = 32;
 
   private final int maxEntryCount;
   private final FrequencySketch sketch;
@@ -90,13 +91,17 @@ final class RangeIndex {
     highestTid = 0;
   }
 
-  /** Evicts the least valuable of a few adjacent entries: a closed one, else the least used. */
+  /**
+   * Evicts the least valuable of a few adjacent entries: a closed one, else the least used. Reused
+   * entries accumulate where their neighbors were evicted, so a sample of only those is extended.
+   */
   private void evictEntry() {
     RangeTable current = table;
     int victimSlot = -1;
     int victimFrequency = Integer.MAX_VALUE;
     int slot = random.nextInt(current.getSlotCount());
-    for (int sampleCount = 0; sampleCount < EVICTION_SAMPLE_COUNT; ) {
+    for (int sampleCount = 0;
+        sampleCount < (victimFrequency > 1 ? MAX_SAMPLE_COUNT : MIN_SAMPLE_COUNT); ) {
       IndexEntry entry = current.readSlot(slot);
       if (entry != null) {
         sampleCount++;

@@ -123,16 +123,20 @@ class CacheEvictionTest {
 
   @Test
   void fullIndexKeepsTheMostUsedAbsences() {
-    try (ObjectCache cache =
-        openSynchronousCache(
-            null, CacheLimits.ofCapacity(CAPACITY_BYTES).withMaxEntryCount(1000))) {
-      for (long oid = 0; oid < 5000; oid++) {
-        cache.install(new Version(oid, 0, Version.OPEN, null));
-        cache.getStartTid(oid % 100, 0);
-      }
+    CacheLimits limits = CacheLimits.ofCapacity(CAPACITY_BYTES).withMaxEntryCount(1000);
+    for (int seed = 0; seed < 200; seed++) {
+      try (ObjectCache cache =
+          ObjectCaches.open(null, limits, Runnable::run, new SplittableRandom(seed))) {
+        for (long oid = 0; oid < 5000; oid++) {
+          cache.install(new Version(oid, 0, Version.OPEN, null));
+          cache.getStartTid(oid % 100, 0);
+        }
 
-      assertThat(cache.getUsage().entryCount()).isEqualTo(1000);
-      assertThat(LongStream.range(0, 100).filter(oid -> cache.contains(oid, 0))).hasSize(100);
+        assertThat(cache.getUsage().entryCount()).isEqualTo(1000);
+        assertThat(LongStream.range(0, 100).filter(oid -> cache.contains(oid, 0)))
+            .as("seed %d", seed)
+            .hasSize(100);
+      }
     }
   }
 }
