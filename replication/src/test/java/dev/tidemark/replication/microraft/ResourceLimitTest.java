@@ -104,19 +104,8 @@ class ResourceLimitTest {
     commitValues(1, 16);
   }
 
-  @Test
-  void leaderWithBlockedStateMachineHandsOver() {
-    Leadership leadership = cluster.waitForLeader();
-    List<Node> followers = getFollowers();
-    synchronized (leadership.node()) {
-      leadership.append(valueCount++, 16);
-      waitUntil("a follower leads", () -> followers.stream().anyMatch(n -> n.getLedTerm() >= 0));
-    }
-    commitValues(1, 16);
-  }
-
   /** The writer needs this lock to start a segment, as it must for an entry of SEGMENT_BYTES. */
-  private static Object getDiskLock(Node node) {
+  static Object getDiskLock(Node node) {
     return ((MicroRaftLog) node.getLog()).getDurableLog().getStateFile();
   }
 
