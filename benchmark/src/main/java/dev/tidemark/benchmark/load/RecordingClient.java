@@ -104,7 +104,8 @@ public final class RecordingClient implements AutoCloseable {
           client.write(
               transaction ->
                   execution.runAttempt(transaction, attempt -> body.accept(attempt, transaction)));
-    } catch (DriverClient.NotSavedException e) {
+    } catch (DriverClient.NotSavedException | IllegalStateException e) {
+      // A closed client throws the latter, and promises as much as with the former.
       execution.recordNotSaved();
       throw e;
     } catch (DriverClient.OutcomeUnknownException e) {

@@ -80,6 +80,7 @@ public final class TortureCommand implements Callable<Integer> {
   }
 
   private static final String CLIENT_NAME = "client";
+  private static final String KILL_CLIENT_PROCESS = "kill-client-process";
 
   @Spec private CommandSpec spec;
   @Mixin private TortureLoad load;
@@ -152,6 +153,10 @@ public final class TortureCommand implements Callable<Integer> {
     }
     problems.addAll(TortureLoad.listUnexpectedFailures(measurement));
     CheckResult check = Verification.verify(driver, dataset, work.resolve("record"), log);
+    if (check.indeterminateCount() > 0 && !faults.faultCounts().containsKey(KILL_CLIENT_PROCESS)) {
+      problems.add(
+          check.indeterminateCount() + " attempts have no outcome, and no client was killed");
+    }
     if (clusterOptions.getServerCount() == 1 && faultNames.isEmpty() && check.isClean()) {
       log.accept("rolling back the only server's disk");
       problems.addAll(RollbackCheck.run(cluster, driver, dataset));
@@ -175,7 +180,7 @@ public final class TortureCommand implements Callable<Integer> {
             ClientFaults.createGroup(cluster, fleet, work.resolve("caches")),
             List.of(
                 new FaultRunner.Fault(
-                    "kill-client-process", new ClientProcessFault(cluster, work, loadArguments))));
+                    KILL_CLIENT_PROCESS, new ClientProcessFault(cluster, work, loadArguments))));
     List<String> allNames =
         groups.stream().flatMap(List::stream).map(FaultRunner.Fault::name).toList();
     Options.require(
