@@ -141,6 +141,13 @@ public final class EmbeddedServer implements AutoCloseable {
     faults.setDiskFull(full);
   }
 
+  /**
+   * Moves the server's wall clock, from which it takes TIDs, to the real time plus {@code offset}.
+   */
+  public void setClockOffset(Duration offset) {
+    faults.setClockOffset(offset);
+  }
+
   /** Stops the server cleanly and starts it again, with the same data and address. */
   public synchronized void restart() {
     server.close();

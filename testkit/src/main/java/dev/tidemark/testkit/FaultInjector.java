@@ -13,6 +13,9 @@ import dev.tidemark.protocol.transport.Role;
 import dev.tidemark.protocol.transport.Scheduler;
 import dev.tidemark.server.DiskSpace;
 import dev.tidemark.server.node.TidemarkServer;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.HashSet;
 import java.util.Queue;
 import java.util.Set;
@@ -38,6 +41,7 @@ final class FaultInjector implements TidemarkServer.Interceptor {
   private final Set<CommitId> hiddenOutcomes = ConcurrentHashMap.newKeySet();
 
   private volatile boolean diskFull;
+  private volatile Duration clockOffset = Duration.ZERO;
   private volatile boolean refusingConnections;
 
   void addFault(Fault fault) {
@@ -195,5 +199,14 @@ final class FaultInjector implements TidemarkServer.Interceptor {
   @Override
   public DiskSpace adjustDiskSpace(DiskSpace actual) {
     return diskFull ? new DiskSpace(0, actual.totalBytes()) : actual;
+  }
+
+  void setClockOffset(Duration offset) {
+    clockOffset = offset;
+  }
+
+  @Override
+  public InstantSource getClock() {
+    return () -> Instant.now().plus(clockOffset);
   }
 }

@@ -11,7 +11,9 @@ import dev.tidemark.operations.archive.ArchiveFile;
 import dev.tidemark.operations.archive.ArchivedObject;
 import dev.tidemark.operations.backup.BackupManifest.ArchivedCommit;
 import dev.tidemark.operations.backup.BackupManifest.Increment;
+import dev.tidemark.operations.backup.ClockReadings.Reading;
 import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.Tids;
 import dev.tidemark.protocol.transport.ControlClient;
 import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.server.admin.HistoryCommands;
@@ -20,14 +22,17 @@ import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.copy.StateDownload;
 import dev.tidemark.server.node.StateDirectory;
+import dev.tidemark.server.state.Timeline;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.segment.StoreVerifier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -113,10 +118,11 @@ final class BackupWriter {
   }
 
   private BackupManifest addIncrement(BackupManifest manifest) throws IOException {
+    long startMicros = Tids.fromInstant(Instant.now());
     try (ReadTransaction end = cluster.pinLatest()) {
       long afterTid = manifest.position().tid();
       long lastTid = end.getSnapshotTid();
-      cluster.locate(manifest.position(), lastTid);
+      recordClocks(cluster.locate(manifest.position(), lastTid), startMicros);
       List<Increment> increments = new ArrayList<>(manifest.increments());
       Increment extended = null;
       if (lastTid > afterTid) {
@@ -143,6 +149,35 @@ final class BackupWriter {
       }
       return updated;
     }
+  }
+
+  /**
+   * Dates the snapshot at {@code location}, which was chosen after {@code startMicros}, and the
+   * samples of the server's timeline, whose ages come from monotonic clocks.
+   */
+  private void recordClocks(Location location, long startMicros) throws IOException {
+    long nowMicros = Tids.fromInstant(Instant.now());
+    long lastTid = location.position().tid();
+    boolean confirmed =
+        location.clockMicros() >= startMicros - TimeTarget.TOLERANCE_MICROS
+            && location.clockMicros() <= nowMicros + TimeTarget.TOLERANCE_MICROS;
+    Timeline timeline = location.timeline();
+    List<Timeline.Sample> samples = timeline == null ? List.of() : timeline.samples();
+    new ClockReadings(archive.resolve(ClockReadings.FILE_NAME))
+        .appendReadings(
+            recordedTid -> {
+              List<Reading> readings = new ArrayList<>();
+              for (Timeline.Sample sample : samples) {
+                if (sample.tid() > recordedTid && sample.tid() <= lastTid) {
+                  long elapsedMicros =
+                      TimeUnit.MILLISECONDS.toMicros(
+                          samples.getLast().ageMillis() - sample.ageMillis());
+                  readings.add(new Reading(sample.tid(), 0, nowMicros - elapsedMicros, confirmed));
+                }
+              }
+              readings.add(new Reading(lastTid, startMicros, nowMicros, confirmed));
+              return readings;
+            });
   }
 
   private Increment writeIncrement(@Nullable Increment prefix, long afterTid, long lastTid)

@@ -68,7 +68,8 @@ public final class RestoreCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (Archive archive = Archive.openForReading(input)) {
       BackupManifest manifest = archive.readManifest(BackupManifest.class, BackupManifest.FORMAT);
-      long targetTid = target == null ? manifest.position().tid() : parseTarget(target.strip());
+      long targetTid =
+          target == null ? manifest.position().tid() : findTargetTid(archive, target.strip());
       StateRestorer restorer = new StateRestorer(archive, manifest, targetTid);
       List<Path> presentEntries = listPresentEntries();
       PrivateFiles.createDirectory(directory);
@@ -128,11 +129,18 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private static long parseTarget(String text) {
+  private static long findTargetTid(Archive archive, String text) throws IOException {
+    if (text.matches("\\d{1,18}")) {
+      return Long.parseLong(text);
+    }
+    TimeTarget time = new TimeTarget(parseTime(text));
+    new ClockReadings(archive.resolve(ClockReadings.FILE_NAME)).forEachReading(time::addReading);
+    return time.findTid();
+  }
+
+  private static long parseTime(String text) {
     try {
-      return text.matches("\\d{1,18}")
-          ? Long.parseLong(text)
-          : Tids.fromInstant(OffsetDateTime.parse(text).toInstant());
+      return Tids.fromInstant(OffsetDateTime.parse(text).toInstant());
     } catch (DateTimeParseException | ArithmeticException _) {
       throw new CommandException(
           ExitCode.USAGE,

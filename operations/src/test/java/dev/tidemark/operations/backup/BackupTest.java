@@ -12,10 +12,14 @@ import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.segment.SegmentObjectStore;
 import dev.tidemark.testkit.EmbeddedServer;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -77,6 +81,46 @@ class BackupTest {
     try (ObjectStore store = SegmentObjectStore.open(state.getObjectsDirectory())) {
       assertThat(store.getCurrentTid(TidemarkClient.ROOT_OID)).isEqualTo(targetTid);
     }
+  }
+
+  @Test
+  void restoresToTheRealTimeAfterThePrimarysClockRanAhead() {
+    storeText(TidemarkClient.ROOT_OID, "before the jump");
+    assertThat(runBackup()).isZero();
+    server.setClockOffset(Duration.ofDays(1));
+    storeText(TidemarkClient.ROOT_OID, "during the jump");
+    server.setClockOffset(Duration.ZERO);
+    long expectedTid = storeText(TidemarkClient.ROOT_OID, "after the correction");
+    assertThat(runBackup()).isZero();
+    Instant time = Instant.now();
+    assertThat(runBackup()).isZero();
+    storeText(TidemarkClient.ROOT_OID, "too late");
+    assertThat(runBackup()).isZero();
+
+    assertThat(runRestore(time)).startsWith("Restored through TID " + expectedTid);
+  }
+
+  @Test
+  void refusesTimeWhileThePrimarysClockDisagreesWithTheBackups() {
+    assertThat(runBackup()).isZero();
+    server.setClockOffset(Duration.ofDays(1));
+    storeText(TidemarkClient.ROOT_OID, "during the jump");
+    assertThat(runBackup()).isZero();
+
+    assertThat(runRestore(Instant.now().plusSeconds(3))).contains("clock", "Give a TID");
+    assertThat(directory.resolve("restored")).doesNotExist();
+  }
+
+  private String runRestore(Instant time) {
+    StringWriter output = new StringWriter();
+    Commands.createCommandLine(new RestoreCommand())
+        .setOut(new PrintWriter(output))
+        .setErr(new PrintWriter(output))
+        .execute(
+            "--input=" + directory.resolve("backup"),
+            "--directory=" + directory.resolve("restored"),
+            "--to=" + time);
+    return output.toString();
   }
 
   private long storeText(long oid, String text) {

@@ -3,6 +3,7 @@ package dev.tidemark.server.admin;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.Message.Verdict;
+import dev.tidemark.protocol.Tids;
 import dev.tidemark.protocol.transport.ControlClient;
 import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.protocol.transport.Role;
@@ -11,6 +12,8 @@ import dev.tidemark.server.command.Json;
 import dev.tidemark.server.node.AdminCommands;
 import dev.tidemark.server.node.Replica;
 import dev.tidemark.server.state.ReplicatedState;
+import dev.tidemark.server.state.Timeline;
+import java.time.InstantSource;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,16 +28,27 @@ public final class HistoryCommands {
    */
   record Request(@Nullable HistoryPosition earlier, long tid) {}
 
-  /** The position of a TID, and the answering server's horizon and next OID. */
-  public record Location(HistoryPosition position, long horizonTid, long nextOid) {}
+  /**
+   * The position of a TID, and the answering server's horizon, next OID, wall clock and timeline.
+   *
+   * @param timeline null from a server of the first release, whose {@code clockMicros} is 0
+   */
+  public record Location(
+      HistoryPosition position,
+      long horizonTid,
+      long nextOid,
+      long clockMicros,
+      @Nullable Timeline timeline) {}
 
   private HistoryCommands() {}
 
-  public static void register(AdminCommands commands, Supplier<Replica> replica) {
+  public static void register(
+      AdminCommands commands, Supplier<Replica> replica, InstantSource clock) {
     commands.register(
         LOCATE,
         Role.READ,
-        body -> Json.encode(answer(replica.get().getCore(), Json.decode(body, Request.class))));
+        body ->
+            Json.encode(answer(replica.get().getCore(), clock, Json.decode(body, Request.class))));
     commands.register(
         RangeVerifier.COMMAND,
         Role.ADMIN,
@@ -56,7 +70,8 @@ public final class HistoryCommands {
         server.runCommand(LOCATE, Json.encode(new Request(earlier, tid))), Location.class);
   }
 
-  private static Location answer(ServerCore core, Request request) throws InterruptedException {
+  private static Location answer(ServerCore core, InstantSource clock, Request request)
+      throws InterruptedException {
     ReplicatedState state = awaitTid(core, request.tid());
     HistoryPosition earlier = request.earlier();
     if (earlier != null && state.verifyCache(earlier) != Verdict.RESUME) {
@@ -65,7 +80,11 @@ public final class HistoryCommands {
           "The directory holds another database, or a history that a restore has abandoned");
     }
     return new Location(
-        state.getHistoryPosition(request.tid()), state.getHorizonTid(), state.getNextOid());
+        state.getHistoryPosition(request.tid()),
+        state.getHorizonTid(),
+        state.getNextOid(),
+        Tids.fromInstant(clock.instant()),
+        state.getTimeline());
   }
 
   /** The caller learned {@code tid} from a server that may be a moment ahead of this one. */

@@ -164,7 +164,7 @@ final class CommitCoordinator implements PrimaryEndpoint {
     }
     long nowNanos = scheduler.getNanos();
     long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - lastTickNanos);
-    lastTickNanos = nowNanos;
+    lastTickNanos += TimeUnit.MILLISECONDS.toNanos(elapsedMillis);
     diskBudget.advanceTick();
     ServerEnvironment environment = context.environment();
     Timeline timeline = context.state().get().getTimeline();

@@ -10,6 +10,7 @@ import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.copy.PeerConnections;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
@@ -28,6 +29,7 @@ public record NodeResources(
     Connector connector,
     Scheduler commitScheduler,
     Supplier<DiskSpace> diskSpace,
+    InstantSource clock,
     AdminCommands adminCommands,
     Consumer<Throwable> failureHandler) {
   /** Returns the current members other than this server. */

@@ -14,7 +14,6 @@ import dev.tidemark.storage.segment.SegmentObjectStore;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -54,7 +53,7 @@ public final class Replica implements AutoCloseable {
               createPool("load", config.get(Settings.LOAD_THREADS)),
               createPool("catch-up", config.get(Settings.CATCH_UP_THREADS)),
               createPool("maintenance", 2),
-              InstantSource.system(),
+              node.clock(),
               new SecureRandom(),
               node.adminCommands(),
               node.failureHandler());

@@ -1,7 +1,7 @@
 package dev.tidemark.server.node;
 
-import dev.tidemark.protocol.io.FullDisks;
 import com.sun.management.UnixOperatingSystemMXBean;
+import dev.tidemark.protocol.io.FullDisks;
 import dev.tidemark.protocol.tls.TlsCredentials;
 import dev.tidemark.protocol.transport.Addresses;
 import dev.tidemark.protocol.transport.Connection;
@@ -27,6 +27,7 @@ import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -48,6 +49,11 @@ public final class TidemarkServer implements AutoCloseable {
     default DiskSpace adjustDiskSpace(DiskSpace actual) {
       return actual;
     }
+
+    /** Returns the wall clock that the server is to see. */
+    default InstantSource getClock() {
+      return InstantSource.system();
+    }
   }
 
   private static final Duration DISK_SPACE_INTERVAL = Duration.ofMillis(20);
@@ -57,7 +63,7 @@ public final class TidemarkServer implements AutoCloseable {
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private final AtomicBoolean closed = new AtomicBoolean();
   private final FullDisks.Registration spaceWaits;
-private final NodeResources node;
+  private final NodeResources node;
   private final ReplicaHolder replicaHolder;
   private final MemberCommands memberCommands;
 
@@ -79,8 +85,8 @@ private final NodeResources node;
     try {
       DataDirectory directory = resources.add(DataDirectory.open(config));
       spaceWaits = FullDisks.registerDirectory(directory.getPath());
-resources.add(spaceWaits);
-checkPortIsFree(config.getListenAddress());
+      resources.add(spaceWaits);
+      checkPortIsFree(config.getListenAddress());
       checkPortIsFree(config.getPeerListenAddress());
       String metricsAddress = config.findMetricsAddress().orElse(null);
       if (metricsAddress != null) {
@@ -110,7 +116,8 @@ checkPortIsFree(config.getListenAddress());
           resources.add(
               new MicroRaftLog(
                   config.createLogSettings(
-                      directory.getLogDirectory(), directory.isBootstrapPending(), credentials), config.getMembershipFile()));
+                      directory.getLogDirectory(), directory.isBootstrapPending(), credentials),
+                  config.getMembershipFile()));
       node =
           new NodeResources(
               config,
@@ -119,12 +126,13 @@ checkPortIsFree(config.getListenAddress());
               commitTransport.createConnector(credentials),
               commitTransport.getNextScheduler(),
               sampleDiskSpace(config, directory, interceptor),
+              interceptor.getClock(),
               new AdminCommands(),
               cause -> reportFailure(directory, cause));
       replicaHolder = replicaSlot.add(new ReplicaHolder(node));
       memberCommands = new MemberCommands(node, this::getCore);
       memberCommands.register();
-      HistoryCommands.register(node.adminCommands(), this::getReplica);
+      HistoryCommands.register(node.adminCommands(), this::getReplica, node.clock());
       StatusCommands status = new StatusCommands(node, this::getReplica);
       status.register();
       log.start(replicaHolder, replicaHolder.getPosition());
@@ -165,7 +173,7 @@ checkPortIsFree(config.getListenAddress());
    */
   @Override
   public void close() {
-spaceWaits.close();
+    spaceWaits.close();
     if (closed.compareAndSet(false, true) && !failure.isDone()) {
       resources.add(() -> getCore().takeCheckpoint());
       resources.add(memberCommands::prepareShutdown);
@@ -175,7 +183,7 @@ spaceWaits.close();
 
   private synchronized void reportFailure(DataDirectory directory, Throwable cause) {
     spaceWaits.close();
-if (!failure.isDone() && !closed.get()) {
+    if (!failure.isDone() && !closed.get()) {
       DamageRecovery.recordDamage(directory.getState(), cause);
     }
     failure.complete(cause);
@@ -230,8 +238,9 @@ if (!failure.isDone() && !closed.get()) {
     Supplier<DiskSpace> source =
         () -> {
           DiskSpace reported = directory.getDiskSpace();
-// A disk can also run out of inodes, which its free bytes do not show.
-DiskSpace actual = spaceWaits.hasWaitingWrites() ? new DiskSpace(0, reported.totalBytes()) : reported;
+          // A disk can also run out of inodes, which its free bytes do not show.
+          DiskSpace actual =
+              spaceWaits.hasWaitingWrites() ? new DiskSpace(0, reported.totalBytes()) : reported;
           try {
             reserve.updateAllocation(actual.freeBytes());
           } catch (UncheckedIOException allocationFailure) {

@@ -3,6 +3,7 @@ package dev.tidemark.server.state;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Maps "this long ago" to a TID without trusting a wall clock, so that a clock jump cannot reclaim
@@ -13,6 +14,8 @@ import java.util.List;
 public record Timeline(List<Sample> samples) {
   static final Timeline EMPTY = new Timeline(List.of(new Sample(0, 0)));
   private static final int RESOLUTION = 16;
+  private static final long MIN_JUMP_MILLIS = 1_500;
+  private static final Duration JUMP_RETENTION = Duration.ofDays(2);
 
   /** The last TID when the database had this age. */
   public record Sample(long ageMillis, long tid) {}
@@ -27,12 +30,20 @@ public record Timeline(List<Sample> samples) {
       }
       long nextAgeMillis = samples.get(index + 1).ageMillis();
       long gapMillis = nextAgeMillis - kept.getLast().ageMillis();
-      if (gapMillis * RESOLUTION > ageMillis - nextAgeMillis) {
+      if (gapMillis * RESOLUTION > ageMillis - nextAgeMillis
+          || isRecentJump(kept.getLast(), samples.get(index), ageMillis)) {
         kept.add(samples.get(index));
       }
     }
     kept.add(new Sample(ageMillis, tid));
     return new Timeline(kept);
+  }
+
+  /** A backup tells from such a sample that a primary's clock has jumped ahead. */
+  private static boolean isRecentJump(Sample previous, Sample sample, long ageMillis) {
+    long tidMillis = TimeUnit.MICROSECONDS.toMillis(sample.tid() - previous.tid());
+    return tidMillis > sample.ageMillis() - previous.ageMillis() + MIN_JUMP_MILLIS
+        && ageMillis - sample.ageMillis() < JUMP_RETENTION.toMillis();
   }
 
   /** Returns a TID that had been applied at least {@code duration} ago, or 0. */
