@@ -74,6 +74,15 @@ class BlockingReadTransaction implements ReadTransaction {
   }
 
   @Override
+  public List<ObjectVersion> loadVersionsWithin(long maxBytes, long... oids) {
+    awaitLease();
+    return Arrays.stream(await(snapshot.loadWithin(maxBytes, oids.clone())))
+        .filter(version -> !Snapshot.isOmitted(version))
+        .map(this::toObjectVersion)
+        .toList();
+  }
+
+  @Override
   public long getStartTid(long oid) {
     long startTid = snapshot.findCachedStartTid(oid);
     return startTid != Snapshot.MISS ? startTid : fetchAfterMiss(oid).startTid();

@@ -28,6 +28,14 @@ public interface ReadTransaction extends AutoCloseable {
   /** Like {@link #loadVersion} for each of {@code oids}; all misses share one round trip. */
   List<ObjectVersion> loadVersions(long... oids);
 
+  /**
+   * Like {@link #loadVersions}, but omits each object that would raise the size of those received
+   * above {@code maxBytes}. It bounds the memory of a scan that does not know its objects' sizes;
+   * the scan then loads the omitted ones singly. Turn {@linkplain #setCacheAdmission admission} off
+   * first, because cache hits and compressed objects are not counted in full.
+   */
+  List<ObjectVersion> loadVersionsWithin(long maxBytes, long... oids);
+
   /** Passes the object's bytes to {@code reader} without copying them, and returns its result. */
   <R extends @Nullable Object> R read(long oid, ObjectReader<R> reader);
 

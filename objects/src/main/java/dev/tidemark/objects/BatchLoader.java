@@ -10,11 +10,12 @@ import java.util.Optional;
  */
 final class BatchLoader {
   private static final int TARGET_BATCH_BYTES = 1 << 20;
-  private static final int MIN_BATCH_SIZE = 4;
+  private static final int MAX_BATCH_BYTES = 16 << 20;
+  private static final int MIN_BATCH_SIZE = 1;
   private static final int MAX_BATCH_SIZE = 1024;
 
   private final ObjectSnapshot snapshot;
-  private int batchSize = MIN_BATCH_SIZE;
+  private int batchSize = 4;
 
   BatchLoader(ObjectSnapshot snapshot) {
     this.snapshot = snapshot;
@@ -25,11 +26,20 @@ final class BatchLoader {
     return batchSize;
   }
 
-  List<ObjectVersion> loadVersions(long[] oids) {
+  /** Loads the first of {@code oids}, and the next ones as far as their sizes allow. */
+  List<ObjectVersion> loadPrefix(long[] oids) {
     snapshot.unwrap().setCacheAdmission(false);
     List<ObjectVersion> versions;
     try {
-      versions = snapshot.unwrap().loadVersions(oids);
+      List<ObjectVersion> loaded = snapshot.unwrap().loadVersionsWithin(MAX_BATCH_BYTES, oids);
+      int count = 0;
+      while (count < loaded.size() && loaded.get(count).oid() == oids[count]) {
+        count++;
+      }
+      versions =
+          count > 0 || oids.length == 0
+              ? loaded.subList(0, count)
+              : snapshot.unwrap().loadVersions(oids[0]);
     } finally {
       snapshot.unwrap().setCacheAdmission(true);
     }
@@ -38,7 +48,7 @@ final class BatchLoader {
       byte[] data = version.data();
       totalBytes += data == null ? 0 : data.length;
     }
-    long fittingCount = (long) TARGET_BATCH_BYTES * oids.length / totalBytes;
+    long fittingCount = (long) TARGET_BATCH_BYTES * versions.size() / totalBytes;
     batchSize = Math.clamp(Math.min(fittingCount, 2L * batchSize), MIN_BATCH_SIZE, MAX_BATCH_SIZE);
     return versions;
   }

@@ -53,13 +53,14 @@ public final class ChangeFeed<T> implements AutoCloseable {
         queueChanges();
       }
       long[] oids = pendingOids.longStream().limit(loader.getBatchSize()).toArray();
-      for (ObjectVersion version : loader.loadVersions(oids)) {
+      List<ObjectVersion> versions = loader.loadPrefix(oids);
+      for (ObjectVersion version : versions) {
         Optional<T> value = loader.decode(version, type);
         if (value.isPresent() || !version.exists()) {
           items.add(new Item<>(new Ref<>(version.oid()), value));
         }
       }
-      Arrays.stream(oids).forEach(pendingOids::remove);
+      versions.forEach(version -> pendingOids.remove(version.oid()));
       if (pendingOids.isEmpty()) {
         resumeTid = queuedTid;
       }

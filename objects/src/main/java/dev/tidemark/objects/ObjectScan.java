@@ -35,13 +35,16 @@ public final class ObjectScan<T> implements AutoCloseable {
     while (items.isEmpty() && !position.isFinished()) {
       long endOid =
           Math.min(position.nextOid() + loader.getBatchSize(), position.endOidExclusive());
-      for (ObjectVersion version :
-          loader.loadVersions(LongStream.range(position.nextOid(), endOid).toArray())) {
+      List<ObjectVersion> versions =
+          loader.loadPrefix(LongStream.range(position.nextOid(), endOid).toArray());
+      for (ObjectVersion version : versions) {
         loader
             .decode(version, type)
             .ifPresent(value -> items.add(new Item<>(new Ref<>(version.oid()), value)));
       }
-      position = new ScanPosition(position.snapshotTid(), endOid, position.endOidExclusive());
+      position =
+          new ScanPosition(
+              position.snapshotTid(), versions.getLast().oid() + 1, position.endOidExclusive());
     }
     return items;
   }

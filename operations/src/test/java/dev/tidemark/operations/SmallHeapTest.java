@@ -31,7 +31,20 @@ class SmallHeapTest {
     }
   }
 
-  private void runCommand(String name, EmbeddedServer server) throws Exception {
+  @Test
+  void exportTransfersLargeObjectsThatFollowSmallOnes() throws Exception {
+    try (EmbeddedServer server = EmbeddedServer.start();
+        TidemarkClient client = server.createClientBuilder().connect()) {
+      long firstOid = client.allocateOids(600);
+      for (int index = 0; index < 600; index++) {
+        client.begin().store(firstOid + index, new byte[index < 560 ? 10 : 8 << 20]).commit();
+      }
+      assertThat(runCommand("export", server)).contains("Exported 600 objects");
+    }
+  }
+
+  /** Returns the command's output. */
+  private String runCommand(String name, EmbeddedServer server) throws Exception {
     Path output = directory.resolve("output");
     Process process =
         new ProcessBuilder(
@@ -48,6 +61,7 @@ class SmallHeapTest {
             .redirectOutput(output.toFile())
             .start();
     assertThat(process.waitFor()).as(Files.readString(output)).isZero();
+    return Files.readString(output);
   }
 
   public static void main(String[] arguments) {

@@ -12,6 +12,7 @@ final class LoadOperation extends Operation<Version[]> {
   private final @Nullable Version[] versions;
   private final boolean cacheAdmission;
   private int missingCount;
+  private long remainingBytes = Long.MAX_VALUE;
 
   LoadOperation(
       Session session,
@@ -27,6 +28,12 @@ final class LoadOperation extends Operation<Version[]> {
     for (Version version : versions) {
       missingCount += version == null ? 1 : 0;
     }
+  }
+
+  /** Drops the envelopes that arrive beyond {@code maxBytes}; see {@link Snapshot#isOmitted}. */
+  LoadOperation limitBytes(long maxBytes) {
+    remainingBytes = maxBytes;
+    return this;
   }
 
   boolean isAdmittedToCache() {
@@ -63,11 +70,20 @@ final class LoadOperation extends Operation<Version[]> {
       request.send();
       return;
     }
-    versions[index] = version;
+    versions[index] = applyLimit(version);
     if (--missingCount > 0) {
       deadlineNanos = session.getNanos() + session.options.unavailableTimeout().toNanos();
     } else if (!failIfEnded(point.generation())) {
       complete(versions);
     }
+  }
+
+  private Version applyLimit(Version version) {
+    byte[] envelope = version.envelope();
+    if (envelope != null && envelope.length > remainingBytes) {
+      return new Version(version.oid(), version.startTid(), version.endTid(), new byte[0]);
+    }
+    remainingBytes -= envelope == null ? 0 : envelope.length;
+    return version;
   }
 }

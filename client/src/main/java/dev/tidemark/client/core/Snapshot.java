@@ -101,16 +101,27 @@ public sealed class Snapshot permits WritableSnapshot {
    * afterwards.
    */
   public final CompletableFuture<Version[]> load(long... oids) {
-    return load(oids, true);
+    return load(oids, true, Long.MAX_VALUE);
+  }
+
+  /** Like {@link #load}, but {@linkplain #isOmitted omits} what arrives beyond {@code maxBytes}. */
+  public final CompletableFuture<Version[]> loadWithin(long maxBytes, long... oids) {
+    return load(oids, true, maxBytes);
+  }
+
+  /** No real envelope is empty. */
+  public static boolean isOmitted(Version version) {
+    byte[] envelope = version.envelope();
+    return envelope != null && envelope.length == 0;
   }
 
   /** Like {@link #load}, after a lookup has missed. A second one would count as another access. */
   public final CompletableFuture<Version[]> loadAfterMiss(long oid) {
-    return load(new long[] {oid}, false);
+    return load(new long[] {oid}, false, Long.MAX_VALUE);
   }
 
   @SuppressWarnings("NullAway") // No element of versions is null when missCount is 0.
-  private CompletableFuture<Version[]> load(long[] oids, boolean lookUp) {
+  private CompletableFuture<Version[]> load(long[] oids, boolean lookUp, long maxBytes) {
     boolean serving = isServing();
     @Nullable Version[] versions = new Version[oids.length];
     int missCount = 0;
@@ -136,7 +147,9 @@ public sealed class Snapshot permits WritableSnapshot {
     }
     session.counters.misses.add(missCount);
     return recordReads(
-        session.submit(new LoadOperation(session, point, oids, versions, cacheAdmission)));
+        session.submit(
+            new LoadOperation(session, point, oids, versions, cacheAdmission)
+                .limitBytes(maxBytes)));
   }
 
   /** Starts to load the uncached {@code oids} into the cache. */

@@ -29,6 +29,7 @@ import java.util.UUID;
 /** Builds a server's state at one TID of a backup, as the start of a new epoch. */
 final class StateRestorer {
   private static final int REWIND_BATCH_OBJECTS = 256;
+  private static final int REWIND_BATCH_BYTES = 16 << 20;
 
   private final Archive archive;
   private final BackupManifest manifest;
@@ -145,13 +146,19 @@ final class StateRestorer {
   /** Undoes the base's later commits from its own history. The undone objects get new TIDs. */
   private void rewind(ObjectStore store) {
     List<Write> writes = new ArrayList<>();
+    long batchBytes = 0;
     for (long oid = 0; oid < manifest.nextOid(); oid++) {
       if (Math.abs(store.getCurrentTid(oid)) > targetTid) {
-        writes.add(new Write(oid, Write.BLIND, store.load(oid, targetTid).envelope()));
+        byte[] envelope = store.load(oid, targetTid).envelope();
+        writes.add(new Write(oid, Write.BLIND, envelope));
+        batchBytes += envelope == null ? 0 : envelope.length;
       }
       boolean last = oid == manifest.nextOid() - 1;
-      if (writes.size() == REWIND_BATCH_OBJECTS || (last && !writes.isEmpty())) {
+      if (writes.size() == REWIND_BATCH_OBJECTS
+          || batchBytes >= REWIND_BATCH_BYTES
+          || (last && !writes.isEmpty())) {
         store.apply(store.getLastTid() + 1, writes);
+        batchBytes = 0;
         writes = new ArrayList<>();
       }
     }

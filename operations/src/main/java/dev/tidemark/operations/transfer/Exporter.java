@@ -16,8 +16,10 @@ import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
@@ -34,12 +36,15 @@ import org.roaringbitmap.longlong.Roaring64Bitmap;
  */
 final class Exporter {
   private static final int LOAD_BATCH_OIDS = 256;
-  private static final int LOAD_BATCH_BYTES = 16 << 20;
+  private static final int LOAD_BATCH_BYTES = 4 << 20;
 
   private final Cluster cluster;
   private final Archive archive;
   private final int concurrency;
   private final Roaring64Bitmap changedOids = new Roaring64Bitmap();
+
+  /** Of the objects that fit no batch, all parts together hold one at a time. */
+  private final Object largeObjectLock = new Object();
 
   Exporter(Cluster cluster, Archive archive, int concurrency) {
     this.cluster = cluster;
@@ -143,21 +148,41 @@ final class Exporter {
     try (ReadTransaction scan = cluster.beginScan(tid)) {
       int batchOids = 1;
       for (int start = 0; start < oids.length; ) {
-        long[] batch = Arrays.copyOfRange(oids, start, Math.min(start + batchOids, oids.length));
+        long[] batch =
+            Arrays.copyOfRange(oids, start, Math.min(start + Math.max(batchOids, 1), oids.length));
         start += batch.length;
+        Deque<ObjectVersion> loaded =
+            new ArrayDeque<>(
+                batchOids == 0 ? List.of() : scan.loadVersionsWithin(LOAD_BATCH_BYTES, batch));
         long maxObjectBytes = 1;
-        for (ObjectVersion version : scan.loadVersions(batch)) {
-          if (version.exists()) {
-            ArchivedObject object = ArchivedObject.from(version);
-            maxObjectBytes = Math.max(maxObjectBytes, object.getSizeBytes());
-            output.accept(object);
-          }
+        for (long oid : batch) {
+          long objectBytes =
+              !loaded.isEmpty() && loaded.getFirst().oid() == oid
+                  ? writeObject(loaded.removeFirst(), output)
+                  : transferSingly(scan, oid, output);
+          maxObjectBytes = Math.max(maxObjectBytes, objectBytes);
         }
-        // Sizes are known only after a load, so each batch predicts the next.
+        // Sizes are known only after a load, so each batch predicts the next; 0 means one large
+        // object.
         batchOids =
             Math.clamp(
-                LOAD_BATCH_BYTES / maxObjectBytes, 1, Math.min(2 * batchOids, LOAD_BATCH_OIDS));
+                LOAD_BATCH_BYTES / maxObjectBytes, 0, Math.min(2 * batch.length, LOAD_BATCH_OIDS));
       }
     }
+  }
+
+  private long transferSingly(ReadTransaction scan, long oid, Consumer<ArchivedObject> output) {
+    synchronized (largeObjectLock) {
+      return writeObject(scan.loadVersion(oid), output);
+    }
+  }
+
+  /** Returns the object's size. */
+  private static long writeObject(ObjectVersion version, Consumer<ArchivedObject> output) {
+    ArchivedObject object = ArchivedObject.from(version);
+    if (version.exists()) {
+      output.accept(object);
+    }
+    return object.getSizeBytes();
   }
 }
