@@ -1,9 +1,9 @@
 package dev.tidemark.storage;
 
-import dev.tidemark.protocol.io.FullDisks;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Invariant;
 import dev.tidemark.protocol.io.DurableFiles;
+import dev.tidemark.protocol.io.FullDisks;
 import dev.tidemark.storage.ChangeBlock.Header;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -112,7 +112,12 @@ final class ChangeSegments implements ChangeRecords {
       segments.put(header.afterTid(), segment);
     }
     FileChannel channel = activeChannel;
-FullDisks.writeWhenSpace(directory, () -> { DurableFiles.writeFully(channel, block.duplicate(), header.offset()); return header; });
+    FullDisks.writeWhenSpace(
+        directory,
+        () -> {
+          DurableFiles.writeFully(channel, block.duplicate(), header.offset());
+          return header;
+        });
     segments.lastEntry().getValue().addHeader(header);
     pendingBlock = new ChangeBlock(lastTid);
     activeBytes = header.getEndOffset();

@@ -1,13 +1,11 @@
 package dev.tidemark.operations.member;
 
-import static org.awaitility.Awaitility.await;
-import java.nio.file.FileAlreadyExistsException;
-import dev.tidemark.server.node.ClusterDirectory;
 import static dev.tidemark.operations.member.TestCluster.readLog;
 import static dev.tidemark.operations.member.TestCluster.restartServer;
 import static dev.tidemark.operations.member.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.TidemarkException;
@@ -21,11 +19,13 @@ import dev.tidemark.protocol.transport.ControlClient;
 import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.server.node.ClusterDirectory;
 import dev.tidemark.server.node.ServerStatus;
 import dev.tidemark.testkit.EmbeddedServer;
 import dev.tidemark.testkit.LocalCluster;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -198,8 +198,13 @@ class DiskFaultTest {
         TidemarkClient client = server.createClientBuilder().connect()) {
       long oid = client.allocateOids(1);
       long tid = client.begin().store(oid, new byte[] {1}).commit();
-      Path link = new ClusterDirectory(directory).getServerDirectory(0).resolve("data/state/checkpoint.tmp");
-      await().ignoreException(FileAlreadyExistsException.class).until(() -> Files.isSymbolicLink(Files.createSymbolicLink(link, Path.of("/dev/full"))));
+      Path link =
+          new ClusterDirectory(directory)
+              .getServerDirectory(0)
+              .resolve("data/state/checkpoint.tmp");
+      await()
+          .ignoreException(FileAlreadyExistsException.class)
+          .until(() -> Files.isSymbolicLink(Files.createSymbolicLink(link, Path.of("/dev/full"))));
 
       waitUntil("commits are refused", () -> findRefusal(client, oid) != null);
       assertThat(server.getServer().getFailure()).isNotDone();

@@ -23,10 +23,12 @@ public final class DurableFiles {
 
   /** Creates or replaces {@code file}. A crash leaves either the old or the new content. */
   public static void replaceFile(Path file, byte[] content) throws IOException {
-    FullDisks.writeWhenSpace(file, () -> {
- replaceFile(file, channel -> writeFully(channel, ByteBuffer.wrap(content), 0));
- return file;
-});
+    FullDisks.writeWhenSpace(
+        file,
+        () -> {
+          replaceFile(file, channel -> writeFully(channel, ByteBuffer.wrap(content), 0));
+          return file;
+        });
   }
 
   /** Like {@link #replaceFile(Path, byte[])}, for content that is written in pieces. */

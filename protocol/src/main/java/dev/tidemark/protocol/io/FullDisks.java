@@ -1,13 +1,13 @@
 package dev.tidemark.protocol.io;
 
-import java.nio.file.Files;import java.nio.file.StandardOpenOption;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
-
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class FullDisks {
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long WAITING_NANOS = 10 * RETRY_NANOS;
-private static final List<Registration> REGISTRATIONS = new CopyOnWriteArrayList<>();
+  private static final List<Registration> REGISTRATIONS = new CopyOnWriteArrayList<>();
 
   /** A write that has the same effect when it is repeated after a failure. */
   public interface RepeatableWrite<T extends @Nullable Object> {
@@ -36,7 +36,8 @@ private static final List<Registration> REGISTRATIONS = new CopyOnWriteArrayList
     }
 
     /** Returns whether a write has found the disk full within the last few retries. */
-public boolean hasWaitingWrites() { return System.nanoTime() - lastWaitNanos < WAITING_NANOS;
+    public boolean hasWaitingWrites() {
+      return System.nanoTime() - lastWaitNanos < WAITING_NANOS;
     }
 
     @Override
@@ -82,7 +83,8 @@ public boolean hasWaitingWrites() { return System.nanoTime() - lastWaitNanos < W
 
   /** The JDK reports ENOSPC only as text in the process's locale, which /dev/full also yields. */
   private static boolean isDiskFull(IOException failure) {
-    try (OutputStream device = Files.newOutputStream(Path.of("/dev/full"), StandardOpenOption.WRITE)) {
+    try (OutputStream device =
+        Files.newOutputStream(Path.of("/dev/full"), StandardOpenOption.WRITE)) {
       device.write(0);
       return false;
     } catch (IOException reference) {

@@ -1,6 +1,5 @@
 package dev.tidemark.replication.microraft;
 
-import dev.tidemark.replication.microraft.store.MembershipRecord;
 import dev.tidemark.protocol.Invariant;
 import dev.tidemark.replication.LogListener;
 import dev.tidemark.replication.LogPosition;
@@ -8,6 +7,7 @@ import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.ReplicatedLog;
 import dev.tidemark.replication.microraft.store.DurableLog;
+import dev.tidemark.replication.microraft.store.MembershipRecord;
 import io.microraft.RaftEndpoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -68,7 +68,8 @@ public final class MicroRaftLog implements ReplicatedLog {
   /** Keeps the {@link MembershipRecord} in {@code membershipFile}, unless that is null. */
   public MicroRaftLog(LogSettings settings, @Nullable Path membershipFile) {
     this.settings = settings;
-    membershipRecord = membershipFile == null ? null : new MembershipRecord(membershipFile, settings);
+    membershipRecord =
+        membershipFile == null ? null : new MembershipRecord(membershipFile, settings);
   }
 
   public static Path getDefaultMarkerDirectory() {
@@ -118,13 +119,15 @@ public final class MicroRaftLog implements ReplicatedLog {
     Invariant.check(parts == null && !closed.isDone(), "the log is started once");
     RaftThread thread = new RaftThread(settings.memberId(), listener::onFailure);
     try {
-      DurableLog log = new DurableLog(settings, getDefaultMarkerDirectory(), createDiskListener(thread));
+      DurableLog log =
+          new DurableLog(settings, getDefaultMarkerDirectory(), createDiskListener(thread));
       try {
         log.recover(checkpoint);
         String threadName = "tidemark-apply-" + settings.memberId();
         Applier applier = new Applier(log, listener, checkpoint, thread::fail, threadName);
-        RaftDriver driver = new RaftDriver(settings, thread, log, applier, listener, membershipRecord);
-listen(driver);
+        RaftDriver driver =
+            new RaftDriver(settings, thread, log, applier, listener, membershipRecord);
+        listen(driver);
         Parts started =
             new Parts(thread, log, applier, new Retention(log, settings.retainedBytes()), driver);
         parts = started;

@@ -1,6 +1,5 @@
 package dev.tidemark.replication.microraft;
 
-import dev.tidemark.replication.microraft.store.MembershipRecord;
 import dev.tidemark.protocol.Invariant;
 import dev.tidemark.replication.LogListener;
 import dev.tidemark.replication.LogSettings;
@@ -11,6 +10,7 @@ import dev.tidemark.replication.microraft.peer.PeerNetwork;
 import dev.tidemark.replication.microraft.store.Batch;
 import dev.tidemark.replication.microraft.store.CommitPoint;
 import dev.tidemark.replication.microraft.store.DurableLog;
+import dev.tidemark.replication.microraft.store.MembershipRecord;
 import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
@@ -57,7 +57,7 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
   private final Elections elections;
   private final Acknowledger acknowledger;
   private final SoleVoterGuard soleVoterGuard;
-private final RaftNodeImpl node;
+  private final RaftNodeImpl node;
   private final RaftState state;
   private @Nullable Leadership leadership;
   private @Nullable Member reportedLeader;
@@ -69,7 +69,9 @@ private final RaftNodeImpl node;
       LogSettings settings,
       RaftThread thread,
       DurableLog log,
-      Applier applier, LogListener listener, @Nullable MembershipRecord membershipRecord)
+      Applier applier,
+      LogListener listener,
+      @Nullable MembershipRecord membershipRecord)
       throws IOException {
     this.settings = settings;
     this.thread = thread;
@@ -88,7 +90,7 @@ private final RaftNodeImpl node;
     elections = new Elections(this, settings.electionTimeout());
     acknowledger = new Acknowledger(this, applier);
     soleVoterGuard = new SoleVoterGuard(this, settings, membershipRecord);
-LibraryStore store = new LibraryStore(log, this::isSoleVoter, thread::fail);
+    LibraryStore store = new LibraryStore(log, this::isSoleVoter, thread::fail);
     node =
         (RaftNodeImpl)
             RaftNode.newBuilder()
@@ -110,7 +112,7 @@ LibraryStore store = new LibraryStore(log, this::isSoleVoter, thread::fail);
       LOG.info("Member {} is unverified until it has rejoined the cluster", settings.memberId());
     }
     node.start().join();
-soleVoterGuard.start(thread);
+    soleVoterGuard.start(thread);
   }
 
   /** Releases the files of the streams, after the Raft thread has stopped. */
@@ -161,9 +163,9 @@ soleVoterGuard.start(thread);
     Leadership leading = findLeadership();
     switch (message) {
       case VoteRequest request -> {
-soleVoterGuard.onVoteRequest(sender.member(), request);
-elections.onRequest(sender, request);
-}
+        soleVoterGuard.onVoteRequest(sender.member(), request);
+        elections.onRequest(sender, request);
+      }
       case VoteReply reply -> elections.onReply(sender, reply);
       case TimeoutNow request -> node.handle(LibraryModels.convertMessage(sender, request));
       case Append append -> {
@@ -260,7 +262,8 @@ elections.onRequest(sender, request);
       LOG.info("Member {} is verified in term {}", settings.memberId(), state.term());
     }
     soleVoterGuard.recordMembership();
-publishMembers(); reportLeader();
+    publishMembers();
+    reportLeader();
     applier.applyThrough(log.getApplicableIndex());
     long consumedIndex = applier.getAppliedIndex();
     if (leading != null) {

@@ -263,7 +263,8 @@ final class FaultyCluster implements AutoCloseable {
   void assertNoLeaderAmong(List<Node> candidates, Duration period) {
     await()
         .pollInterval(Duration.ofMillis(5))
-        .during(period).failFast(() -> candidates.stream().anyMatch(node -> node.getLedTerm() >= 0))
+        .during(period)
+        .failFast(() -> candidates.stream().anyMatch(node -> node.getLedTerm() >= 0))
         .until(() -> cluster.getFailures().isEmpty());
   }
 

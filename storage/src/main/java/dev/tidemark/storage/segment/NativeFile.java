@@ -7,8 +7,6 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 
 /**
  * A file descriptor with non-blocking reads and explicit write-back. Unlike a channel, it is not
@@ -35,7 +33,6 @@ final class NativeFile implements AutoCloseable {
   private static final int SYNC_FILE_RANGE_WRITE = 2;
   private static final int SYNC_FILE_RANGE_WAIT_AFTER = 4;
 
-
   private final Path path;
   private final long descriptor;
 
@@ -43,8 +40,10 @@ final class NativeFile implements AutoCloseable {
     this.path = path;
     try (Arena arena = Arena.ofConfined()) {
       long name = arena.allocateFrom(path.toString()).address();
-long result;
-do { result = OPEN.call(name, flags, FILE_MODE); } while (awaitSpace(result));
+      long result;
+      do {
+        result = OPEN.call(name, flags, FILE_MODE);
+      } while (awaitSpace(result));
       if (result == -Libc.ENOENT && flags == O_RDONLY_CLOEXEC) {
         throw new DamagedRecordException("File " + path + " is missing");
       }
@@ -121,9 +120,11 @@ do { result = OPEN.call(name, flags, FILE_MODE); } while (awaitSpace(result));
   }
 
   /** Returns whether a call with this {@code result} found the disk full and is to be repeated. */
-private boolean awaitSpace(long result) { return result == -Libc.ENOSPC && FullDisks.awaitSpace(path); }
+  private boolean awaitSpace(long result) {
+    return result == -Libc.ENOSPC && FullDisks.awaitSpace(path);
+  }
 
-/** Sends a range to the device, and waits for it if {@code wait}. It does not make it durable. */
+  /** Sends a range to the device, and waits for it if {@code wait}. It does not make it durable. */
   void startWriteBack(long offset, long length, boolean wait) {
     int flags = SYNC_FILE_RANGE_WRITE | (wait ? SYNC_FILE_RANGE_WAIT_AFTER : 0);
     SYNC_FILE_RANGE.checkResult(SYNC_FILE_RANGE.call(descriptor, offset, length, flags), path);

@@ -40,7 +40,8 @@ final class SpareFiles {
       return NativeFile.createFile(path);
     }
     try {
-      FullDisks.writeWhenSpace(path, () -> Files.move(spare.path(), path, StandardCopyOption.ATOMIC_MOVE));
+      FullDisks.writeWhenSpace(
+          path, () -> Files.move(spare.path(), path, StandardCopyOption.ATOMIC_MOVE));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

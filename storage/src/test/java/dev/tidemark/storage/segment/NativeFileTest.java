@@ -16,12 +16,15 @@ import org.junit.jupiter.api.io.TempDir;
 
 class NativeFileTest {
   @Test
-  void writeToFullDiskWaitsOnlyWhileItsDirectoryIsRegistered(@TempDir Path directory) throws IOException {
+  void writeToFullDiskWaitsOnlyWhileItsDirectoryIsRegistered(@TempDir Path directory)
+      throws IOException {
     Path path = Files.createSymbolicLink(directory.resolve("segment"), Path.of("/dev/full"));
     try (NativeFile file = NativeFile.openForWriting(path)) {
       CompletableFuture<Void> write;
       try (FullDisks.Registration registration = FullDisks.registerDirectory(directory)) {
-        write = CompletableFuture.runAsync(() -> file.writeBytes(Arena.global().allocate(8), 0), Thread::startVirtualThread);
+        write =
+            CompletableFuture.runAsync(
+                () -> file.writeBytes(Arena.global().allocate(8), 0), Thread::startVirtualThread);
         await().until(registration::hasWaitingWrites);
         assertThat(write).isNotDone();
       }

@@ -36,7 +36,9 @@ final class PeerCodec {
   private static final int VOTE_REPLY = 5;
   private static final int TIMEOUT_NOW = 6;
 
-  /** {@code membersIndex} is the index of the last membership that the sender knows as committed. */
+  /**
+   * {@code membersIndex} is the index of the last membership that the sender knows as committed.
+   */
   record Hello(Member sender, long membersIndex) {}
 
   private PeerCodec() {}
@@ -50,7 +52,8 @@ final class PeerCodec {
     frame.writeInt(MAGIC).writeInt(VERSION);
     frame.writeLong(databaseId.getMostSignificantBits());
     frame.writeLong(databaseId.getLeastSignificantBits());
-    MemberCodec.writeMember(frame, hello.sender()); return finishFrame(frame.writeLong(hello.membersIndex()));
+    MemberCodec.writeMember(frame, hello.sender());
+    return finishFrame(frame.writeLong(hello.membersIndex()));
   }
 
   static Hello decodeHello(ByteBuf frame, UUID databaseId) {
@@ -69,7 +72,7 @@ final class PeerCodec {
           "The peer serves database " + peerDatabaseId + ", this server database " + databaseId);
     }
     // The first release sends no membersIndex.
-return new Hello(MemberCodec.readMember(frame), frame.isReadable() ? frame.readLong() : 0);
+    return new Hello(MemberCodec.readMember(frame), frame.isReadable() ? frame.readLong() : 0);
   }
 
   static ByteBuf encodeMessage(ByteBufAllocator allocator, PeerMessage message) {

@@ -261,7 +261,9 @@ public final class PeerNetwork {
     @Override
     public void channelActive(ChannelHandlerContext context) {
       var hello = new PeerCodec.Hello(settings.getSelf(), handler.getMembersIndex());
-var _ = context.writeAndFlush(PeerCodec.encodeHello(context.alloc(), settings.databaseId(), hello));
+      var _ =
+          context.writeAndFlush(
+              PeerCodec.encodeHello(context.alloc(), settings.databaseId(), hello));
     }
 
     @Override
@@ -277,12 +279,12 @@ var _ = context.writeAndFlush(PeerCodec.encodeHello(context.alloc(), settings.da
     }
 
     private void acceptHello(PeerCodec.Hello hello) {
-Member member = hello.sender();
+      Member member = hello.sender();
       if (target == null ? member.id() == settings.memberId() : member.id() != target.id()) {
         throw new CorruptedFrameException("The peer has the unexpected member ID " + member.id());
       }
       peer = member;
-handler.onHello(member, hello.membersIndex());
+      handler.onHello(member, hello.membersIndex());
       if (target == null) {
         Link replaced = inboundLinks.put(member.id(), this);
         if (replaced != null) {

@@ -49,7 +49,7 @@ public final class DurableLog implements AutoCloseable {
   private final LogTail tail = new LogTail();
   private final List<Entry> unsubmittedEntries = new ArrayList<>();
   private boolean verifiedAtStart;
- private boolean unprovenSoleVoter;
+  private boolean unprovenSoleVoter;
 
   /** Locks the directory. {@link #recover} or {@link #forceMembers} must follow. */
   public DurableLog(LogSettings settings, Path markerDirectory, Listener listener)
@@ -255,7 +255,7 @@ public final class DurableLog implements AutoCloseable {
       stateFile.saveDiskStatus(DiskStatus.MEMBER, stateFile.getIncarnation());
     }
     marker.recordMembersIndex(tail.getCommitPoint().membersIndex());
-marker.activate(stateFile.getIncarnation());
+    marker.activate(stateFile.getIncarnation());
   }
 
   public StateFile getStateFile() {

@@ -1,7 +1,6 @@
 package dev.tidemark.replication.microraft.store;
 
 import dev.tidemark.protocol.Invariant;
-import dev.tidemark.replication.Member;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -70,7 +69,7 @@ public final class LogTail {
   }
 
   /** Returns the end of the log with the newest membership, committed or not. */
- synchronized CommitPoint getLatestPoint() {
+  synchronized CommitPoint getLatestPoint() {
     CommitPoint point = commitPoint;
     for (Entry entry : getUncommittedEntries()) {
       point = point.advanceTo(entry);

@@ -1,12 +1,12 @@
 package dev.tidemark.replication.microraft.store;
 
-import java.nio.file.Path;
-import dev.tidemark.protocol.io.FullDisks;
 import dev.tidemark.protocol.Invariant;
+import dev.tidemark.protocol.io.FullDisks;
 import dev.tidemark.replication.ReplicatedLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -96,14 +96,19 @@ final class LogWriter implements AutoCloseable {
     List<Segment> segments = files.getList().segments();
     long lastSequence = segments.isEmpty() ? 0 : segments.getLast().sequence();
     Path path = files.takeFile();
-Segment segment = new Segment(
-            path, lastSequence + 1, random.nextLong(), startsLog, previousIndex, point);
+    Segment segment =
+        new Segment(path, lastSequence + 1, random.nextLong(), startsLog, previousIndex, point);
     if (file != null) {
       file.close();
     }
     FileChannel opened = Blocks.openFile(path);
-file = opened;
-FullDisks.writeWhenSpace(path, () -> { segment.writeHeader(opened, buffer); return segment; });
+    file = opened;
+    FullDisks.writeWhenSpace(
+        path,
+        () -> {
+          segment.writeHeader(opened, buffer);
+          return segment;
+        });
     stateFile.saveSegmentSequence(segment.sequence());
     files.addSegment(segment);
     offset = Blocks.BLOCK_BYTES;
@@ -173,7 +178,10 @@ FullDisks.writeWhenSpace(path, () -> { segment.writeHeader(opened, buffer); retu
     }
     Segment segment = files.getList().segments().getLast();
     FileChannel current = Objects.requireNonNull(file);
-offset += FullDisks.writeWhenSpace(segment.path(), () -> Blocks.writeRecord(current, offset, buffer, segment.salt(), batch::writeTo));
+    offset +=
+        FullDisks.writeWhenSpace(
+            segment.path(),
+            () -> Blocks.writeRecord(current, offset, buffer, segment.salt(), batch::writeTo));
     marker.recordLogWrite(segment.getWriteCounter(offset));
     if (point.index() <= batch.getLastIndex()) {
       durablePoint = point;

@@ -44,7 +44,8 @@ public final class MembershipRecord {
   public void writeIndex(long membersIndex) {
     try {
       if (readIndex() != membersIndex) {
-        DurableFiles.replaceFile(file, (prefix + membersIndex + "\n").getBytes(StandardCharsets.UTF_8));
+        DurableFiles.replaceFile(
+            file, (prefix + membersIndex + "\n").getBytes(StandardCharsets.UTF_8));
       }
     } catch (IOException e) {
       LOG.warn("Cannot write the membership record {}: {}", file, e.toString());

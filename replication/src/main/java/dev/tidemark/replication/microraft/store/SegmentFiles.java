@@ -1,7 +1,7 @@
 package dev.tidemark.replication.microraft.store;
 
-import dev.tidemark.protocol.io.FullDisks;
 import dev.tidemark.protocol.io.DurableFiles;
+import dev.tidemark.protocol.io.FullDisks;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

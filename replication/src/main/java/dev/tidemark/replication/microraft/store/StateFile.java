@@ -1,6 +1,5 @@
 package dev.tidemark.replication.microraft.store;
 
-
 import dev.tidemark.protocol.io.DurableFiles;
 import dev.tidemark.replication.LogSettings;
 import io.netty.buffer.ByteBuf;
@@ -28,7 +27,9 @@ public final class StateFile implements AutoCloseable {
     TRUSTED,
     /** The log makes this server the only voter, but a later membership is known to exist. */
     OUTDATED,
-    /** This server has led alone on an outdated log, so its entries may contradict the cluster's. */
+    /**
+     * This server has led alone on an outdated log, so its entries may contradict the cluster's.
+     */
     DIVERGED
   }
 

@@ -134,7 +134,11 @@ class PeerNetworkTest implements PeerNetwork.Handler {
   @Override
   public void onRequesterLost(int memberId) {}
 
-@Override public long getMembersIndex() { return 1; }
+  @Override
+  public long getMembersIndex() {
+    return 1;
+  }
 
-@Override public void onHello(Member sender, long membersIndex) {}
+  @Override
+  public void onHello(Member sender, long membersIndex) {}
 }
