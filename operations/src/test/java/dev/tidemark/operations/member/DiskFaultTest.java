@@ -155,6 +155,26 @@ class DiskFaultTest {
   }
 
   @Test
+  void scrubberRepairsRecordThatNobodyLoads() throws IOException {
+    try (LocalCluster cluster =
+        TestCluster.configure(directory).setting("storage.scrub_interval", "1s").create().start()) {
+      List<Long> oids = createObjects(cluster, 2);
+      checkObjects(cluster, 0, oids);
+      cluster.stopServer(0);
+      damageObject(cluster, 0, 1);
+
+      restartServer(cluster, 0);
+
+      waitUntil(
+          "the record is replaced",
+          () -> readLog(cluster, 0).contains("Replaced object " + oids.getLast()));
+      cluster.killServer(1);
+      cluster.killServer(2);
+      assertThat(Envelope.getData(loadObject(cluster, 0, oids.getLast()))).isEqualTo(createData(1));
+    }
+  }
+
+  @Test
   void keepsDamagedStateWhenNoPeerAnswers() throws IOException {
     try (LocalCluster cluster = TestCluster.configure(directory).serverCount(1).create().start()) {
       cluster.stop();

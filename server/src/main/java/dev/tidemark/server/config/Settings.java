@@ -54,6 +54,10 @@ public final class Settings {
   public static final Setting<Long> MIN_FREE_SPACE =
       register(Setting.createSize("storage.min_free_space", CORE.minFreeBytes(), "0B", "1024TiB"));
 
+  public static final Setting<Long> SCRUB_RATE =
+      register(Setting.createSize("storage.scrub_rate", 1L << 20, "0B", "1TiB"));
+  public static final Setting<Duration> SCRUB_INTERVAL =
+      register(Setting.createDuration("storage.scrub_interval", Duration.ofDays(7), "1s", "3650d"));
   public static final Setting<Duration> HISTORY_RETENTION =
       register(Setting.createDuration("history.retention", CORE.historyRetention(), "0s", "3650d"));
   public static final Setting<Duration> MAX_SNAPSHOT_AGE =

@@ -30,12 +30,17 @@ public final class RepairingStore extends ForwardingObjectStore {
 
   private final PeerConnections connections;
   private final Supplier<List<Member>> peers;
+  private final Runnable onRepair;
 
   public RepairingStore(
-      ObjectStore store, PeerConnections connections, Supplier<List<Member>> peers) {
+      ObjectStore store,
+      PeerConnections connections,
+      Supplier<List<Member>> peers,
+      Runnable onRepair) {
     super(store);
     this.connections = connections;
     this.peers = peers;
+    this.onRepair = onRepair;
   }
 
   /**
@@ -74,6 +79,7 @@ public final class RepairingStore extends ForwardingObjectStore {
         Version intact = fetchVersion(peer, oid, snapshotTid);
         if (intact != null) {
           store.repair(intact);
+          onRepair.run();
           LOGGER.warn(
               "Replaced object {} of TID {} with the copy of server {}: {}",
               oid,

@@ -6,6 +6,7 @@ import dev.tidemark.server.ServerEnvironment;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.copy.RepairingStore;
+import dev.tidemark.server.copy.Scrubber;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.FileChangeLog;
@@ -37,13 +38,16 @@ public final class Replica implements AutoCloseable {
       store = resources.add(SegmentObjectStore.open(state.getObjectsDirectory()));
       // The core refuses a change log that is missing and so ends before the checkpoint.
       changeLog = resources.add(FileChangeLog.open(state.getChangesDirectory(), 0));
+      RepairingStore repairingStore =
+          new RepairingStore(
+              store,
+              resources.add(node.createPeerConnections(REPAIR_TIMEOUT)),
+              node::listPeers,
+              () -> getCore().getCounters().damagedRecords.increment());
       ServerEnvironment environment =
           new ServerEnvironment(
               config.getSelf().id(),
-              new RepairingStore(
-                  store,
-                  resources.add(node.createPeerConnections(REPAIR_TIMEOUT)),
-                  node::listPeers),
+              repairingStore,
               changeLog,
               node.log(),
               state::writeCheckpoint,
@@ -60,6 +64,14 @@ public final class Replica implements AutoCloseable {
       core = new ServerCore(config.createServerSettings(), environment, checkpoint);
       resources.add(() -> core.close().join());
       core.start();
+      resources
+          .add(
+              new Scrubber(
+                  repairingStore,
+                  core,
+                  config.get(Settings.SCRUB_INTERVAL),
+                  config.get(Settings.SCRUB_RATE)))
+          .start();
     } catch (IOException | RuntimeException failure) {
       resources.close();
       throw failure;
