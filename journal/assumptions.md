@@ -94,9 +94,7 @@ sent its client away for a moment. That run's data then passed `backup` (base an
   that it was not saved.
 - The reply budget charges the size of the current version. A large old version of an object that is
   now small is not counted, nor is a load in the seconds before its index page is in memory.
-- An export predicts a batch from the previous one, so a sudden run of huge objects can exceed its heap.
-- A disk from the time when its server was the only voter starts as a single server. Nothing on that
-  disk says otherwise, and refusing every unproven start would stop single servers after each reboot.
+- A sole voter's old disk leads alone if every witness is missing ([rejoin.md](rejoin.md#a-disk-from-before-the-cluster-grew)).
 - A single server treats a damaged last log record as a torn write.
 - An open transaction may read its snapshot for one tick (100 ms) after a suspend. A pause of a virtual
   machine that stops both clocks cannot be detected.

@@ -25,3 +25,29 @@ and each epoch entry names the restored TID, so that a server with another initi
 
 A restored cluster also has a new `replication.cluster_id`. With the database ID alone, a restored
 server started beside two old ones would have joined their log.
+
+## Restoring to a time
+
+`--to TIME` took the time as a TID. After a primary's clock was a day ahead, TIDs stay ahead for a day, so
+every time in that day silently restored the state from before the jump.
+
+| Option | Verdict |
+|---|---|
+| Log each commit's time beside its TID | Changes the log, change log and wire formats, and the time is still the wrong clock's during the jump |
+| Infer a jump from TIDs that rise by 1 | Commits of one batch do so too |
+| Let the backup date the TIDs that it sees | Chosen. No server format changes, and old backups restore as before |
+
+Two clocks that disagree do not say which is right, so a reading decides only if the answering server's clock
+confirmed it. Hourly runs would miss a jump that real time has overtaken since. The servers' timeline, which
+counts monotonic time, covers that: it now keeps the first sample after each jump for two days, and the backup
+dates its samples. Downtime only makes those dates later, so it causes no false alarm, but it can hide a jump
+that is shorter than the downtime. The timeline gives no lower bound for the same reason, which is why a clock
+that falls behind between two runs is not noticed.
+
+## Memory of an export
+
+Batches were sized from the previous one, so 256 objects of 64 MiB could follow a run of small ones. Asking
+the server for sizes first would read every object twice, and its index knows only compressed, current sizes.
+Instead the client drops what arrives beyond 4 MiB a batch, and the export loads those objects again, one at a
+time for all parts. Only the first batch of such a run travels twice. Typed scans and change feeds had the
+same prediction, and use the same call.

@@ -106,3 +106,11 @@ The first Lincheck tests passed with the sequence check removed, because Linchec
 threads at off-heap accesses. `SlotMemory` exists so that a test subclass can add switch points; both
 tests now fail without the check. Lincheck assumes sequential consistency, so the fences are covered
 only by the stress test, on x86.
+
+## Eviction from a full index
+
+The index evicts the least used of eight adjacent entries. With 100 hot entries among 1,000, that kept all of
+them on only 1,885 of 2,000 seeds (worst: 96), and the test passed because of its seed. Eight hot entries in a
+row should be far rarer, but each eviction removes a cold neighbor, so the hot ones close up. The sample now
+continues, up to 32 entries, while its best candidate has been used more than once. All 2,000 seeds then keep
+all 100; the test runs 200 of them. An eviction that finds a cold entry among the first eight costs what it did.

@@ -113,3 +113,12 @@ The benchmark counts read calls.
 - Nothing scrubs cold segments. Damage is found when a record is loaded.
 - Power loss is tested by damaging everything written after a checkpoint, and the order of syncs,
   rename and deletions was read from `strace`. The unit tests would not notice a missing sync.
+
+## Scrubbing
+
+A damaged record was repaired only when someone loaded it, so damage to cold objects could accumulate on all
+servers. Reading whole segments would be sequential, but would also read garbage, need its own parser and repair
+path, and race with compaction. The scrubber instead loads each current version through the repairing store, so
+it checks exactly what a client's load would. It is paced to 1 MiB and at most 256 reads a second. It reads
+through the page cache, so it checks the disk only for what is not resident; damage beneath a resident page is
+found in a later pass or by the load that next reads it. Its effect on latency was not measured.

@@ -112,7 +112,7 @@ for the primary hit a server that had been paused 2 s earlier. Runs 8 and 9 add 
 | `import` with a `read` certificate exited with 1, not the documented 7, because the client dropped the server's code. Full disks and damaged records took the same path | `RefusedException` keeps the code; regression test in `DataCommandsTest` |
 | A deleted object can never be written again, and no page said so. The first workload assumed that it could | Documented |
 | `history.retention` silently drops to 10 s on a nearly full disk, which also affects backups | Documented |
-| "A wall clock jump: nothing" was too strong. A clock outside the certificates' validity refuses new connections. After a primary's clock was ahead, TIDs stay ahead, so `restore --to TIME` chooses an earlier state than meant | Documented, not fixed: it needs commit times that are stored apart from TIDs |
+| "A wall clock jump: nothing" was too strong. A clock outside the certificates' validity refuses new connections. After a primary's clock was ahead, TIDs stay ahead, so `restore --to TIME` chooses an earlier state than meant | Documented at first, and [fixed later](backup.md#restoring-to-a-time) |
 | With every group choice log-uniform, one retry of `run` in ten waited more than 2 s for its reservation, and the load stayed at 550 commits a second | No promise is broken. From run 3, three choices in four are uniform |
 
 A load reply crosses an invalidation only if the server reads the disk, and never did in run 1. Later

@@ -88,3 +88,32 @@ that deliver their bytes late, restarts, reboots, and rollbacks of a minority. W
 off, 6 of the 20 scripted cases failed, but only 1 of 20 random seeds did: the loss needs three faults
 in the right order. So the scripts and the model carry the weight, and the random test mainly covers
 recovery. With the rule, all 100 seeds tried passed (100 to 119, 200 to 219, and so on to 519).
+
+## A disk from before the cluster grew
+
+A is a single server, its disk is copied, the cluster grows to A, B and C, and A starts on the copy. It
+verified itself, led alone and took commits. Its term could equal the real primary's, so that the two logs
+had different entries at one index and term, which Raft's log matching cannot detect afterwards.
+
+The copy is byte for byte the disk of a single server that has rebooted, which must start without anyone's
+help. So no rule on the disk alone can work, and any protection is a witness outside it.
+
+| Option | Verdict |
+|---|---|
+| Refuse every unproven sole voter | Stops single servers after each reboot |
+| Refuse if the marker shows any rollback | Also refuses a single server's deliberate restore, and a reboot clears it |
+| Wait for the `[[members]]` of the configuration | `member add` does not update them, and a stale list would block a cluster that has shrunk |
+| Treat any request of a non-member as proof | A removed voter that still runs sends pre-votes forever |
+| Compare the peer's log with the log at the start | Lost at the second restart, after the server has appended its own entries |
+| Compare the index of the last committed membership | Chosen |
+
+Every membership after a sole voter's own needs that voter's durable log, so a higher committed index proves
+a rollback, and leading alone does not change the server's own index. The index is in the marker, in a file
+beside the configuration, and in each hello. The verdict is saved in the log's state, because an unproven
+start deletes the marker. The cost is 2 s at a single server's start after a reboot, and nothing after a
+process restart.
+
+What remains is the case without any witness: both directories rolled back, a reboot, and no contact for
+2 s, because the others are down, cut off, or have removed A. A longer wait would only move the bound.
+Such a server stops at its first contact and never rejoins with that log. `SoleVoterGuardTest` has a case for
+each witness alone, and for the two false alarms: removed voters that still run, and `trust-disk`.

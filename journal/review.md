@@ -51,7 +51,7 @@ acknowledged, the slowest in 47 ms, and the database and a restore of its backup
 | A restored cluster has a new certificate authority, which nothing said | Documented. Reusing the authority would need its key in the backup |
 | Five pages were missing from the README's table | Added, with a test |
 
-Not changed: `status` reports "Degraded" while `--servers` still lists a removed server.
+`status` reported "Degraded" while `--servers` still listed a removed server. It now judges only the members.
 
 ## Design
 
