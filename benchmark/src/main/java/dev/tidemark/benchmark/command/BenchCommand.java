@@ -4,6 +4,7 @@ import dev.tidemark.benchmark.catalog.CatalogCommand;
 import dev.tidemark.benchmark.driver.Driver;
 import dev.tidemark.benchmark.report.BenchmarkReport;
 import dev.tidemark.benchmark.scenario.AbsenceCommand;
+import dev.tidemark.benchmark.scenario.FailoverCommand;
 import dev.tidemark.benchmark.scenario.HotNodeCommand;
 import dev.tidemark.benchmark.scenario.RestartStormCommand;
 import dev.tidemark.benchmark.scenario.RollingRestartCommand;
@@ -33,6 +34,7 @@ import picocli.CommandLine.Spec;
       HotNodeCommand.class,
       RestartStormCommand.class,
       RollingRestartCommand.class,
+      FailoverCommand.class,
       AbsenceCommand.class,
       SlowClientCommand.class
     })
@@ -47,6 +49,13 @@ public final class BenchCommand implements Callable<Integer> {
       paramLabel = "HOST:PORT,...",
       description = "Use this cluster instead of starting one.")
   private @Nullable String servers;
+
+  @Option(
+      names = "--certificates",
+      paramLabel = "DIRECTORY",
+      defaultValue = "${env:TIDEMARK_CERTIFICATES}",
+      description = "The TLS files for --servers. Default: TIDEMARK_CERTIFICATES, or no TLS.")
+  private @Nullable Path certificates;
 
   @Option(
       names = "--directory",
@@ -77,7 +86,7 @@ public final class BenchCommand implements Callable<Integer> {
       Path caches = work.resolve("caches");
       Driver driver =
           servers != null
-              ? Drivers.createForServers(servers, caches)
+              ? Drivers.createForServers(servers, certificates, caches)
               : Drivers.createForCluster(work.startCluster(cluster::configure), caches);
       BenchmarkReport report =
           benchmark.run(

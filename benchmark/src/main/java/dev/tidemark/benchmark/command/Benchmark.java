@@ -44,7 +44,6 @@ public final class Benchmark {
   }
 
   private static final int DEFAULT_OBJECT_COUNT = 2_000_000;
-  private static final double CACHE_SHARE = 0.003;
   private static final int MAX_IN_FLIGHT = 50_000;
 
   @Option(
@@ -219,9 +218,7 @@ public final class Benchmark {
       throws InterruptedException {
     long databaseBytes = dataset.computeTotalBytes();
     long capacityBytes =
-        cacheBytes != null
-            ? cacheBytes
-            : Math.max(Fleet.MIN_CACHE_BYTES, (long) (CACHE_SHARE * databaseBytes));
+        cacheBytes != null ? cacheBytes : Fleet.getDefaultCacheBytes(databaseBytes);
     int firstIndex = (int) ((long) clientCount * partIndex / partCount);
     int size = (int) (clientCount * (partIndex + 1L) / partCount) - firstIndex;
     log.accept(

@@ -6,6 +6,7 @@ import dev.tidemark.benchmark.load.Verification;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -28,6 +29,13 @@ public final class ReadBackCommand implements Callable<Integer> {
   private String servers;
 
   @Option(
+      names = "--certificates",
+      paramLabel = "DIRECTORY",
+      defaultValue = "${env:TIDEMARK_CERTIFICATES}",
+      description = "The TLS files for --servers. Default: TIDEMARK_CERTIFICATES, or no TLS.")
+  private @Nullable Path certificates;
+
+  @Option(
       names = "--record-directory",
       required = true,
       paramLabel = "DIRECTORY",
@@ -37,7 +45,7 @@ public final class ReadBackCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (WorkDirectory work = new WorkDirectory(null)) {
-      Driver driver = Drivers.createForServers(servers, work.resolve("caches"));
+      Driver driver = Drivers.createForServers(servers, certificates, work.resolve("caches"));
       Verification.readBackAll(
           driver, Population.requireDataset(driver), recordDirectory, Options.createLog(spec));
     }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** This process's clients. Thread-safe. */
 public final class Fleet implements FaultableClients, AutoCloseable {
   public static final long MIN_CACHE_BYTES = 4 << 20;
+  private static final double CACHE_SHARE = 0.003;
   private static final int CONCURRENCY = 64;
   private static final int WARMING_BATCH_SIZE = 500;
 
@@ -57,6 +58,11 @@ public final class Fleet implements FaultableClients, AutoCloseable {
       close();
       throw e;
     }
+  }
+
+  /** Returns the share of the database that each of the publisher's clients caches. */
+  public static long getDefaultCacheBytes(long databaseBytes) {
+    return Math.max(MIN_CACHE_BYTES, (long) (CACHE_SHARE * databaseBytes));
   }
 
   @Override

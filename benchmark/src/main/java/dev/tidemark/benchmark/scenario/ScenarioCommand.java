@@ -91,7 +91,7 @@ abstract class ScenarioCommand implements Callable<Integer> {
           work.startCluster(builder -> configureCluster(builder, clusterOptions));
       Path caches = work.resolve("caches");
       Path record = work.resolve("record");
-      Driver driver = Drivers.createForServers(cluster.getServers(), caches);
+      Driver driver = Drivers.createForCluster(cluster, caches);
       ScenarioReport.Builder figures = new ScenarioReport.Builder();
       Dataset dataset;
       try (HistoryRecorder recorder = new HistoryRecorder(record, false)) {

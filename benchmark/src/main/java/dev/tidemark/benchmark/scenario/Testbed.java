@@ -13,6 +13,7 @@ import dev.tidemark.benchmark.workload.VandelWorkload;
 import dev.tidemark.benchmark.workload.Workload;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.TidemarkClientBuilder;
+import dev.tidemark.protocol.transport.Role;
 import dev.tidemark.testkit.LocalCluster;
 import dev.tidemark.testkit.checker.HistoryRecorder;
 import java.nio.file.Path;
@@ -64,7 +65,17 @@ record Testbed(
       int count,
       long cacheBytes,
       Consumer<TidemarkClientBuilder> settings) {
-    Driver driver = createDriver(cluster.getServers(), cacheDirectory, settings);
+    Path certificates = cluster.getCertificates(Role.WRITE);
+    Driver driver =
+        createDriver(
+            cluster.getServers(),
+            cacheDirectory,
+            builder -> {
+              if (certificates != null) {
+                builder.certificates(certificates);
+              }
+              settings.accept(builder);
+            });
     return new Fleet(driver, recorder, dataset, name, firstIndex, count, cacheBytes);
   }
 
@@ -150,10 +161,13 @@ record Testbed(
         .toList();
   }
 
-  static double getP99Millis(StepReport report, Measurement.Series series) {
+  static StepReport.Distribution getLatencyMillis(StepReport report, Measurement.Series series) {
     return Objects.requireNonNull(
-            report.latencyMillis().get(series.name().toLowerCase(Locale.ROOT)))
-        .p99();
+        report.latencyMillis().get(series.name().toLowerCase(Locale.ROOT)));
+  }
+
+  static double getP99Millis(StepReport report, Measurement.Series series) {
+    return getLatencyMillis(report, series).p99();
   }
 
   static long countFailures(StepReport report) {

@@ -60,6 +60,17 @@ class ScenarioCommandsTest {
     assertThat(getFigure(report, "period 3: clients of server 2 at the end")).isPositive();
   }
 
+  @Test
+  void standbysClientsReadWhileThePrimaryFails() {
+    ScenarioReport report =
+        runCommand(
+            new FailoverCommand(), "--clients=40 --size-factor=0.02 --trials=1 --period=2 --tls");
+
+    assertThat(getFigure(report, "kill 1: probe reads by the standbys' clients")).isPositive();
+    assertThat(getFigure(report, "pause 1: probe reads by the standbys' clients")).isPositive();
+    assertThat(getFigure(report, "store copy: seconds until serving")).isPositive();
+  }
+
   private static ScenarioReport runScenario(ScenarioCommand command, String options) {
     return runCommand(command, options + " --server-count=1 --clients=4");
   }
