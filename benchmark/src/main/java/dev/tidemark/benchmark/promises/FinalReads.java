@@ -83,7 +83,7 @@ final class FinalReads {
     record.append(new Event.Invalidation(previousTid, Long.MAX_VALUE, List.of()));
   }
 
-  /** Records every object but the root that any attempt in {@code directory} has created. */
+  /** Records every object that any attempt in {@code directory} has created. */
   static void recordObjects(
       TidemarkClient client, Path directory, @Nullable Long restoredTid, RecordFile record) {
     Set<Long> oids = ConcurrentHashMap.newKeySet();

@@ -48,11 +48,13 @@ public final class PromiseCheck {
     System.exit(new CommandLine(new PromiseCheck()).execute(arguments));
   }
 
-  @Command(name = "create", description = "Create the accounts in an empty database.")
+  @Command(name = "create", description = "Create the accounts. Other objects are left alone.")
   void createAccounts() throws IOException {
     try (RecordFile record = new RecordFile(recordDirectory);
         TidemarkClient client = createBuilder().connect()) {
-      RecordedClient.createAccounts(client, record);
+      Accounts accounts = Accounts.allocateOids(client);
+      accounts.writeTo(recordDirectory);
+      RecordedClient.createAccounts(client, record, accounts);
     }
   }
 
@@ -64,6 +66,7 @@ public final class PromiseCheck {
       throws IOException, InterruptedException, ExecutionException {
     long deadlineNanos = System.nanoTime() + duration.toNanos();
     BooleanSupplier running = () -> System.nanoTime() - deadlineNanos < 0;
+    Accounts accounts = Accounts.readFrom(recordDirectory);
     SharedValues shared = new SharedValues();
     try (RecordFile record = new RecordFile(recordDirectory);
         ExecutorService executor = Executors.newCachedThreadPool()) {
@@ -77,7 +80,7 @@ public final class PromiseCheck {
                   while (running.getAsBoolean()) {
                     try (TidemarkClient client = builder.connect()) {
                       runThreads(
-                          new RecordedClient(client, record, shared, recordsListener),
+                          new RecordedClient(client, record, accounts, shared, recordsListener),
                           running,
                           thinkTime);
                     } catch (UnavailableException e) {

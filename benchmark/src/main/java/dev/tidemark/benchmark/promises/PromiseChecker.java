@@ -32,6 +32,7 @@ import java.util.function.Consumer;
  */
 final class PromiseChecker {
   private static final long LEASE_MICROS = 3_000_000;
+  private static final long MIN_REPORTED_GAP_MICROS = 250_000;
   private static final int MAX_EXAMPLE_COUNT = 3;
   private static final Set<String> EXPECTED_EXCEPTIONS =
       Set.of("UnavailableException", "CommitOutcomeUnknownException", "ConflictException");
@@ -62,6 +63,8 @@ final class PromiseChecker {
 
   private final Map<Long, Attempt> attempts = new ConcurrentHashMap<>();
   private final Map<Long, Outcome> outcomes = new ConcurrentHashMap<>();
+  private final Set<Long> recordedOids = ConcurrentHashMap.newKeySet();
+  private final Map<Long, Integer> invalidationHashesByTid = new ConcurrentHashMap<>();
   private final Map<String, LongAdder> counts = new ConcurrentHashMap<>();
   private final Map<Rule, LongAdder> checkCounts = new ConcurrentHashMap<>();
   private final Map<Rule, AtomicLong> violationCounts = new ConcurrentHashMap<>();
@@ -86,11 +89,11 @@ final class PromiseChecker {
     new TreeMap<>(counts).forEach((name, count) -> report.append(name + ": " + count + "\n"));
     report.append("Seconds without a commit, by start:");
     commits
-        .findCommitGaps(1_000_000)
+        .findCommitGaps(MIN_REPORTED_GAP_MICROS)
         .forEach(
             (startMicros, lengthMicros) ->
                 report.append(
-                    " %s=%.1f"
+                    " %s=%.2f"
                         .formatted(
                             Instant.ofEpochSecond(startMicros / 1_000_000), lengthMicros / 1e6)));
     for (Rule rule : Rule.values()) {
@@ -108,6 +111,7 @@ final class PromiseChecker {
   private void collectEvent(Event event) {
     if (event instanceof Attempt attempt) {
       attempts.put(attempt.attemptId(), attempt);
+      recordedOids.addAll(attempt.listWrittenOids());
     } else if (event instanceof Outcome outcome) {
       outcomes.merge(
           outcome.attemptId(),
@@ -255,6 +259,7 @@ final class PromiseChecker {
         snapshotTid);
   }
 
+  /** Another workload's commit must avoid the recorded objects, and all its reports must agree. */
   private void checkInvalidation(Invalidation invalidation) {
     Attempt attempt = commits.getAttemptsByTid().get(invalidation.tid());
     Long nextTid = commits.getAttemptsByTid().higherKey(invalidation.previousTid());
@@ -262,7 +267,12 @@ final class PromiseChecker {
         Rule.INVALIDATIONS_MATCH_COMMITS,
         invalidation.tid() > invalidation.previousTid()
             && (nextTid == null || nextTid >= invalidation.tid())
-            && invalidation.oids().equals(attempt == null ? List.of() : attempt.listWrittenOids()),
+            && (attempt == null
+                ? invalidation.oids().stream().noneMatch(recordedOids::contains)
+                : invalidation.oids().equals(attempt.listWrittenOids()))
+            && invalidationHashesByTid
+                .computeIfAbsent(invalidation.tid(), _ -> invalidation.hashCode())
+                .equals(invalidation.hashCode()),
         invalidation);
   }
 

@@ -19,6 +19,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 final class RecordFile implements AutoCloseable {
   private static final JsonMapper MAPPER = new JsonMapper();
+  private static final String SUFFIX = ".jsonl";
 
   // An interrupt would close a FileChannel.
   private final FileOutputStream output;
@@ -26,7 +27,7 @@ final class RecordFile implements AutoCloseable {
   /** Creates a file with a new name in {@code directory}. */
   RecordFile(Path directory) throws IOException {
     Files.createDirectories(directory);
-    output = new FileOutputStream(Files.createTempFile(directory, "", ".jsonl").toFile(), true);
+    output = new FileOutputStream(Files.createTempFile(directory, "", SUFFIX).toFile(), true);
   }
 
   static long getTimeMicros() {
@@ -45,7 +46,8 @@ final class RecordFile implements AutoCloseable {
   /** Passes on the events of all files: those of one file in order, and the files in parallel. */
   static void readEvents(Path directory, Consumer<Event> consumer) {
     try (Stream<Path> files = Files.list(directory)) {
-      files.toList().parallelStream().forEach(file -> readFile(file, consumer));
+      files.filter(file -> file.toString().endsWith(SUFFIX)).toList().parallelStream()
+          .forEach(file -> readFile(file, consumer));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

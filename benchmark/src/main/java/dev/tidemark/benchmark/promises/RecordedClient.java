@@ -40,27 +40,24 @@ final class RecordedClient {
   private @Nullable ClientStatistics previousStatistics;
 
   RecordedClient(
-      TidemarkClient client, RecordFile record, SharedValues shared, boolean recordsListener) {
+      TidemarkClient client,
+      RecordFile record,
+      Accounts accounts,
+      SharedValues shared,
+      boolean recordsListener) {
     this.client = client;
     this.record = record;
+    this.accounts = accounts;
     this.shared = shared;
     recordStatistics();
-    try (Transaction transaction = client.beginLatest()) {
-      accounts = Accounts.loadFromRoot(transaction);
-    }
     client.addListener(new Listener(recordsListener));
   }
 
-  /** Creates the accounts in an empty database. */
-  static void createAccounts(TidemarkClient client, RecordFile record) {
+  static void createAccounts(TidemarkClient client, RecordFile record, Accounts accounts) {
     try (Transaction transaction = client.beginLatest()) {
-      if (transaction.exists(TidemarkClient.ROOT_OID)) {
-        throw new IllegalStateException("The database has a root object; it must be empty");
-      }
       RecordedWrites writes = new RecordedWrites(transaction, record);
-      long firstOid = client.allocateOids(Accounts.OBJECT_COUNT);
+      long firstOid = accounts.firstOid();
       LongStream.range(firstOid, firstOid + Accounts.OBJECT_COUNT).forEach(writes::createObject);
-      writes.storeBalance(TidemarkClient.ROOT_OID, firstOid);
       writes.recordAttempt();
       writes.recordOutcome(transaction.commit(), "commit");
     }

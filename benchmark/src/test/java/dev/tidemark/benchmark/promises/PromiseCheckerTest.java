@@ -33,7 +33,10 @@ class PromiseCheckerTest {
   private static final Version OLD = new Version(1, 10, 20, 100, 0);
   private static final Version NEW = new Version(1, 20, OPEN, 200, 0);
 
-  /** Object 1 is created at TID 10 and second 1, and changed at TID 20 and second 2. */
+  /**
+   * Object 1 is created at TID 10 and second 1, and changed at TID 20 and second 2. Another
+   * workload commits at TIDs 21 and 22.
+   */
   private static final List<Event> VALID_EVENTS =
       List.of(
           new Attempt(100, 0, 5, List.of(1L), List.of(1L), EMPTY, EMPTY),
@@ -44,6 +47,8 @@ class PromiseCheckerTest {
           new Conflict(300, List.of(1L), 20),
           new Outcome(300, Event.NONE, 2 * SECOND, "commit"),
           new Invalidation(10, 20, List.of(1L)),
+          new Invalidation(20, 21, List.of(7L)),
+          new Invalidation(21, 22, List.of(7L, 8L)),
           createReads(Source.BEGIN, 4, 10, 10, OLD),
           createReads(Source.BEGIN, 52, 20, 20, NEW),
           createReads(Source.FINAL, 70, 0, 20, NEW),
@@ -129,6 +134,8 @@ class PromiseCheckerTest {
               new Invalidation(5, 20, List.of(1L)),
               new Invalidation(20, 20, List.of(1L)),
               new Invalidation(10, 20, EMPTY),
+              new Invalidation(20, 22, List.of(7L, 8L)),
+              new Invalidation(21, 22, List.of(7L)),
               new Invalidation(20, 30, List.of(1L)));
       case RESTORE_IS_EXACT -> listEach(createReads(Source.RESTORED, 80, 0, 15, NEW));
       case CACHE_IS_KEPT ->
