@@ -9,10 +9,14 @@ import static dev.tidemark.server.command.ExitCode.UNAVAILABLE;
 import static dev.tidemark.server.command.ExitCode.USAGE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.protocol.io.DurableFiles;
+import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.protocol.transport.FreePorts;
 import dev.tidemark.replication.Member;
 import dev.tidemark.testkit.LocalCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -104,6 +108,42 @@ class MembershipTest {
       addServer(cluster, servers, 3);
       runMember(SUCCESS, "promote", 3, servers);
       load.checkServer(cluster.getClientAddress(3));
+    }
+  }
+
+  @Test
+  void founderDoesNotServeAloneOnItsDataFromBeforeTheClusterGrew(@TempDir Path copy)
+      throws IOException {
+    try (LocalCluster cluster = TestCluster.configure(directory).serverCount(1).create().start()) {
+      String servers = "--servers=" + cluster.getServers();
+      Path data = cluster.getDataDirectory(0);
+      cluster.stopServer(0);
+      for (Path file : FileTrees.listFiles(data)) {
+        DurableFiles.copyFile(file, copy.resolve("data").resolve(data.relativize(file)));
+      }
+      restartServer(cluster, 0);
+      addServer(cluster, servers, 1);
+      runMember(SUCCESS, "promote", 1, servers);
+      long savedTid;
+      try (TidemarkClient client = CheckedLoad.connect(cluster.getServers())) {
+        savedTid = client.begin().store(TidemarkClient.ROOT_OID, new byte[] {1}).commit();
+      }
+      cluster.killServer(0);
+      cluster.killServer(1);
+      TestCluster.simulateReboot(cluster, 0);
+      FileTrees.deleteTree(data);
+      Files.move(copy.resolve("data"), data);
+
+      cluster.startServer(0);
+
+      TestCluster.waitUntil(
+          "the founder waits", () -> TestCluster.readLog(cluster, 0).contains("later membership"));
+      restartServer(cluster, 1);
+      cluster.awaitServing(0);
+      try (TidemarkClient client = CheckedLoad.connect(cluster.getClientAddress(0))) {
+        assertThat(client.<Long>read(tx -> tx.getStartTid(TidemarkClient.ROOT_OID)))
+            .isEqualTo(savedTid);
+      }
     }
   }
 
