@@ -22,6 +22,8 @@ class BatchWorkTest {
 
   record Other(int number) {}
 
+  record Attachment(int number, Bytes content) {}
+
   private final ObjectDatabase database = SERVER.openDatabase(Page.class, Note.class, Other.class);
 
   @Test
@@ -60,6 +62,39 @@ class BatchWorkTest {
         tx -> {
           assertThat(pages).allMatch(page -> tx.unwrap().findCachedStartTid(page.oid()) == 0);
         });
+  }
+
+  @Test
+  void scanAndFeedBoundBatchesOfLargeObjectsThatFollowSmallOnes() {
+    ObjectDatabase attachments = SERVER.openDatabase(Attachment.class);
+    long startTid = attachments.getClient().getLastTid();
+    List<Integer> expected = IntStream.range(0, 300).boxed().toList();
+    for (int number : expected) {
+      int sizeBytes = number == 299 ? 20 << 20 : number < 294 ? 10 : 6 << 20;
+      attachments.run(tx -> tx.create(new Attachment(number, Bytes.copyOf(new byte[sizeBytes]))));
+    }
+
+    try (ObjectScan<Attachment> scan =
+            attachments.openScan(attachments.planScan(), Attachment.class);
+        ChangeFeed<Attachment> feed = attachments.changesSince(startTid, Attachment.class)) {
+      List<List<Integer>> scanned =
+          Stream.generate(scan::readBatch)
+              .takeWhile(items -> !items.isEmpty())
+              .map(items -> items.stream().map(item -> item.value().number()).toList())
+              .toList();
+      List<List<Integer>> changed =
+          Stream.generate(feed::readBatch)
+              .takeWhile(items -> !items.isEmpty())
+              .map(
+                  items -> items.stream().map(item -> item.value().orElseThrow().number()).toList())
+              .toList();
+      for (List<List<Integer>> batches : List.of(scanned, changed)) {
+        assertThat(batches.stream().flatMap(List::stream))
+            .containsExactlyInAnyOrderElementsOf(expected);
+        assertThat(batches)
+            .allMatch(batch -> batch.stream().filter(number -> number >= 294).count() <= 2);
+      }
+    }
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.tidemark.operations.backup;
 
 import dev.tidemark.client.Change;
+import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.operations.Cluster;
@@ -234,24 +235,27 @@ final class BackupWriter {
 
   /** A commit's size is known only once it is read, so a large one is dropped and read in turn. */
   private Supplier<ArchivedCommit> prefetchCommit(Change change, long snapshotTid) {
-    ArchivedCommit commit = readCommit(change, snapshotTid);
-    long sizeBytes =
-        commit.objects().stream()
-            .mapToLong(
-                object ->
-                    OBJECT_OVERHEAD_BYTES + (object.data() == null ? 0L : object.data().length))
-            .sum();
-    return sizeBytes <= MAX_PREFETCHED_BYTES ? () -> commit : () -> readCommit(change, snapshotTid);
+    long maxBytes = MAX_PREFETCHED_BYTES - (long) OBJECT_OVERHEAD_BYTES * change.oids().length;
+    List<ObjectVersion> prefetched =
+        maxBytes > 0 ? loadVersions(change, snapshotTid, maxBytes) : List.of();
+    if (prefetched.size() < change.oids().length) {
+      return () -> createCommit(change, loadVersions(change, snapshotTid, Long.MAX_VALUE));
+    }
+    return () -> createCommit(change, prefetched);
   }
 
-  private ArchivedCommit readCommit(Change change, long snapshotTid) {
+  private List<ObjectVersion> loadVersions(Change change, long snapshotTid, long maxBytes) {
     try (ReadTransaction scan = cluster.beginScan(snapshotTid)) {
-      return new ArchivedCommit(
-          change.tid(),
-          scan.loadVersions(change.oids()).stream()
-              .filter(version -> version.startTid() == change.tid())
-              .map(ArchivedObject::from)
-              .toList());
+      return scan.loadVersionsWithin(maxBytes, change.oids());
     }
+  }
+
+  private static ArchivedCommit createCommit(Change change, List<ObjectVersion> versions) {
+    return new ArchivedCommit(
+        change.tid(),
+        versions.stream()
+            .filter(version -> version.startTid() == change.tid())
+            .map(ArchivedObject::from)
+            .toList());
   }
 }
