@@ -29,10 +29,9 @@ public interface ReadTransaction extends AutoCloseable {
   List<ObjectVersion> loadVersions(long... oids);
 
   /**
-   * Like {@link #loadVersions}, but omits each object that would raise the size of those received
-   * above {@code maxBytes}. It bounds the memory of a scan that does not know its objects' sizes;
-   * the scan then loads the omitted ones singly. Turn {@linkplain #setCacheAdmission admission} off
-   * first, because cache hits and compressed objects are not counted in full.
+   * Like {@link #loadVersions}, but omits each stored object that would raise the total size above
+   * {@code maxBytes}. It bounds the memory of a scan that does not know its objects' sizes; the
+   * scan then loads the omitted ones singly.
    */
   List<ObjectVersion> loadVersionsWithin(long maxBytes, long... oids);
 

@@ -49,6 +49,13 @@ public final class Compression {
     return envelope.length <= MAX_SMALL_BYTES ? expand(envelope) : envelope;
   }
 
+  /** Returns at least the length of {@link #expand(byte[])}'s result, without expanding. */
+  public static int getExpandedBytes(byte[] envelope) {
+    return envelope[Integer.BYTES] != Envelope.FORMAT_LZ4 || envelope.length < HEADER_BYTES
+        ? envelope.length
+        : Math.max(envelope.length, ByteBuffer.wrap(envelope).getInt(Envelope.HEADER_BYTES));
+  }
+
   /** Like {@link #expand(byte[])}, for the envelope that fills {@code envelope} from index 0. */
   public static ByteBuffer expand(ByteBuffer envelope) {
     if (envelope.get(Integer.BYTES) != Envelope.FORMAT_LZ4) {

@@ -12,7 +12,7 @@ final class LoadOperation extends Operation<Version[]> {
   private final @Nullable Version[] versions;
   private final boolean cacheAdmission;
   private int missingCount;
-  private long remainingBytes = Long.MAX_VALUE;
+  private ByteLimit limit = ByteLimit.NONE;
 
   LoadOperation(
       Session session,
@@ -30,9 +30,8 @@ final class LoadOperation extends Operation<Version[]> {
     }
   }
 
-  /** Drops the envelopes that arrive beyond {@code maxBytes}; see {@link Snapshot#isOmitted}. */
-  LoadOperation limitBytes(long maxBytes) {
-    remainingBytes = maxBytes;
+  LoadOperation limitBytes(ByteLimit byteLimit) {
+    limit = byteLimit;
     return this;
   }
 
@@ -70,20 +69,11 @@ final class LoadOperation extends Operation<Version[]> {
       request.send();
       return;
     }
-    versions[index] = applyLimit(version);
+    versions[index] = limit.admitVersion(version);
     if (--missingCount > 0) {
       deadlineNanos = session.getNanos() + session.options.unavailableTimeout().toNanos();
     } else if (!failIfEnded(point.generation())) {
       complete(versions);
     }
-  }
-
-  private Version applyLimit(Version version) {
-    byte[] envelope = version.envelope();
-    if (envelope != null && envelope.length > remainingBytes) {
-      return new Version(version.oid(), version.startTid(), version.endTid(), new byte[0]);
-    }
-    remainingBytes -= envelope == null ? 0 : envelope.length;
-    return version;
   }
 }

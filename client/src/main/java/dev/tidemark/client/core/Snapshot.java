@@ -101,12 +101,12 @@ public sealed class Snapshot permits WritableSnapshot {
    * afterwards.
    */
   public final CompletableFuture<Version[]> load(long... oids) {
-    return load(oids, true, Long.MAX_VALUE);
+    return load(oids, true, ByteLimit.NONE);
   }
 
-  /** Like {@link #load}, but {@linkplain #isOmitted omits} what arrives beyond {@code maxBytes}. */
+  /** Like {@link #load}, but {@linkplain #isOmitted omits} what exceeds {@code maxBytes}. */
   public final CompletableFuture<Version[]> loadWithin(long maxBytes, long... oids) {
-    return load(oids, true, maxBytes);
+    return load(oids, true, new ByteLimit(maxBytes));
   }
 
   /** No real envelope is empty. */
@@ -117,11 +117,11 @@ public sealed class Snapshot permits WritableSnapshot {
 
   /** Like {@link #load}, after a lookup has missed. A second one would count as another access. */
   public final CompletableFuture<Version[]> loadAfterMiss(long oid) {
-    return load(new long[] {oid}, false, Long.MAX_VALUE);
+    return load(new long[] {oid}, false, ByteLimit.NONE);
   }
 
   @SuppressWarnings("NullAway") // No element of versions is null when missCount is 0.
-  private CompletableFuture<Version[]> load(long[] oids, boolean lookUp, long maxBytes) {
+  private CompletableFuture<Version[]> load(long[] oids, boolean lookUp, ByteLimit limit) {
     boolean serving = isServing();
     @Nullable Version[] versions = new Version[oids.length];
     int missCount = 0;
@@ -135,7 +135,7 @@ public sealed class Snapshot permits WritableSnapshot {
             new Version(oid, ObjectVersion.UNCOMMITTED, Version.OPEN, write.envelope());
       } else if (cached != null) {
         recordHit(oid, cached.startTid());
-        versions[index] = cached;
+        versions[index] = limit.admitVersion(cached);
       } else {
         missCount++;
       }
@@ -148,8 +148,7 @@ public sealed class Snapshot permits WritableSnapshot {
     session.counters.misses.add(missCount);
     return recordReads(
         session.submit(
-            new LoadOperation(session, point, oids, versions, cacheAdmission)
-                .limitBytes(maxBytes)));
+            new LoadOperation(session, point, oids, versions, cacheAdmission).limitBytes(limit)));
   }
 
   /** Starts to load the uncached {@code oids} into the cache. */
