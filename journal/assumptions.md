@@ -98,3 +98,6 @@ sent its client away for a moment. That run's data then passed `backup` (base an
 - A single server treats a damaged last log record as a torn write.
 - An open transaction may read its snapshot for one tick (100 ms) after a suspend. A pause of a virtual
   machine that stops both clocks cannot be detected.
+- A server that moves to another machine leaves a valid marker for the disk as it was at the move. Closing that
+  needs the incarnation in the log's barrier entries, so that peers can refuse a superseded one.
+- `import` holds up to `--concurrency` objects of any size at once.

@@ -50,4 +50,5 @@ Batches were sized from the previous one, so 256 objects of 64 MiB could follow 
 the server for sizes first would read every object twice, and its index knows only compressed, current sizes.
 Instead the client drops what arrives beyond 4 MiB a batch, and the export loads those objects again, one at a
 time for all parts. Only the first batch of such a run travels twice. Typed scans and change feeds had the
-same prediction, and use the same call.
+same prediction, and use the same call, as does a backup's prefetch. Its first version counted only replies, and a
+test found that cache hits, which may be compressed, passed the limit.

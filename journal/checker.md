@@ -57,3 +57,19 @@ Five runs of 50 to 100 s, with 1, 3 and 5 voters, on a machine so loaded that a 
 - **Seed 5, five voters: a server did not serve within two minutes.** Each store copy took longer
   than the 1 MiB of retained log covered, so the server copied the whole store again and again. No
   answer was wrong. The same happens to any store whose copy outlasts the retained log.
+
+## Review of the P7 check
+
+Commits 84ce0c4 and 0c1fe3d were reviewed together, against the check before them, by a model that had written
+neither. Verdict: **at least as strict in everything that P7 promises.**
+
+| | Before | Now |
+|---|---|---|
+| Which unknown outcomes must be resolved | Those queued when their client closed. One that the close itself caused was dropped | All. Every instance of a client shares one queue |
+| By whom | The instance that sent the commit | Also a later instance, as `resolveCommit` promises |
+| Deadline | A minute without progress | A minute in total |
+| When | At each restart, even while faults kept the cluster down | After the last fault. This is the one relaxation, and P7 promises nothing sooner |
+| The answer | Checked against all reads | The same, in the history of the original attempt |
+
+Both versions had one gap: an attempt that ended with any other exception had no outcome, so nothing checked that
+it was not saved. It is [closed](fault-testing.md#errors-in-the-tests).

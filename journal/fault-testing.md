@@ -45,6 +45,9 @@ earlier than any of these effects. Requiring a follower that has applied the ent
 slows all servers, from causing handovers. The rule on applying stays for a store that blocks while the
 log does not.
 
+`SlowLeaderTest` covers both rules, the choice of the successor, and the two cases without a handover. Dropping the
+rule on the disk, or the condition on the follower, fails three of its five cases.
+
 ## The clients of a primary that is cut off
 
 The others elected a successor in 0.5 s, but the old primary's clients waited 1.7 to 1.8 s, until their
@@ -77,7 +80,14 @@ Two more ways to reach zero remained:
 
 Under 1x, another process filled the primary's disk to 100 KiB for 6 s. The server kept running, no read
 waited, and commits were refused for 6.5 s. That was one trial. A write of the log or a checkpoint within
-those 20 ms still stops the server.
+those 20 ms still stopped the server, and so did a program that took the released space too.
+
+A shorter interval or a larger reserve would only make that rarer. Every write below the data directory now
+waits and repeats on `ENOSPC`, and counts as zero free space meanwhile. A bounded wait in all writes would have
+been simpler, but it still ends in a stop, and delays the errors of commands and caches that share the code. A
+failed sync is never repeated. With `cat /dev/zero` in a loop for 15 s against one server under 0.5x of the
+contended workload (one trial each, 8-core VM), the old server exited within seconds. The new one kept serving about
+19,000 loads a second, refused commits, resumed them, and the record passed the checker.
 
 ## Damage that appears after the start
 
@@ -91,7 +101,11 @@ state directory, and the next start treats that state like one that does not ope
   now expands what servers store; what clients return must still be plain.
 - **The P7 check** had been relaxed so that a restarted client dropped the outcomes that it could not
   resolve at once. Its next instance now inherits them. A run with client restarts but no killed client
-  process (seed 323) then left one of 25,728 attempts without an outcome; why was not established.
+  process (seed 323) then left one of 25,728 attempts without an outcome. The recorder was at fault: a client that
+  closes between a transaction's body and its commit throws `IllegalStateException`, which means "not saved", and the
+  recorder noted no outcome for it. Seed 323 with only client restarts at five times the load left 1,107 such attempts,
+  and none once they were recorded as not saved; nobody had read any of them. The original record is gone, so its one
+  attempt is explained by this mechanism, not traced. A run that kills no client now fails on any such attempt.
 - **"Acknowledged, but absent"** in an earlier catalog run had been blamed on a counter, whose side commit
   could throw its own unknown outcome through the publication. The checker then resolved the wrong commit
   ID as saved. That fits the log: all three were publications, in a run with 1,737 unknown outcomes. The log

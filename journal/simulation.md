@@ -72,3 +72,14 @@ now checks the cache itself at every handshake, and a rollback may turn the cloc
 At commit 39d19d0, seeds 0 to 276,243 passed in 370 s on ten threads of a shared machine: 113
 million checked reads, 8.7 million saved commits, 168,000 replies that crossed an invalidation and
 445,000 outcome queries.
+
+## Review of the oracle's repair
+
+Commit 7609de1 was reviewed by a model that had not written it. Verdict: **as strict as what it replaced.**
+
+- It expands only what servers store, in two places. The expected bytes are still the application's own, and
+  `checkRead`, which judges clients, is unchanged.
+- The oracle now calls the product's `Compression.expand`. That hides only an error that compression and expansion
+  cancel, which no application could see either. A damaged envelope is returned unexpanded, and so differs.
+- Two faults were planted. A compressor that changes one bit was reported as P1, and a client that returns the
+  compressed envelope as P2, each within the first 20 seeds.
