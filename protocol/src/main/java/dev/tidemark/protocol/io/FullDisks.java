@@ -10,6 +10,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Lets the writes below a server's data directory wait for space, where a failure would stop the
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * failed sync the kernel may have dropped the data. Thread-safe.
  */
 public final class FullDisks {
+  private static final Logger LOG = LoggerFactory.getLogger(FullDisks.class);
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long WAITING_NANOS = 10 * RETRY_NANOS;
   private static final List<Registration> REGISTRATIONS = new CopyOnWriteArrayList<>();
@@ -73,6 +76,9 @@ public final class FullDisks {
   public static boolean awaitSpace(Path file) {
     for (Registration registration : REGISTRATIONS) {
       if (file.startsWith(registration.directory) && !Thread.currentThread().isInterrupted()) {
+        if (!registration.hasWaitingWrites()) {
+          LOG.warn("The disk is full; a write to {} waits for space", file);
+        }
         registration.lastWaitNanos = System.nanoTime();
         LockSupport.parkNanos(RETRY_NANOS);
         return true;
