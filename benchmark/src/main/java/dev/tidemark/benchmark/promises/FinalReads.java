@@ -87,13 +87,7 @@ final class FinalReads {
   static void recordObjects(
       TidemarkClient client, Path directory, @Nullable Long restoredTid, RecordFile record) {
     Set<Long> oids = ConcurrentHashMap.newKeySet();
-    RecordFile.readEvents(
-        directory,
-        event -> {
-          if (event instanceof Event.Attempt attempt) {
-            oids.addAll(attempt.createdOids());
-          }
-        });
+    RecordFile.readAttempts(directory, attempt -> oids.addAll(attempt.createdOids()));
     long beginMicros = RecordFile.getTimeMicros();
     try (Transaction transaction = client.beginLatest()) {
       Event.Begin begin =

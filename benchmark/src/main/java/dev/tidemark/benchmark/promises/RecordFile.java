@@ -45,21 +45,30 @@ final class RecordFile implements AutoCloseable {
 
   /** Passes on the events of all files: those of one file in order, and the files in parallel. */
   static void readEvents(Path directory, Consumer<Event> consumer) {
+    readLines(directory, "", consumer);
+  }
+
+  /** Like {@link #readEvents}, but parses only the attempts. */
+  static void readAttempts(Path directory, Consumer<Event.Attempt> consumer) {
+    readLines(directory, "{\"Attempt\"", event -> consumer.accept((Event.Attempt) event));
+  }
+
+  private static void readLines(Path directory, String prefix, Consumer<Event> consumer) {
     try (Stream<Path> files = Files.list(directory)) {
       files.filter(file -> file.toString().endsWith(SUFFIX)).toList().parallelStream()
-          .forEach(file -> readFile(file, consumer));
+          .forEach(file -> readFile(file, prefix, consumer));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private static void readFile(Path file, Consumer<Event> consumer) {
+  private static void readFile(Path file, String prefix, Consumer<Event> consumer) {
     try (BufferedReader reader = Files.newBufferedReader(file)) {
       String line = reader.readLine();
       while (line != null) {
         String nextLine = reader.readLine();
         // SIGKILL can truncate the last line.
-        if (nextLine != null || line.endsWith("}}")) {
+        if (line.startsWith(prefix) && (nextLine != null || line.endsWith("}}"))) {
           consumer.accept(MAPPER.readValue(line, Event.class));
         }
         line = nextLine;
