@@ -4,6 +4,7 @@ import dev.tidemark.benchmark.load.Fleet;
 import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.TidemarkClientBuilder;
+import dev.tidemark.protocol.io.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -82,8 +83,12 @@ final class LargeCaches {
         Path target = copy.resolve(template.relativize(source));
         if (source.endsWith(CHECKPOINT_FILE_NAME)) {
           Files.createLink(target, source);
+        } else if (Files.isDirectory(source)) {
+          Files.createDirectory(target);
         } else {
           Files.copy(source, target);
+          // Otherwise the kernel writes all copies in one burst, which stalls the servers' log.
+          DurableFiles.syncFile(target);
         }
       }
     }
