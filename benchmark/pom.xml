@@ -57,6 +57,10 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
+          <!-- The tests start many short-lived JVMs, for which the optimizing compiler is wasted work. -->
+          <environmentVariables>
+            <JAVA_TOOL_OPTIONS>-XX:TieredStopAtLevel=1</JAVA_TOOL_OPTIONS>
+          </environmentVariables>
           <excludes>
             <exclude>**/jmh_generated/**</exclude>
           </excludes>
