@@ -6,6 +6,8 @@ import java.nio.ByteBuffer;
 public final class Varints {
   public static final int MAX_BYTES = 10;
 
+  private static final long CONTINUATION_BITS = 0x8080808080808080L;
+
   private Varints() {}
 
   public static void put(ByteBuffer buffer, long value) {
@@ -16,7 +18,18 @@ public final class Varints {
     buffer.put((byte) value);
   }
 
+  /** Reads a varint from a big-endian buffer. */
   public static long get(ByteBuffer buffer) {
+    // The lengths of OID deltas are unpredictable, so up to 8 bytes are decoded without a branch.
+    int position = buffer.position();
+    if (buffer.limit() - position >= Long.BYTES) {
+      long bytes = Long.reverseBytes(buffer.getLong(position));
+      long stopBits = ~bytes & CONTINUATION_BITS;
+      if (stopBits != 0) {
+        buffer.position(position + 1 + (Long.numberOfTrailingZeros(stopBits) >>> 3));
+        return Long.compress(bytes & (stopBits ^ (stopBits - 1)), ~CONTINUATION_BITS);
+      }
+    }
     long value = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
       byte next = buffer.get();

@@ -44,6 +44,8 @@ public class CacheBenchmark {
   /** The OIDs that a client receives in 10 ms at ten times the reference load. */
   private static final int BATCH_OID_COUNT = 900;
 
+  private static final int GROUP_OID_COUNT = 60;
+
   /** A 4 GiB disk cache with two million objects of 2 KB, in the operating system's page cache. */
   @State(Scope.Benchmark)
   public static class LargeCache {
@@ -155,8 +157,11 @@ public class CacheBenchmark {
     int batchNumber = small.callCount / small.caches.length;
     ObjectCache cache = small.caches[small.callCount++ % small.caches.length];
     int firstIndex = batchNumber % (small.oids.length / BATCH_OID_COUNT) * BATCH_OID_COUNT;
-    for (int index = firstIndex; index < firstIndex + BATCH_OID_COUNT; index++) {
-      cache.invalidate(small.oids[index], TID);
+    for (int index = firstIndex; index < firstIndex + BATCH_OID_COUNT; index += GROUP_OID_COUNT) {
+      long[] oids = Arrays.copyOfRange(small.oids, index, index + GROUP_OID_COUNT);
+      for (long mask = cache.findPossiblyOpen(oids, oids.length); mask != 0; mask &= mask - 1) {
+        cache.invalidate(oids[Long.numberOfTrailingZeros(mask)], TID);
+      }
     }
   }
 

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * The {@link ObjectCache}: a {@link RangeIndex} over a {@link RecordStore}, with or without files.
  *
  * <p>Safety rests on the index alone. Records are immutable, name their version and are verified on
- * every read, so losing or damaging one costs a miss, and the record file is never synced.
+ * every read, so losing or damaging one costs a miss.
  *
  * <p>A lookup that meets freed memory, because the index grew or the cache closed, gets an {@link
  * IllegalStateException} from the memory's arena and reports a miss.
@@ -186,6 +186,11 @@ final class LogStructuredCache implements ObjectCache {
   @Override
   public void invalidate(long oid, long tid) {
     index.invalidate(oid, tid);
+  }
+
+  @Override
+  public long findPossiblyOpen(long[] oids, int count) {
+    return index.getTable().findPossiblyOpen(oids, count);
   }
 
   @Override

@@ -56,6 +56,12 @@ public interface ObjectCache extends AutoCloseable {
   void invalidate(long oid, long tid);
 
   /**
+   * Returns a mask in which bit {@code i} is clear only if {@code oids[i]} has no open entry, and
+   * so needs no {@link #invalidate}. {@code count} is at most 64.
+   */
+  long findPossiblyOpen(long[] oids, int count);
+
+  /**
    * Passes the OID of each open entry to {@code action}, in no particular order. It scans the whole
    * index.
    */

@@ -140,10 +140,24 @@ final class RangeTable implements AutoCloseable {
   }
 
   void invalidate(long oid, long tid) {
-    char bits = getFilterBits(oid);
-    if ((openFilter[getHomeSlot(oid)] & bits) == bits) {
+    if (probeFilter(oid) != 0) {
       closeRanges(oid, tid);
     }
+  }
+
+  /** The loop has no store and no branch on a probe, so the CPU overlaps its cache misses. */
+  long findPossiblyOpen(long[] oids, int count) {
+    long mask = 0;
+    for (int index = 0; index < count; index++) {
+      mask |= probeFilter(oids[index]) << index;
+    }
+    return mask;
+  }
+
+  /** Returns 1 if {@code oid} may have an open entry, and otherwise 0. */
+  private long probeFilter(long oid) {
+    long missingBits = getFilterBits(oid) & ~openFilter[getHomeSlot(oid)];
+    return (missingBits - 1) >>> (Long.SIZE - 1);
   }
 
   private void closeRanges(long oid, long tid) {

@@ -3,6 +3,7 @@ package dev.tidemark.client.core;
 import dev.tidemark.protocol.Version;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * invalidations of its OID, and closes the version's range at install.
  */
 final class PendingFills {
+  private static final int FILTER_WORD_COUNT = 16;
+
   /** One expected version. Fills of the same OID form a list, and never share their records. */
   static class Fill {
     final long oid;
@@ -39,7 +42,11 @@ final class PendingFills {
 
   private final Long2ObjectOpenHashMap<Fill> newestFills = new Long2ObjectOpenHashMap<>();
 
+  /** Has the bit of each key of {@link #newestFills}. Bits are cleared only when that is empty. */
+  private final long[] filter = new long[FILTER_WORD_COUNT];
+
   void register(Fill fill) {
+    filter[getFilterIndex(fill.oid)] |= 1L << fill.oid;
     fill.next = newestFills.put(fill.oid, fill);
   }
 
@@ -53,6 +60,9 @@ final class PendingFills {
       }
     } else if (fill.next == null) {
       newestFills.remove(fill.oid);
+      if (newestFills.isEmpty()) {
+        Arrays.fill(filter, 0);
+      }
     } else {
       newestFills.put(fill.oid, fill.next);
     }
@@ -66,11 +76,24 @@ final class PendingFills {
     return newestFills.size();
   }
 
+  /**
+   * Returns a mask in which bit {@code i} is clear only if {@code oids[i]} has no fill. {@code
+   * count} is at most 64.
+   */
+  long findPossiblyPending(long[] oids, int count) {
+    long mask = 0;
+    for (int index = 0; index < count; index++) {
+      mask |= (filter[getFilterIndex(oids[index])] >>> oids[index] & 1) << index;
+    }
+    return mask;
+  }
+
+  private static int getFilterIndex(long oid) {
+    return (int) (oid >>> 6) & (FILTER_WORD_COUNT - 1);
+  }
+
   /** Notes an invalidation. Calls come in TID order. */
   void noteInvalidation(long oid, long tid) {
-    if (newestFills.isEmpty()) {
-      return;
-    }
     for (Fill fill = newestFills.get(oid); fill != null; fill = fill.next) {
       if (fill.invalidationTids == null) {
         fill.invalidationTids = new LongArrayList(2);

@@ -25,7 +25,7 @@ final class Watermark {
   private final ObjectCache cache;
   private final SessionObserver observer;
   private final Counters counters;
-  private final long[] decodedOids = new long[64];
+  private final long[] decodedOids = new long[Long.SIZE];
   private final long[] decodedTids = new long[decodedOids.length];
   private volatile long tid;
   private volatile Generation generation = new Generation(0);
@@ -153,12 +153,14 @@ final class Watermark {
       }
     }
 
-    /** Without the decoder's unpredictable branches between them, the probes' misses overlap. */
+    /** Nearly every OID is neither cached nor awaited, so filters reject them in bulk. */
     void applyDecoded() {
-      for (int index = 0; index < decodedCount; index++) {
+      long mask =
+          cache.findPossiblyOpen(decodedOids, decodedCount)
+              | fills.findPossiblyPending(decodedOids, decodedCount);
+      for (; mask != 0; mask &= mask - 1) {
+        int index = Long.numberOfTrailingZeros(mask);
         cache.invalidate(decodedOids[index], decodedTids[index]);
-      }
-      for (int index = 0; index < decodedCount; index++) {
         fills.noteInvalidation(decodedOids[index], decodedTids[index]);
       }
       oidCount += decodedCount;

@@ -84,7 +84,10 @@ class CacheModelTest {
       changedOids.add(oid);
     } else if (choice < 850 && watermark < changedOids.size() - 1) {
       watermark++;
-      cache.invalidate(changedOids.get((int) watermark), watermark);
+      long oid = changedOids.get((int) watermark);
+      if (cache.findPossiblyOpen(new long[] {chooseOid(), oid}, 2) >>> 1 == 1) {
+        cache.invalidate(oid, watermark);
+      }
     } else if (choice < 855) {
       List<Integer> missedOids = changedOids.subList((int) watermark + 1, changedOids.size());
       cache.clampTo(watermark);

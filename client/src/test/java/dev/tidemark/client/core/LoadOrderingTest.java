@@ -22,6 +22,28 @@ import org.junit.jupiter.api.Test;
 /** Loads against invalidations, in every order (I1, I3, I4). */
 class LoadOrderingTest extends ScriptedSession {
   @Test
+  void largeBatchReachesCachedAndPendingObjectsAtEveryIndex() {
+    long[] oids = LongStream.range(0, 200).map(index -> 1000 + 7 * index).toArray();
+    long tid = 20;
+    for (int index = 0; index + 1 < oids.length; index++, tid += 10) {
+      Snapshot old = begin();
+      CompletableFuture<Version[]> cached = old.load(oids[index]);
+      Request<Load> cachedRequest = server.expect(Load.class);
+      CompletableFuture<Version[]> pending = old.load(oids[index + 1] + 1);
+      Request<Load> pendingRequest = server.expect(Load.class);
+      replyOpen(cachedRequest, oids[index], 5);
+      long[] changedOids = oids.clone();
+      changedOids[index + 1]++;
+      invalidate(tid, changedOids);
+      replyOpen(pendingRequest, changedOids[index + 1], 5);
+
+      assertLoaded(cached, oids[index], 5);
+      assertThat(getResult(pending)[0].endTid()).isEqualTo(tid);
+      assertThat(begin().findCachedStartTid(oids[index])).isEqualTo(Snapshot.MISS);
+    }
+  }
+
+  @Test
   void replyAfterItsInvalidationServesOnlyTheOldSnapshot() {
     Snapshot old = begin();
     CompletableFuture<Version[]> load = old.load(X);
