@@ -27,6 +27,7 @@ final class NativeMemory implements AutoCloseable {
     } else {
       arena = Arena.ofShared();
       segment = Libc.allocate(sizeBytes).reinterpret(sizeBytes, arena, Libc::free);
+      Libc.adviseHugePages(segment);
     }
   }
 
@@ -62,6 +63,16 @@ final class NativeMemory implements AutoCloseable {
     private static final MethodHandle FREE =
         findFunction("free", FunctionDescriptor.ofVoid(ValueLayout.ADDRESS));
 
+    private static final long HUGE_PAGE_BYTES = 2 << 20;
+    private static final int MADV_HUGEPAGE = 14;
+    private static final @Nullable MethodHandle MADVISE =
+        System.getProperty("os.name").equals("Linux")
+            ? findFunction(
+                "madvise",
+                FunctionDescriptor.ofVoid(
+                    ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG, ValueLayout.JAVA_INT))
+            : null;
+
     private static MethodHandle findFunction(String name, FunctionDescriptor descriptor) {
       Linker linker = Linker.nativeLinker();
       return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
@@ -78,6 +89,19 @@ final class NativeMemory implements AutoCloseable {
         throw new OutOfMemoryError("Cannot allocate " + sizeBytes + " bytes for the object cache");
       }
       return pointer;
+    }
+
+    /** Lookups are random, so with small pages nearly each one would also miss the TLB. */
+    static void adviseHugePages(MemorySegment memory) {
+      long startAddress = (memory.address() + HUGE_PAGE_BYTES - 1) & -HUGE_PAGE_BYTES;
+      long endAddress = (memory.address() + memory.byteSize()) & -HUGE_PAGE_BYTES;
+      if (MADVISE != null && startAddress < endAddress) {
+        try {
+          MADVISE.invokeExact(startAddress, endAddress - startAddress, MADV_HUGEPAGE);
+        } catch (Throwable e) {
+          throw new LinkageError("Cannot call madvise", e);
+        }
+      }
     }
 
     static void free(MemorySegment pointer) {
