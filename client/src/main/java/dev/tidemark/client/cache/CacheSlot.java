@@ -119,6 +119,9 @@ final class CacheSlot implements CacheFiles {
     while (buffer.hasRemaining()) {
       recordFile.getChannel().write(buffer, offset + buffer.position());
     }
+    // Safety needs no sync. Without one, the kernel collects gigabytes of dirty pages and then
+    // writes them at once, which stalls every other user of the disk (journal/disk-stalls.md).
+    recordFile.getChannel().force(false);
   }
 
   @Override

@@ -18,15 +18,17 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 final class SpareFiles {
   private static final int MAX_FILE_COUNT = 32;
 
+  /** Deletions take at most one part in this many of the time. */
+  private static final int DELETION_INTERVAL_FACTOR = 20;
+
   private record Spare(Path path, long sizeBytes, long addedNanos) {}
 
   private final Deque<Spare> spares = new ConcurrentLinkedDeque<>();
+  private long nextDeletionNanos = System.nanoTime();
 
   /** Keeps or deletes a closed file. One that an export still links to must never change. */
   void addFile(Path path) throws IOException {
-    if (spares.size() < MAX_FILE_COUNT
-        && Files.exists(path)
-        && Files.getAttribute(path, "unix:nlink").equals(1)) {
+    if (Files.exists(path) && Files.getAttribute(path, "unix:nlink").equals(1)) {
       spares.add(new Spare(path, Files.size(path), System.nanoTime()));
     } else {
       Files.deleteIfExists(path);
@@ -48,12 +50,19 @@ final class SpareFiles {
     return NativeFile.openForWriting(path);
   }
 
+  /**
+   * Deletes one expired or surplus file, if a deletion is due. Discarding a file's blocks can stall
+   * the disk, and a run of deletions would hold up the log's syncs (journal/disk-stalls.md).
+   */
   void deleteExpiredFile(Duration lifetime) throws IOException {
     Spare oldest = spares.peekFirst();
+    long startNanos = System.nanoTime();
     if (oldest != null
-        && System.nanoTime() - oldest.addedNanos() > lifetime.toNanos()
+        && startNanos - nextDeletionNanos >= 0
+        && (spares.size() > MAX_FILE_COUNT || startNanos - oldest.addedNanos() > lifetime.toNanos())
         && spares.remove(oldest)) {
       Files.deleteIfExists(oldest.path());
+      nextDeletionNanos = startNanos + DELETION_INTERVAL_FACTOR * (System.nanoTime() - startNanos);
     }
   }
 

@@ -13,8 +13,11 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Writes queued entries on its own thread, one synchronous write per batch, so that a slow disk
@@ -23,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogWriter implements AutoCloseable {
   static final int MAX_RECORD_BYTES = ReplicatedLog.MAX_ENTRY_BYTES + Blocks.BLOCK_BYTES;
+
+  private static final Logger LOG = LoggerFactory.getLogger(LogWriter.class);
+  private static final long SLOW_WRITE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final SegmentFiles files;
   private final StateFile stateFile;
@@ -42,6 +48,7 @@ final class LogWriter implements AutoCloseable {
   private @Nullable FileChannel file;
   private long offset;
   private int durableTerm;
+  private long nextReportNanos = System.nanoTime();
   private CommitPoint durablePoint = CommitPoint.EMPTY;
 
   private volatile long durableIndex;
@@ -134,7 +141,9 @@ final class LogWriter implements AutoCloseable {
           entries = peekEntries();
           point = commitPoint;
         }
+        long startNanos = System.nanoTime();
         writeBatch(new Batch(durableIndex, durableTerm, point.index(), entries), point);
+        reportIfSlow(startNanos);
         synchronized (this) {
           entries.forEach(_ -> queuedBytes.addAndGet(-queue.removeFirst().getEncodedBytes()));
           notifyAll();
@@ -147,6 +156,17 @@ final class LogWriter implements AutoCloseable {
         notifyAll();
       }
       listener.onWriteFailure(e);
+    }
+  }
+
+  /** Tells a slow disk from the other causes of slow commits, at most once a second. */
+  private void reportIfSlow(long startNanos) {
+    long endNanos = System.nanoTime();
+    if (endNanos - startNanos >= SLOW_WRITE_NANOS && endNanos - nextReportNanos >= 0) {
+      nextReportNanos = endNanos + TimeUnit.SECONDS.toNanos(1);
+      LOG.warn(
+          "A log write took {} ms; the disk is slow or busy",
+          TimeUnit.NANOSECONDS.toMillis(endNanos - startNanos));
     }
   }
 

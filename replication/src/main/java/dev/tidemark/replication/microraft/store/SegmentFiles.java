@@ -27,13 +27,15 @@ final class SegmentFiles {
   private static final String PREFIX = "segment-";
   private static final int SPARE_COUNT = 2;
   private static final int FILL_CHUNK_BYTES = 256 << 10;
-  private static final long MAX_UNUSED_NANOS = TimeUnit.SECONDS.toNanos(60);
-
-  private record SpareFile(Path path, long unusedSinceNanos) {}
+  private static final long MAX_SURPLUS_NANOS = TimeUnit.SECONDS.toNanos(60);
 
   private final Path directory;
   private final int segmentBytes;
-  private final Deque<SpareFile> spareFiles = new ArrayDeque<>();
+  private final Deque<Path> spareFiles = new ArrayDeque<>();
+
+  /** Files are reused in turn, so their own ages would never show a surplus. */
+  private long lastWithoutSurplusNanos = System.nanoTime();
+
   private volatile SegmentList list;
 
   SegmentFiles(Path directory, int segmentBytes) throws IOException {
@@ -64,11 +66,11 @@ final class SegmentFiles {
 
   /** Returns a spare file or, if writes have outrun {@link #prepareSpareFile}, an empty one. */
   Path takeFile() throws IOException {
-    SpareFile spare;
+    Path spare;
     synchronized (this) {
       spare = spareFiles.pollFirst();
     }
-    return spare != null ? spare.path() : FullDisks.writeWhenSpace(directory, () -> createFile(0));
+    return spare != null ? spare : FullDisks.writeWhenSpace(directory, () -> createFile(0));
   }
 
   synchronized void addSegment(Segment segment) {
@@ -120,14 +122,15 @@ final class SegmentFiles {
   }
 
   private synchronized void addSpareFile(Path path) {
-    spareFiles.addLast(new SpareFile(path, System.nanoTime()));
+    spareFiles.addLast(path);
   }
 
   private synchronized @Nullable Path takeSurplusFile() {
-    return spareFiles.size() > SPARE_COUNT
-            && System.nanoTime() - spareFiles.getFirst().unusedSinceNanos() > MAX_UNUSED_NANOS
-        ? spareFiles.removeFirst().path()
-        : null;
+    long nowNanos = System.nanoTime();
+    if (spareFiles.size() <= SPARE_COUNT) {
+      lastWithoutSurplusNanos = nowNanos;
+    }
+    return nowNanos - lastWithoutSurplusNanos > MAX_SURPLUS_NANOS ? spareFiles.removeFirst() : null;
   }
 
   private Path createFile(int bytes) throws IOException {
