@@ -26,6 +26,8 @@ final class CommitOperation extends Operation<Long> implements Link.ReplyHandler
   /** A larger commit would displace too much of the cache, so its versions are not installed. */
   private static final int MAX_INSTALLED_WRITES = 16_384;
 
+  private static final int INSTALLS_PER_SLICE = 16;
+
   /** A finish that is on the wire and unanswered. */
   private record Attempt(
       Link link, long requestId, CommitId commitId, long sendNanos, PendingFills.Fill[] fills) {}
@@ -34,6 +36,9 @@ final class CommitOperation extends Operation<Long> implements Link.ReplyHandler
   private final VoteOperation.@Nullable Grant grant;
   private final long lastVoteNanos;
   private @Nullable Attempt attempt;
+
+  /** Set once the commit is acknowledged; from then on nothing can fail the operation. */
+  private long savedTid;
 
   /** Finishes {@code grant}, or votes and finishes in one message if it is null. */
   CommitOperation(Session session, CommitRequest request, VoteOperation.@Nullable Grant grant) {
@@ -79,9 +84,8 @@ final class CommitOperation extends Operation<Long> implements Link.ReplyHandler
   public boolean onReply(Message reply) {
     switch (reply) {
       case Saved saved -> {
-        installWrites(Objects.requireNonNull(attempt).fills(), saved.tid());
-        endAttempt();
-        completeSaved(saved.tid());
+        savedTid = saved.tid();
+        installWrites(0);
       }
       case Conflict conflict -> {
         endAttempt();
@@ -105,7 +109,19 @@ final class CommitOperation extends Operation<Long> implements Link.ReplyHandler
   }
 
   @Override
+  void onSessionStopped(RuntimeException cause) {
+    if (savedTid != 0) {
+      completeSaved(savedTid);
+    } else {
+      super.onSessionStopped(cause);
+    }
+  }
+
+  @Override
   void onDeadline() {
+    if (savedTid != 0) {
+      return;
+    }
     if (attempt == null) {
       super.onDeadline();
     } else {
@@ -160,11 +176,27 @@ final class CommitOperation extends Operation<Long> implements Link.ReplyHandler
     return fills;
   }
 
-  private void installWrites(PendingFills.Fill[] fills, long tid) {
-    for (int index = 0; index < fills.length; index++) {
+  /**
+   * Installs in slices, between which other clients of the event loop are served. The fills go on
+   * collecting invalidations meanwhile, but only while their connection lasts (I3, I5).
+   */
+  private void installWrites(int startIndex) {
+    Attempt saved = Objects.requireNonNull(attempt);
+    PendingFills.Fill[] fills = saved.fills();
+    int endIndex =
+        session.isCurrent(saved.link())
+            ? Math.min(fills.length, startIndex + INSTALLS_PER_SLICE)
+            : startIndex;
+    for (int index = startIndex; index < endIndex; index++) {
       Write write = request.writes().get(index);
       session.cache.install(
-          new Version(write.oid(), tid, fills[index].findEndTid(tid), write.envelope()));
+          new Version(write.oid(), savedTid, fills[index].findEndTid(savedTid), write.envelope()));
+    }
+    if (endIndex > startIndex && endIndex < fills.length) {
+      session.schedule(0, () -> installWrites(endIndex));
+    } else {
+      endAttempt();
+      completeSaved(savedTid);
     }
   }
 

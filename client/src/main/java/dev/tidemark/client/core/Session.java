@@ -232,7 +232,7 @@ final class Session {
     }
   }
 
-  private boolean isCurrent(Link link) {
+  boolean isCurrent(Link link) {
     return state instanceof Linked linked && linked.link() == link;
   }
 

@@ -139,7 +139,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       return;
     }
     writeBufferedFrames();
-    while (writer.getChunkedBytes() > 0 && channel.isWritable()) {
+    if (writer.getChunkedBytes() > 0 && channel.isWritable()) {
       writer.writeChunk();
       writeBufferedFrames();
     }
@@ -279,7 +279,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         && (writableEventPending || writer.getChunkedBytes() > 0)
         && channel.isWritable()) {
       resumeScheduled = true;
-      scheduler.execute(this::resumeWriting);
+      scheduler.executeAfterInput(this::resumeWriting);
     }
   }
 

@@ -20,4 +20,13 @@ public interface Scheduler extends Executor {
 
   /** Runs {@code task} after {@code delayNanos}. The task checks whether it is still needed. */
   void schedule(long delayNanos, Runnable task);
+
+  /**
+   * Runs the next part of a long job after the input that is waiting, so that single loads do not
+   * queue behind all of it (journal/scheduling.md). An event loop would run a task from {@link
+   * #execute} before it reads any socket.
+   */
+  default void executeAfterInput(Runnable task) {
+    schedule(0, task);
+  }
 }

@@ -157,7 +157,7 @@ final class ClientSession extends Session {
       stream.sendAfter(confirmation.tid(), 0, new Pong(answered.sendNanos()));
       waitingSinceNanos = getNanos();
     }
-    flushStream();
+    group.queueStreamFlush(this);
     return !pings.isEmpty();
   }
 
@@ -191,7 +191,7 @@ final class ClientSession extends Session {
     }
   }
 
-  /** Sends pending invalidations, or returns false if it sent some within {@code recentNanos}. */
+  /** Queues pending invalidations, or returns false if it sent some within {@code recentNanos}. */
   boolean fanOut(long lastTid, long recentNanos) {
     if (cursor == null || cursor.getSentTid() >= lastTid) {
       return true;
@@ -199,11 +199,11 @@ final class ClientSession extends Session {
     if (getNanos() - lastStreamNanos < recentNanos) {
       return false;
     }
-    flushStream();
+    group.queueStreamFlush(this);
     return true;
   }
 
-  private void flushStream() {
+  void flushStream() {
     lastStreamNanos = getNanos() - PIGGYBACK_INTERVAL_NANOS;
     flush();
   }

@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +32,9 @@ final class LoadQueue {
   private static final int REPLY_BYTES = 32 << 10;
   private static final int MAX_DISK_READS = 16;
   private static final int MAX_QUEUED_OIDS = 4 * Limits.MAX_REQUEST_OIDS;
+
+  /** How long one connection's loads may keep the loop from its other connections. */
+  private static final long TIME_SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(60);
 
   private static final class Request {
     final long id;
@@ -51,18 +55,19 @@ final class LoadQueue {
   private final Connection connection;
   private final SessionContext context;
   private final ObjectStore store;
-  private final Runnable onDiskRead;
+  private final Runnable onProgress;
   private final Queue<Request> requests = new ArrayDeque<>();
   private final ReplyMemory memory;
   private int queuedOidCount;
   private int diskReadCount;
+  private boolean sliceScheduled;
 
-  LoadQueue(Connection connection, SessionContext context, Runnable onDiskRead) {
+  LoadQueue(Connection connection, SessionContext context, Runnable onProgress) {
     this.connection = connection;
     this.context = context;
     this.store = context.environment().store();
-    this.onDiskRead = onDiskRead;
-    this.memory = new ReplyMemory(connection, context.replyBudget(), onDiskRead);
+    this.onProgress = onProgress;
+    this.memory = new ReplyMemory(connection, context.replyBudget(), onProgress);
   }
 
   /** Returns what is wrong with a request for {@code oids}, or null. */
@@ -100,16 +105,21 @@ final class LoadQueue {
     return queuedOidCount > MAX_QUEUED_OIDS;
   }
 
-  /** Answers as much as the socket accepts. The caller flushes. */
+  /** Answers as much as the socket and one time slice allow. The caller flushes. */
   void advance() {
     memory.releaseIfSent();
+    long deadlineNanos = connection.getScheduler().getNanos() + TIME_SLICE_NANOS;
     boolean hasMemory = true;
     while (hasMemory
         && !requests.isEmpty()
         && diskReadCount < MAX_DISK_READS
         && connection.isWritable()) {
+      if (hasPassed(deadlineNanos)) {
+        scheduleNextSlice();
+        return;
+      }
       Request request = requests.element();
-      hasMemory = sendNextReply(request);
+      hasMemory = sendNextReply(request, deadlineNanos);
       if (!request.hasNext()) {
         requests.remove();
         queuedOidCount -= request.load.oids().length;
@@ -121,12 +131,32 @@ final class LoadQueue {
     memory.release();
   }
 
+  private boolean hasPassed(long deadlineNanos) {
+    return connection.getScheduler().getNanos() - deadlineNanos >= 0;
+  }
+
+  private void scheduleNextSlice() {
+    if (!sliceScheduled) {
+      sliceScheduled = true;
+      connection
+          .getScheduler()
+          .executeAfterInput(
+              () -> {
+                sliceScheduled = false;
+                onProgress.run();
+              });
+    }
+  }
+
   /** Returns false if the request's next object must wait for memory. */
-  private boolean sendNextReply(Request request) {
+  private boolean sendNextReply(Request request, long deadlineNanos) {
     List<Version> versions = new ArrayList<>();
     boolean hasMemory = true;
     for (int size = 0;
-        request.hasNext() && size < REPLY_BYTES && diskReadCount < MAX_DISK_READS; ) {
+        request.hasNext()
+            && size < REPLY_BYTES
+            && diskReadCount < MAX_DISK_READS
+            && !hasPassed(deadlineNanos); ) {
       long oid = request.load.oids()[request.nextIndex];
       long objectBytes = store.estimateObjectBytes(oid);
       boolean large = objectBytes > ReplyMemory.UNCOUNTED_BYTES;
@@ -186,7 +216,7 @@ final class LoadQueue {
       memory.endRead();
     }
     send(request, reply);
-    onDiskRead.run();
+    onProgress.run();
   }
 
   /** The horizon is checked after the read, which reclamation may have raced with. */

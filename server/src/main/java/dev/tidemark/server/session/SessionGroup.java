@@ -9,6 +9,7 @@ import dev.tidemark.protocol.transport.ConnectionHandler;
 import dev.tidemark.protocol.transport.Scheduler;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SessionGroup {
   private static final long FAN_OUT_DELAY_PER_CLIENT_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+  private static final int FLUSHES_PER_SLICE = 4;
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long HELLO_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -32,6 +34,7 @@ public final class SessionGroup {
   private final Set<ClientSession> clients = new LinkedHashSet<>();
   private final Set<ClientSession> awaitingBarrier = new LinkedHashSet<>();
   private final Set<ClientSession> awaitingPublication = new LinkedHashSet<>();
+  private final SequencedSet<ClientSession> awaitingFlush = new LinkedHashSet<>();
 
   /** Whether the next publication must wake this loop. */
   private final AtomicBoolean listening = new AtomicBoolean(true);
@@ -99,6 +102,23 @@ public final class SessionGroup {
 
   void awaitBarrier(ClientSession client) {
     awaitingBarrier.add(client);
+  }
+
+  /** Flushes the stream of {@code client} soon. Many are due at once, so loads pass in between. */
+  void queueStreamFlush(ClientSession client) {
+    if (awaitingFlush.isEmpty()) {
+      scheduler.execute(this::flushNextStreams);
+    }
+    awaitingFlush.add(client);
+  }
+
+  private void flushNextStreams() {
+    for (int count = 0; count < FLUSHES_PER_SLICE && !awaitingFlush.isEmpty(); count++) {
+      awaitingFlush.removeFirst().flushStream();
+    }
+    if (!awaitingFlush.isEmpty()) {
+      scheduler.executeAfterInput(this::flushNextStreams);
+    }
   }
 
   /** Flushes {@code client} again once a commit after {@code sentTid} is published. */
