@@ -25,7 +25,7 @@ import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
  * counts from the intended time, so a late dispatcher cannot hide a stall.
  */
 public final class LoadGenerator {
-  private static final double MAX_RATE_PER_DISPATCHER = 12_000;
+  private static final double MAX_RATE_PER_DISPATCHER = 50_000;
   private static final List<TransactionType> TYPES = List.of(TransactionType.values());
 
   private final Driver driver;
