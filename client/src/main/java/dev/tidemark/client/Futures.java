@@ -36,7 +36,11 @@ final class Futures {
   private static void pollUntilDone(CompletableFuture<?> future) {
     long startNanos = System.nanoTime();
     while (!future.isDone() && System.nanoTime() - startNanos < POLL_NANOS) {
-      Thread.yield();
+      if (Thread.currentThread().isVirtual()) {
+        Thread.yield();
+      } else {
+        Thread.onSpinWait();
+      }
     }
   }
 

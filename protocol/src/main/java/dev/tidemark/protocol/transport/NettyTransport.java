@@ -114,20 +114,24 @@ public final class NettyTransport implements Connector, AutoCloseable {
   }
 
   /**
-   * Returns the handlers of event loops that poll for {@code defaultPollMicros} after each event.
+   * Returns the handlers of event loops that poll for {@code defaultPollMicros} after each event,
+   * unless other threads need their CPU.
    *
-   * <p>The system property {@code tidemark.pollMicros} overrides that for all loops. A value of 600
-   * outlasts an fsync and halves an idle commit's latency. It is not the default because polling
-   * takes cores from other work; set it on hosts with spare cores (journal/scale.md).
+   * <p>The system property {@code tidemark.pollMicros} makes all loops poll unconditionally. A
+   * value of 600 outlasts an fsync and halves an idle commit's latency. It is not the default
+   * because polling takes cores from other work; set it on hosts with spare cores
+   * (journal/scale.md).
    */
   public static IoHandlerFactory createIoHandlerFactory(long defaultPollMicros) {
-    long pollMicros = Long.getLong("tidemark.pollMicros", defaultPollMicros);
+    Long configuredMicros = Long.getLong("tidemark.pollMicros");
+    long pollMicros = configuredMicros == null ? defaultPollMicros : configuredMicros;
     if (!EPOLL) {
       return NioIoHandler.newFactory();
     }
     return pollMicros == 0
         ? EpollIoHandler.newFactory()
-        : EpollIoHandler.newFactory(0, () -> new PollingStrategy(pollMicros));
+        : EpollIoHandler.newFactory(
+            0, () -> new PollingStrategy(pollMicros, configuredMicros == null));
   }
 
   /** Returns the schedulers in turn. */
