@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SessionGroup {
   private static final long FAN_OUT_DELAY_PER_CLIENT_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
-  private static final int FLUSHES_PER_SLICE = 4;
+  private static final int MIN_FLUSHES_PER_SLICE = 4;
+  private static final int MAX_SLICES_PER_FAN_OUT = 12;
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long HELLO_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -113,7 +114,8 @@ public final class SessionGroup {
   }
 
   private void flushNextStreams() {
-    for (int count = 0; count < FLUSHES_PER_SLICE && !awaitingFlush.isEmpty(); count++) {
+    int maxCount = Math.max(MIN_FLUSHES_PER_SLICE, clients.size() / MAX_SLICES_PER_FAN_OUT);
+    for (int count = 0; count < maxCount && !awaitingFlush.isEmpty(); count++) {
       awaitingFlush.removeFirst().flushStream();
     }
     if (!awaitingFlush.isEmpty()) {

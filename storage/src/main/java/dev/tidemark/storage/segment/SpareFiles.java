@@ -21,6 +21,9 @@ final class SpareFiles {
   /** Deletions take at most one part in this many of the time. */
   private static final int DELETION_INTERVAL_FACTOR = 20;
 
+  /** Deletions are not paced while the spare files exceed this fraction of the free space. */
+  private static final int SCARCE_SPACE_DIVISOR = 8;
+
   private record Spare(Path path, long sizeBytes, long addedNanos) {}
 
   private final Deque<Spare> spares = new ConcurrentLinkedDeque<>();
@@ -58,12 +61,16 @@ final class SpareFiles {
     Spare oldest = spares.peekFirst();
     long startNanos = System.nanoTime();
     if (oldest != null
-        && startNanos - nextDeletionNanos >= 0
         && (spares.size() > MAX_FILE_COUNT || startNanos - oldest.addedNanos() > lifetime.toNanos())
+        && (startNanos - nextDeletionNanos >= 0 || isSpaceScarce(oldest.path()))
         && spares.remove(oldest)) {
       Files.deleteIfExists(oldest.path());
       nextDeletionNanos = startNanos + DELETION_INTERVAL_FACTOR * (System.nanoTime() - startNanos);
     }
+  }
+
+  private boolean isSpaceScarce(Path path) {
+    return getSizeBytes() > path.toFile().getUsableSpace() / SCARCE_SPACE_DIVISOR;
   }
 
   long getSizeBytes() {
