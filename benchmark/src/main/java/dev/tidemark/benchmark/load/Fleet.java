@@ -14,6 +14,8 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** This process's clients. Thread-safe. */
@@ -52,7 +54,15 @@ public final class Fleet implements FaultableClients, AutoCloseable {
         // Opening a large cache on a virtual thread would take a carrier from running transactions.
         connectClient(0);
       } else {
-        ParallelTasks.runAll(CONCURRENCY, size, (_, slot) -> connectClient(slot));
+        // Event loops take clients in turn, so the busy ones connect together to be spread evenly.
+        IntStream.range(0, size)
+            .boxed()
+            .collect(Collectors.groupingBy(slot -> Workload.getClientWeight(firstIndex + slot)))
+            .values()
+            .forEach(
+                slots ->
+                    ParallelTasks.runAll(
+                        CONCURRENCY, slots.size(), (_, index) -> connectClient(slots.get(index))));
       }
     } catch (RuntimeException e) {
       close();
