@@ -53,6 +53,9 @@ final class SimulatedServer {
   private long wallClockOffsetMicros;
   private long diskFullEndNanos;
 
+  /** The highest horizon at a crash, to which the store may have reclaimed versions. */
+  private long reclaimedTid;
+
   SimulatedServer(
       Simulator simulator,
       SimulatedCluster cluster,
@@ -91,6 +94,7 @@ final class SimulatedServer {
       return;
     }
     simulator.trace(() -> member.clientAddress() + " crashes");
+    reclaimedTid = Math.max(reclaimedTid, incarnation.core().getState().getHorizonTid());
     incarnation.process().kill();
     cluster.network.disconnectProcess(incarnation.process(), simulator.random.isHit(0.5));
     incarnation = null;
@@ -117,7 +121,11 @@ final class SimulatedServer {
     boolean replayed =
         state.getLastTid() == disk.changeLog().getLastTid()
             && state.getLastTid() >= disk.store().getLastTid();
-    return replayed ? new Backup(disk.createCopy(), state) : null;
+    // A single server's rollback cuts the log at this state, but a real disk holds every entry that
+    // has moved the horizon.
+    boolean losesHorizon =
+        simulator.scenario.serverCount() == 1 && state.getHorizonTid() < reclaimedTid;
+    return replayed && !losesHorizon ? new Backup(disk.createCopy(), state) : null;
   }
 
   /** Call it while the server is down. */
