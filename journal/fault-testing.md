@@ -23,6 +23,9 @@ machines with about 3 ms between them.
 | da124a1 | Separate machines: power loss, partitions, clock jumps, a slow disk, a replaced machine | 149,243 | No violation |
 | 5a440e9 | `simulate`, the second million; `torture` seeds 203 and 321 to 323; `torture catalog` seeds 11 and 12 | | Passed |
 | d4e08c2 | `torture`, 5 minutes, seeds 401 to 420, voters as before; `simulate`, the third million | 844,172 | Passed |
+| d914049 | `torture`, 5 minutes, seeds 601 to 603, 611 to 613 and so on to 653, with 1, 3 and 5 voters in turn | 550,442 | Passed |
+| d914049 | `simulate`, the fourth million | 33,310,429 | Seed 3290896 failed; [the simulated disk was impossible](simulation.md#a-rollback-that-no-disk-can-have) |
+| cfb1c10 | The same seeds, with that fixed | 33,310,293 | Passed |
 
 ## A slow disk on the primary stopped every server
 

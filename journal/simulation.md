@@ -83,3 +83,16 @@ Commit 7609de1 was reviewed by a model that had not written it. Verdict: **as st
   cancel, which no application could see either. A damaged envelope is returned unexpanded, and so differs.
 - Two faults were planted. A compressor that changes one bit was reported as P1, and a client that returns the
   compressed envelope as P2, each within the first 20 seeds.
+
+## A rollback that no disk can have
+
+At d914049, seed 3290896 reported P2: a single server answered "absent" for a version that it had reclaimed. The
+simulation had copied its disk 11 ms after a restart, before any replay, and later rolled back to that copy by
+cutting the log at the state of that moment. The state's horizon was 1003405746, while the store was reclaimed to
+1004135447, by an entry that the cut removed. A sole voter applies only entries that are on its disk, so a real copy
+holds that entry, and the server replays it before it serves.
+
+The simulation now skips such copies; no check changed, and a model that had not written the change reviewed it.
+The same million seeds then passed, with 136 fewer of 33 million commits. The case does show what the horizon rests
+on: the store may reclaim ahead of the checkpoint, so a log that loses applied entries, as a damaged last record or
+a forced recovery can, may also lose the horizon that they set.
