@@ -27,3 +27,5 @@ expansion on 32 callers' threads at once, a backup exceeded a 256 MiB heap.
 Sending a delta against the version read would cut the log's bytes about fivefold more. It was not
 tried, because the profile put the log at under a third of a core per server, and no longer on the
 path that limits the score.
+
+[candidates.md](candidates.md) has later measurements of both compression by itself and deltas.
