@@ -7,9 +7,12 @@ assumptions. This check was written from the customer's requirements, the README
 someone who had written none of the product and had not read those checkers. It uses only the public
 client API. The code is `dev.tidemark.benchmark.promises`, and `docs/torture.md` lists its steps.
 
+Runs 1 to 9 had only its own 32 clients. Runs 10 to 17 add the publisher's 400 clients
+[at peak load](#at-peak-load), and the last three of them ran on the final code.
+
 ## Method
 
-Four client processes with 8 clients each, and 7 threads a client, run without think time. They move
+This describes runs 1 to 9. Four client processes with 8 clients each, and 7 threads a client, run without think time. They move
 balances within 4,096 groups of 6 objects, so every snapshot of a group must add up to 0. A quarter of
 the choices are log-uniform, which makes a few groups contended. The 8 MiB disk caches evict.
 
@@ -63,16 +66,17 @@ reclamation ran.
 
 Not checked here:
 
-- The customer's scale and its three load scenarios (`docs/scenarios.md`), and every speed or
-  failover time. These runs are bound by contention and by the clients' CPUs, at 200 to 1,100 commits
-  a second, and have 32 clients.
+- The customer's object count and cache size, and its three load scenarios (`docs/scenarios.md`).
+  No run of this checker was above 2x.
 - That a disconnected client refuses to commit. It has no connection to commit on, and P7 covers
   what it reports.
-- Partial and one-way partitions, five voters, `member remove`, `replace`, `drain`, `recover` and
-  `trust-disk`, the rollback of a single server, full disks and damaged records or caches.
+- Five voters, `member remove`, `replace`, `drain`, `recover` and `trust-disk`, the rollback of a
+  single server, full disks and damaged records or caches. `torture` and the tests have those.
 - Outcomes after 24 hours, catch-up by summary, a cache older than 30 days, clients that run through
-  a restore, `restore --to TIME`, and a suspend or clock jump of a client.
+  a restore, `restore --to TIME`, and the suspend of a client.
 - The typed layer, the agent and ZODB, size limits, certificate renewal, metrics and configuration.
+- At peak load: import, the refusal of wrong roles, and a kill or power loss of the 400 clients. They
+  are only paused and cut off, because the benchmark buffers its record.
 
 ## Can it fail?
 
@@ -83,6 +87,19 @@ report it. A build was also run on the separate machines with two faults planted
 - With the log's writes not synced, the cluster elected no primary after a power loss of all voters,
   while the real build did each time. So the power loss does drop unsynced writes. It did not show a
   P1 violation, because the final reads need a primary.
+
+Five more faults were planted in the product, one at a time, and run with
+`bin/check-promises --scale 0.5 --duration 90 --objects 100000`. Each run exited with 8.
+
+| Planted fault | The benchmark's checker | This checker |
+|---|---|---|
+| A load reply ignores the invalidations noted on it (I3) | Nothing | 16 wrong reads, 1 cache fault |
+| The lease never expires | Nothing | 102 violations of P5, 246 of P6 |
+| The primary overlooks 1% of the conflicts | 69 lost updates | 22 lost updates, 6 write skews |
+| The client skips 1 invalidated OID in 10,000 | 287 stale reads, 2 torn snapshots | 10 wrong reads, 4 cache faults |
+| The backup drops 1 commit in 1,000 | Nothing | 32 wrong objects; the exports differ |
+
+Three of the five escape the benchmark's checker, so both checkers are needed.
 
 ## Results
 
@@ -105,6 +122,53 @@ Conflicts exclude those that `run` retried. In run 7 no machine was cut off, and
 for the primary hit a server that had been paused 2 s earlier. Runs 8 and 9 add objects of up to
 160 KB, which clients cache compressed.
 
+## At peak load
+
+Both workloads used the root object, and this checker took any commit that it had not made for a
+violation. The options were:
+
+| Option | Decision |
+|---|---|
+| Run 400 clients of this checker's own workload | No. It writes a JSON line for each call, and its 32 clients already take two cores. It is also not the customer's load |
+| Use `torture --workload vandel` | No. It has no TLS, passes every byte through proxies, and allows 1,000 transactions at a time |
+| Run `bench --servers` and this checker in one database | Chosen. The first OID moved from the root into the record, and `bench` got `--certificates` |
+
+A foreign commit must now avoid the recorded objects, and every listener and the change log must
+report it alike. The restored `vandel` objects are checked by comparing an export with the cluster's,
+whose content the benchmark's read-back has judged. The recorders pause 100 to 150 ms between
+transactions, and still add about 300 to 400 commits a second.
+
+| Run | Commit | Layout | Scale | Loads and commits of the 400 | Commits of the 32 | Crossed replies | Violations |
+|---|---|---|---|---|---|---|---|
+| 10 | `f73e75d` | One machine | 1x | 24 million, 279,945 | 97,283 | 1 | 0 |
+| 11 | `f73e75d` | Separate | 2x | 81 million, 955,831 | 63,780 | 0 | 0 |
+| 12 | `6937245` | One machine | 0.8x | 25 million, 289,694 | 102,438 | 66 | 0 |
+| 13 | `c052e94` | Separate | 2x | 81 million, 945,887 | 221,607 | 25 | 0 |
+| 14 | `e7a8524` | One machine | 1x | 28 million, 312,570 | 92,978 | 94 | 0 |
+| 15 | `d914049` | One machine | 1x | 43 million, 495,028 | 130,248 | 115 | 0 |
+| 16 | `d914049` | One machine | 1x | 44 million, 487,645 | 125,594 | 148 | 0 |
+| 17 | `d914049` | Separate | 2x | 86 million, 1,006,437 | 318,266 | 25 | 0 |
+
+`docs/performance.md` lists the faults of runs 15 to 17. Each scale is at or beyond what its machines
+sustain: about 95% of the offered loads and commits complete, and most re-indexes time out.
+
+What went wrong on the way:
+
+- **The central race was hardly exercised.** Runs 10 and 11 had one crossed reply between them, at
+  full load. The guess that a saturated CPU would widen the window was wrong: an event loop reads a
+  resident object and sends it in one step. One account in the most contended group is now above
+  64 KiB, which a server always reads on another thread. That gave the I3 detection above.
+- **Run 10 failed on the script's own comparison**, because an export's file names contain its TID.
+  The contents were equal, and the last step was run separately on the same record.
+- **In run 11 most faults missed the primary.** The commands that moved the role ran on the recorders'
+  saturated machine and took 20 s. From run 13 they ran on an idle one, and the servers' logs confirm
+  each target.
+- **The first load of run 17 was stopped unchecked**, before any fault, because the faults could not
+  be scheduled in time. The recorders and the backup ran on.
+- **A starved backup loses its exact TIDs.** On one machine it lagged by up to 243 s. Killed with a lag
+  above `history.retention` (60 s), it writes an increment with only two ends, as documented. Run 16
+  therefore restored to that increment's end instead of the middle.
+
 ## Findings
 
 | Finding | Action |
@@ -115,9 +179,14 @@ for the primary hit a server that had been paused 2 s earlier. Runs 8 and 9 add 
 | "A wall clock jump: nothing" was too strong. A clock outside the certificates' validity refuses new connections. After a primary's clock was ahead, TIDs stay ahead, so `restore --to TIME` chooses an earlier state than meant | Documented at first, and [fixed later](backup.md#restoring-to-a-time) |
 | With every group choice log-uniform, one retry of `run` in ten waited more than 2 s for its reservation, and the load stayed at 550 commits a second | No promise is broken. From run 3, three choices in four are uniform |
 
-A load reply crosses an invalidation only if the server reads the disk, and never did in run 1. Later
-runs evict the servers' segments from the page cache three times a second. The count stays small, so
-`bench hot-node` and the simulation remain the main evidence for that race.
+A load reply crosses an invalidation only if the server reads it off its event loop, and never did in
+run 1. Runs 2 to 9 evict the servers' segments from the page cache three times a second. The count stays
+small, so `bench hot-node` and the simulation remain the main evidence for that race.
+
+A review of the hot-path commits `d969f7a` to `d914049` against I1 to I6 found no safety fault. It
+found that spare segment files were deleted slowly even on a nearly full disk, and that a fan-out in
+slices of 4 clients delays large fleets: with 4,000 clients the visibility p99 of 5 s periods rose from
+33 to 44 ms to 48 to 74 ms, in one run each on different machines. `28c8c93` addresses both.
 
 ## Soak
 
