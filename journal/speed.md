@@ -82,25 +82,49 @@ virtual-CPU wait, against 5 to 73 s for the others).
 | 3 | 21, 9.3, 17 | 5.3, 3.8; 8.2 over 300 s | 27, 12, 21 | 28, 7.5; 2,832 over 300 s |
 | 5 | 102, 30, 46 | 16, 8.2 | 425, 30, 47 | 19, 11 |
 
-## Open: periods of slow commits
+## After the baseline
 
-Tuning on 10 s steps hid the worst problem. In the 300 s run at scale 1, 57 of the 59 logged 5 s
-periods had an edit p99 below 23 ms, and two adjacent ones had 463 and 143 ms. The render p99 stayed
-under 8 ms in them, and the longest gap between commits was 161 ms, so commits were slow rather than
-stopped. The 300 s run at scale 3 has a normal median and an edit p99 of 2.8 s, and also a render
-p99.9 of 1.1 s; its periods were not captured. Single-server runs in `peers.md` show something similar.
+Tuning on 10 s steps had hidden periods of slow commits; `disk-stalls.md` has their causes.
+`scheduling.md` follows the render tail, and `candidates.md` measures io_uring, deltas, refreshing ahead
+and compression. What each change gained by itself:
 
-The suspect is the log's sync waiting behind the store's writes on the one shared disk, when
-compaction first starts or files are freed. Nothing confirms that yet. The next step is to record the
-duration of every log write beside checkpoints, compactions and deletions, over 5 minutes.
+| Change | Gain |
+|---|---|
+| Pinned threads | Render p99 13 → 7.5 ms at scale 5 (medians of five alternated rounds) |
+| Polling callers, when pinned | 7.5 → 6.5 ms, likewise |
+| One pinned dispatcher | 4.4 → 2.5 ms at scale 6; single steps, not alternated |
+| Slices on event loops | Unpinned, three alternated pairs at scale 5: 16, 11, 6.5 → 8.3, 9.9, 7.1 ms. The first pair is host noise, so **no gain was shown**. Pinned, it was not measured by itself |
+| Invalidation probes in bulk | 35 → 31 ns with 400 caches. We had hoped for 10 ns, the machine's rate of independent reads |
+| Huge pages for the cache | An index lookup 299 → 267 ns; a whole hit unchanged |
+| Paced disk writes and deletions | No log write of 100 ms in any later five-minute run. Not alternated |
+| Raft and commit loops no longer poll on shared CPUs | Edit p99 25-30 → 10-14 ms at scale 6 on a busy host; not alternated |
 
-At scale 10 the re-indexes take seconds while the CPU use falls, which fits the roofline's ceiling:
-they queue behind each other's reservations, and edits that share their objects wait too.
+Three costs appeared, none with its cause isolated. Commits on the catalog's one contended leaf are 7 to
+14% fewer at scale 3. An explicit `tidemark.pollMicros=600` no longer yields, and on 8 shared cores makes
+an idle commit take 2.2 to 2.6 ms instead of 0.45. And a cache that is filled at full speed now declines
+some installs, probably because each write is synced.
+
+## Why not 10x
+
+With the probe of `scheduling.md` at 215 ns, one step of 7 s held the latency limits at scale 10: render
+3.3 ms, edit 15 ms, re-index 76 ms. The step before it, at scale 9 and 237 ns, missed them (22, 53 and
+565 ms). Two limits of the machine keep that from lasting five minutes.
+
+**Memory latency on a shared host.** At scale 9, 22 cores run event loops and carriers, the others'
+threads need about 7, and the client loops are 63 to 83% busy. Their profile is cache misses and
+loopback system calls; no function of ours but the invalidation probe exceeds 4%. When other tenants take
+memory latency from 170 to 300 ns and more, for minutes at a time, the same work needs about half as much
+CPU again. Within one run at scale 6, the render p99 was 1.3 to 2.0 ms in periods below 180 ns, and 4 to
+24 ms in most periods above 230 ns. Re-indexes then hold their reservations for longer, and queue.
+
+**Disk space.** A five-minute run at scale 6 peaked at 61 GB, above the limit of 60: 12 GB of caches,
+and for each of three servers the live data, 20 s of history, and garbage near its optimum
+(`object-store.md`). Compacting harder saves nothing, because an emptied file must outlast the history.
 
 ## Not tried
 
 - Letting the caller's thread send its own request, which would save one hand-off in each miss. It
   needs pending loads to be registered under a lock, against the rule that one thread owns a session.
-- Assigning clients to event loops by load. The busiest clients run at six times the others' rate.
-- io_uring, deltas in votes and in the log, and pushing hot objects with their invalidations. The hot
-  node causes at most 6% of the misses at scale 10.
+- Running transactions on their client's event loop, which would save both hand-offs. Application code
+  could then delay invalidations.
+- Writing each byte once, with the log as the store's segment, and a push of hot objects by the server.

@@ -117,10 +117,9 @@ public final class NettyTransport implements Connector, AutoCloseable {
    * Returns the handlers of event loops that poll for {@code defaultPollMicros} after each event,
    * unless other threads need their CPU.
    *
-   * <p>The system property {@code tidemark.pollMicros} makes all loops poll unconditionally. A
-   * value of 600 outlasts an fsync and halves an idle commit's latency. It is not the default
-   * because polling takes cores from other work; set it on hosts with spare cores
-   * (journal/scale.md).
+   * <p>The system property {@code tidemark.pollMicros} makes all loops poll unconditionally. It
+   * saves wake-ups, but doubles a commit's latency if the loops share cores. Set it only with a
+   * spare core for each loop (journal/scheduling.md).
    */
   public static IoHandlerFactory createIoHandlerFactory(long defaultPollMicros) {
     Long configuredMicros = Long.getLong("tidemark.pollMicros");
