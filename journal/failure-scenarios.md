@@ -140,3 +140,21 @@ After a rolling restart, the last server had 0 to 3 of 400 clients, for good.
 
 It balances counts only statistically (121 to 156 of 400), and ignores load. A client that never has an idle
 moment stays where it is. The simulation ran 150,000 seeds with 126,601 answered probes and no violation.
+
+## Before and after the last speed changes
+
+Two figures of the final code looked worse, so ed9f419 and d914049 ran alternately on one 8-core VM.
+
+| | ed9f419 | d914049 |
+|---|---|---|
+| `restart-storm --server-count 1 --cache-entries 20000`, until all serve | 1.63, 1.66, 1.83 s | 2.39, 2.30, 2.51 s |
+| The same, first to last client | 0.05, 0.05, 0.06 s | 0.53, 0.55, 0.51 s |
+| `slow-client --scale 3 --server-count 1`, median ratio of each run | 1.00, 0.90 | 1.71, 1.13, 1.02 |
+
+The restart is a regression, within its targets. Commit 73922b7 still had 0.03 to 0.10 s, with 200 clients on another
+VM. The difference equals the ping interval, which suggests that some clients wait for their second ping; the cause
+was not isolated. The slow client's ratio missed its target in two runs of three, but the p99 of the normal periods
+itself varied from 5 to 24 ms, so these runs neither show nor exclude a regression.
+
+The restart with 400 clients of 2 million entries needs 45 GB and was not repeated. Before those changes it took 2.34,
+2.50 and 2.86 s on 32 cores.
