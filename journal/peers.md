@@ -5,7 +5,7 @@ cores and durability. A ratio is worth only as much as the peer's configuration,
 went into that. [docs/peers.md](../docs/peers.md) has the method, and
 [docs/performance.md](../docs/performance.md#peers) the result.
 
-All trials ran on 8-core virtual machines, the server on four cores and 400 clients on the others,
+The manual's figures come from [32 cores](#on-32-cores). The earlier trials ran on 8-core virtual machines, the server on four cores and 400 clients on the others,
 with 500,000 objects. Trials are single runs with steps of 10 s, often on different machines, and
 those machines differed up to twofold. They were good enough to choose a setting, and no more.
 
@@ -70,7 +70,7 @@ and 1x. The clients' cores are then the limit (3.8 of 4, against 1.9 for the ser
 comparison measures the cost of 400 clients and their generator more than that of the server.
 
 One client thread for each core then became the default, and the runs were repeated 12 minutes later
-with the final code. The manual shows that repeat, which is worse in several rows:
+with the final code. That repeat is worse in several rows:
 
 | Tidemark, three machines | Sustained | Peak commits/s | Render p99 at 0.5x | Edit p99 at 0.5x |
 |---|---|---|---|---|
@@ -90,11 +90,44 @@ now bounds the median re-index too. The runs of the peers, and of Tidemark's def
 the first rule and judged again from their recorded percentiles. They therefore ran more overloaded
 steps before their peak was measured, and Valkey's share of torn reads includes those steps.
 
+## On 32 cores
+
+On 8 cores the clients limited every system. Trials on 32 were single runs with steps of 5 s, on two
+machines (1 and 2), of which the second was slower.
+
+| PostgreSQL | Render p99 at 1x | at 2x | at 3x | Peak commits/s |
+|---|---|---|---|---|
+| 1: 16 server cores, pool 64, virtual threads | 32 ms | 175 ms | 3,000 ms | 14,300 |
+| 1: the same on platform threads | 17 ms | 28 ms | 1,993 ms | 12,600 |
+| 1: 8 server cores, pool 64 | 19 ms | 2,392 ms | | 10,700 |
+| 1: unpinned, pool 64 | 13 ms | 12 ms | 16 ms | 16,800 |
+| 1: unpinned, pool 32, no `wal_init_zero` | 12 ms | 11 ms | 26 ms | 12,400 |
+| 2: unpinned, pool 128 | 16 ms | 14 ms | 27 ms | 20,100 |
+| **2: the same, no `wal_init_zero`** (90 s of CPU wait) | 17 ms | 14 ms | 389 ms | 17,100 |
+| 2: unpinned, pool 256, no `wal_init_zero` | 15 ms | 15 ms | 45 ms | 20,900 |
+
+Our driver had handicapped PostgreSQL: JDBC on virtual threads goes through the JDK's poller after every
+load. So had pinning. **Wrong guess:** that 8 cores for every server is the fair split. Without
+`wal_init_zero` the edit p99 at 1x was 5 to 6 ms instead of 8 to 9, which decided that setting.
+
+| Valkey, I/O threads | Render p99 at 1x | Peak commits/s |
+|---|---|---|
+| 1: 1, 4 and 8, on 8 cores | 447, 108, 29 ms | 8,400, 10,300, 13,600 |
+| 2: 8 and **12** unpinned; 16 on 16 cores | 90, 54; 125 ms | 7,200, 10,100; 10,400 |
+| 2: 12 with `appendfsync everysec`, not durable | 15 ms, and 24 ms at 2x | 16,600 |
+
+The last row shows that the sync before each acknowledgment limits Valkey, and not its driver.
+
+Three runs each at c052e94, before the work on tail latency, gave nearly the manual's result: Tidemark
+within the limits at 4x, sustaining 8x, with peaks of 54,000 to 60,000; PostgreSQL sustaining 4x, 3x
+and 3x, with peaks of 28,000 to 31,000 (a ratio of 1.8 to 2.0); Valkey 1x, 1.5x and 1x, with 13,000. So
+the peak ratio is about 2, and not safely above it. Scales below 0.5x were not run.
+
 ## Weaknesses
 
-- Steps of 20 s, and a quarter of the default objects, so conflicts are more frequent than in
+- Steps of 15 or 20 s, and a quarter of the default objects, so conflicts are more frequent than in
   `vandel` proper.
-- No system met the render limit at any scale. A long render is dozens of dependent round trips,
+- On 8 cores no system met the render limit at any scale. A long render is dozens of dependent round trips,
   and waking an idle core of these machines is slow: a bare Unix-socket round trip takes 50 to 90 µs.
-- Tidemark's final runs came up to 30 minutes after the peers' on the same machines, whose hosts
+- On 8 cores, Tidemark's final runs came up to 30 minutes after the peers' on the same machines, whose hosts
   were shared.
