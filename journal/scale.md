@@ -35,7 +35,8 @@ The cost, with three servers and 100 clients sharing 8 cores at 0.5x (12 s each)
 
 The host became quieter during these runs, so p99 shows no clear difference. Long polling meets the
 idle target, but takes 1.2 more of the 8 cores. It therefore stays behind `-Dtidemark.pollMicros=600`,
-which now reaches the Raft loop too.
+which now reaches the Raft loop too. These figures are for polling that yields; `scheduling.md` explains why
+an explicit value no longer does, and it then needs a core for each loop.
 
 ## Miss and hit
 
