@@ -96,7 +96,7 @@ and compression. What each change gained by itself:
 | Slices on event loops | Unpinned, three alternated pairs at scale 5: 16, 11, 6.5 → 8.3, 9.9, 7.1 ms. The first pair is host noise, so **no gain was shown**. Pinned, it was not measured by itself |
 | Invalidation probes in bulk | 35 → 31 ns with 400 caches. We had hoped for 10 ns, the machine's rate of independent reads |
 | Huge pages for the cache | An index lookup 299 → 267 ns; a whole hit unchanged |
-| Paced disk writes and deletions | No log write of 100 ms in any later five-minute run. Not alternated |
+| Paced disk writes and deletions | No log write of 100 ms in the later five-minute runs on the first machine. Not alternated |
 | Raft and commit loops no longer poll on shared CPUs | Edit p99 25-30 → 10-14 ms at scale 6 on a busy host; not alternated |
 
 Three costs appeared, none with its cause isolated. Commits on the catalog's one contended leaf are 7 to
@@ -120,6 +120,12 @@ CPU again. Within one run at scale 6, the render p99 was 1.3 to 2.0 ms in period
 **Disk space.** A five-minute run at scale 6 peaked at 61 GB, above the limit of 60: 12 GB of caches,
 and for each of three servers the live data, 20 s of history, and garbage near its optimum
 (`object-store.md`). Compacting harder saves nothing, because an emptied file must outlast the history.
+
+**Unexplained.** Three five-minute runs had one period of 5 s, each about 70 s into the measurement, with
+a render p99 of 23 to 86 ms. The timing suggests an event of ours, not the host's. And on a second
+machine, periods of slow commits with normal renders remain: five adjacent ones with an edit p99 of 49 to
+104 ms at scale 4, and one of 1.1 s at scale 5. Its servers' logs were not kept, so `disk-stalls.md` may
+not have found every cause. Read their warnings about slow log writes first.
 
 ## Not tried
 
