@@ -93,6 +93,10 @@ final class ScriptedServer {
     runDueTasks();
   }
 
+  int getUncommittedEntryCount() {
+    return uncommittedEntries.size();
+  }
+
   Client connect() {
     return new Client();
   }

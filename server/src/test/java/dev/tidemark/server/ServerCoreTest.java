@@ -64,6 +64,27 @@ class ServerCoreTest {
   }
 
   @Test
+  void smallCommitsEnterTheLogWhileEarlierOnesAreNotDurable() {
+    server.setCommitting(false);
+    for (long oid = 1; oid <= 100; oid++) {
+      first.submit(first.createCommit(write(oid, Write.CREATE)));
+    }
+    assertThat(server.getUncommittedEntryCount()).isEqualTo(32);
+  }
+
+  @Test
+  void largeCommitHasOnlyFourPartsInFlight() {
+    byte[] data = new byte[10 * ServerSettings.DEFAULTS.maxInlineCommitBytes()];
+    server.setCommitting(false);
+    long commit =
+        first.submit(
+            first.createCommit(new Write(1, Write.CREATE, Envelope.encode(data, new long[0]))));
+    assertThat(server.getUncommittedEntryCount()).isEqualTo(4);
+    server.setCommitting(true);
+    assertThat(first.getReply(commit)).isInstanceOf(Saved.class);
+  }
+
+  @Test
   void takesOneCheckpointForEachCheckpointSizeOfLog() {
     int commitsPerCheckpoint = 128;
     byte[] data =

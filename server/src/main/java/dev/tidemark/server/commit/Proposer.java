@@ -27,7 +27,11 @@ import org.jspecify.annotations.Nullable;
  * large commit adds one part to each entry, so small ones pass it. The commit scheduler owns it.
  */
 final class Proposer {
-  private static final int MAX_ENTRIES_IN_FLIGHT = 4;
+  /** Enough that a commit reaches the followers during a slow write, and joins their next one. */
+  private static final int MAX_ENTRIES_IN_FLIGHT = 32;
+
+  /** The window's size in bytes, as parts of a large commit. A small commit may wait for these. */
+  private static final int MAX_PARTS_IN_FLIGHT = 4;
 
   /** The party that waits for a command. Exactly one method is called, once. */
   interface Completion {
@@ -43,6 +47,8 @@ final class Proposer {
 
   private record LargeCommit(CommitId commitId, WritesEncoder writes, Completion completion) {}
 
+  private record SentEntry(int sizeBytes, List<@Nullable Completion> completions) {}
+
   private final long term;
   private final ReplicatedLog log;
   private final Scheduler scheduler;
@@ -50,7 +56,8 @@ final class Proposer {
   private final int maxInlineBytes;
   private final Queue<Queued> queue = new ArrayDeque<>();
   private final Queue<LargeCommit> largeCommits = new ArrayDeque<>();
-  private final Queue<List<@Nullable Completion>> entriesInFlight = new ArrayDeque<>();
+  private final Queue<SentEntry> entriesInFlight = new ArrayDeque<>();
+  private long bytesInFlight;
   private long nextSequence;
   private long lastAssignedTid;
   private boolean flushScheduled;
@@ -94,7 +101,9 @@ final class Proposer {
         "entries are applied in sequence",
         entry.sequence(),
         expectedSequence);
-    List<@Nullable Completion> completions = entriesInFlight.remove();
+    SentEntry sent = entriesInFlight.remove();
+    bytesInFlight -= sent.sizeBytes();
+    List<@Nullable Completion> completions = sent.completions();
     for (int index = 0; index < completions.size(); index++) {
       Completion completion = completions.get(index);
       if (completion != null) {
@@ -105,7 +114,8 @@ final class Proposer {
   }
 
   void close() {
-    entriesInFlight.stream().flatMap(List::stream).forEach(completion -> abandon(completion, true));
+    entriesInFlight.forEach(
+        sent -> sent.completions().forEach(completion -> abandon(completion, true)));
     queue.forEach(queued -> abandon(queued.completion(), false));
     largeCommits.forEach(commit -> abandon(commit.completion(), false));
     entriesInFlight.clear();
@@ -140,7 +150,7 @@ final class Proposer {
 
   /** Flushes behind the tasks already submitted, so that their commands share the entry. */
   private void scheduleFlush() {
-    if (!flushScheduled && entriesInFlight.size() < MAX_ENTRIES_IN_FLIGHT) {
+    if (!flushScheduled && isWindowOpen()) {
       flushScheduled = true;
       scheduler.execute(
           () -> {
@@ -150,9 +160,13 @@ final class Proposer {
     }
   }
 
+  private boolean isWindowOpen() {
+    return entriesInFlight.size() < MAX_ENTRIES_IN_FLIGHT
+        && bytesInFlight < (long) MAX_PARTS_IN_FLIGHT * maxInlineBytes;
+  }
+
   private void flush() {
-    while (entriesInFlight.size() < MAX_ENTRIES_IN_FLIGHT
-        && !(queue.isEmpty() && largeCommits.isEmpty())) {
+    while (isWindowOpen() && !(queue.isEmpty() && largeCommits.isEmpty())) {
       List<Command> commands = new ArrayList<>();
       List<@Nullable Completion> completions = new ArrayList<>();
       for (int size = 0; size < maxInlineBytes && !queue.isEmpty(); ) {
@@ -162,8 +176,10 @@ final class Proposer {
         size += EntryCodec.getSize(commands.getLast());
       }
       addNextPart(commands, completions);
-      entriesInFlight.add(completions);
-      log.append(term, EntryCodec.encode(new Entry(term, nextSequence++, commands)));
+      byte[] entry = EntryCodec.encode(new Entry(term, nextSequence++, commands));
+      entriesInFlight.add(new SentEntry(entry.length, completions));
+      bytesInFlight += entry.length;
+      log.append(term, entry);
     }
   }
 
