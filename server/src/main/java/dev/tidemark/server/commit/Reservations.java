@@ -8,12 +8,14 @@ import dev.tidemark.protocol.Message.Reserve;
 import dev.tidemark.protocol.transport.Scheduler;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableSet;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * objects. So a reservation is admitted to the table only when no admitted one overlaps it. Smaller
  * and later reservations can overtake it meanwhile. None starves, because the oldest is admitted
  * regardless once it has been overtaken {@link #MAX_OVERTAKES} times (journal/reservations.md).
+ *
+ * <p>A waiter queues at one object that an admitted reservation has. A hand-over looks only at the
+ * heads of the freed objects' queues, so its cost does not grow with their length.
  */
 final class Reservations {
   private static final int MAX_OVERTAKES = 4;
@@ -47,8 +52,8 @@ final class Reservations {
     final long arrivalIndex = arrivalCount++;
     final long[] oids;
 
-    /** The reservations that wait outside the lock table for this one to end. */
-    final List<Reservation> waiters = new ArrayList<>();
+    /** The object at which it queues, while it is not admitted. */
+    long awaitedOid;
 
     /** Null until it is admitted. */
     LockTable.@Nullable Request locks;
@@ -79,13 +84,13 @@ final class Reservations {
     }
 
     private void expire() {
-      for (Reservation waiter : waiters) {
-        if (waiter.isPending() && ++waiter.awaitedExpiryCount >= MAX_AWAITED_EXPIRIES) {
-          reservations.remove(waiter.id);
+      for (Reservation waiter : listWaiters(this)) {
+        if (++waiter.awaitedExpiryCount >= MAX_AWAITED_EXPIRIES) {
           waiter.answer(
               new Refused(
                   ErrorCode.OVERLOADED,
                   "The reservation waited for " + MAX_AWAITED_EXPIRIES + " others that expired"));
+          release(waiter.id);
         }
       }
       release(id);
@@ -99,10 +104,14 @@ final class Reservations {
     }
   }
 
-  private final Map<Long, Reservation> reservations = new LinkedHashMap<>();
+  private final SequencedMap<Long, Reservation> reservations = new LinkedHashMap<>();
 
   /** The latest admitted reservation of each object. */
   private final Long2ObjectOpenHashMap<Reservation> admittedByOid = new Long2ObjectOpenHashMap<>();
+
+  /** No queue is empty, and the object of each is in {@link #admittedByOid}. */
+  private final Long2ObjectOpenHashMap<NavigableSet<Reservation>> waitersByOid =
+      new Long2ObjectOpenHashMap<>();
 
   private final LockTable lockTable;
   private final Scheduler scheduler;
@@ -139,16 +148,11 @@ final class Reservations {
       return null;
     }
     reservation.answer(new Done(0));
-    for (long oid : reservation.oids) {
-      admittedByOid.remove(oid, reservation);
+    if (reservation.locks == null) {
+      dequeue(reservation);
+    } else {
+      handOver(reservation);
     }
-    reservation.waiters.sort(ADMISSION_ORDER);
-    for (Reservation waiter : reservation.waiters) {
-      if (waiter.isPending()) {
-        admitOrQueue(waiter);
-      }
-    }
-    reservation.waiters.clear();
     return reservation.locks;
   }
 
@@ -156,6 +160,7 @@ final class Reservations {
     reservations.values().forEach(reservation -> reservation.answer(refusal));
     reservations.clear();
     admittedByOid.clear();
+    waitersByOid.clear();
   }
 
   private void release(long reservationId) {
@@ -165,10 +170,67 @@ final class Reservations {
     }
   }
 
+  private void handOver(Reservation ended) {
+    NavigableSet<Reservation> candidates = new TreeSet<>(ADMISSION_ORDER);
+    for (long oid : ended.oids) {
+      if (admittedByOid.remove(oid, ended)) {
+        addFirstWaiter(oid, candidates);
+      }
+    }
+    if (candidates.isEmpty()) {
+      return;
+    }
+    // The oldest has its turn even if its object is taken again, so that overtakes are counted.
+    Reservation oldest = reservations.firstEntry().getValue();
+    if (oldest.locks == null && !admittedByOid.containsKey(oldest.awaitedOid)) {
+      candidates.add(oldest);
+    }
+    for (Reservation waiter; (waiter = candidates.pollFirst()) != null; ) {
+      long oid = waiter.awaitedOid;
+      if (waiter.equals(oldest) || !admittedByOid.containsKey(oid)) {
+        dequeue(waiter);
+        admitOrQueue(waiter);
+        if (!admittedByOid.containsKey(oid)) {
+          addFirstWaiter(oid, candidates);
+        }
+      }
+    }
+  }
+
+  private void addFirstWaiter(long oid, Set<Reservation> candidates) {
+    NavigableSet<Reservation> waiters = waitersByOid.get(oid);
+    if (waiters != null) {
+      candidates.add(waiters.first());
+    }
+  }
+
+  private List<Reservation> listWaiters(Reservation blocker) {
+    return Arrays.stream(blocker.oids)
+        .filter(oid -> waitersByOid.containsKey(oid) && blocker.equals(admittedByOid.get(oid)))
+        .mapToObj(waitersByOid::get)
+        .flatMap(Set::stream)
+        .toList();
+  }
+
+  private void dequeue(Reservation waiter) {
+    NavigableSet<Reservation> waiters = waitersByOid.get(waiter.awaitedOid);
+    waiters.remove(waiter);
+    if (waiters.isEmpty()) {
+      waitersByOid.remove(waiter.awaitedOid);
+    }
+  }
+
   private void admitOrQueue(Reservation reservation) {
-    Reservation blocker = findBlocker(reservation);
-    if (blocker != null && !isStarving(reservation, blocker)) {
-      blocker.waiters.add(reservation);
+    for (long oid : reservation.oids) {
+      Reservation blocker = admittedByOid.get(oid);
+      if (blocker == null) {
+        continue;
+      }
+      if (isStarving(reservation, blocker)) {
+        break;
+      }
+      reservation.awaitedOid = oid;
+      waitersByOid.computeIfAbsent(oid, _ -> new TreeSet<>(ADMISSION_ORDER)).add(reservation);
       return;
     }
     for (long oid : reservation.oids) {
@@ -189,16 +251,6 @@ final class Reservations {
   private boolean isStarving(Reservation reservation, Reservation blocker) {
     return blocker.arrivalIndex > reservation.arrivalIndex
         && ++reservation.overtakeCount >= MAX_OVERTAKES
-        && reservation.equals(reservations.values().iterator().next());
-  }
-
-  private @Nullable Reservation findBlocker(Reservation reservation) {
-    for (long oid : reservation.oids) {
-      Reservation admitted = admittedByOid.get(oid);
-      if (admitted != null) {
-        return admitted;
-      }
-    }
-    return null;
+        && reservation.equals(reservations.firstEntry().getValue());
   }
 }

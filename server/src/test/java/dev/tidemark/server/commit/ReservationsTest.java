@@ -1,0 +1,87 @@
+package dev.tidemark.server.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.protocol.Message.Reserve;
+import dev.tidemark.protocol.transport.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class ReservationsTest {
+  private final Reservations reservations =
+      new Reservations(new LockTable(), new StoppedScheduler(), Duration.ofSeconds(1), () -> 1);
+  private final Map<Long, long[]> pendingOidsById = new LinkedHashMap<>();
+  private final List<Long> holderIds = new ArrayList<>();
+
+  @Test
+  void holdersAreDisjointAndEveryWaiterIsGrantedWhateverIsWithdrawn() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (long id = 1; id <= 20_000; id++) {
+      reserve(id, random.longs(random.nextInt(1, 14), 0, 40).distinct().toArray());
+      while (pendingOidsById.size() > random.nextInt(200)) {
+        List<Long> ids = random.nextInt(5) == 0 ? List.copyOf(pendingOidsById.keySet()) : holderIds;
+        release(ids.get(random.nextInt(ids.size())));
+        assertThat(holderIds.isEmpty()).isEqualTo(pendingOidsById.isEmpty());
+        assertThat(
+                holderIds.stream()
+                    .flatMap(held -> Arrays.stream(pendingOidsById.get(held)).boxed()))
+            .doesNotHaveDuplicates();
+      }
+    }
+  }
+
+  @Test
+  void queueAtOneObjectIsServedInOrder() {
+    LongStream.rangeClosed(1, 50_000).forEach(id -> reserve(id, id, 0));
+    for (long id = 1; id <= 50_000; id++) {
+      assertThat(holderIds).containsExactly(id);
+      release(id);
+    }
+  }
+
+  @Test
+  void smallReservationsOfOneObjectOvertakeALargeOneOnlyFourTimes() {
+    long largeId = 100;
+    reserve(1, 0);
+    reserve(largeId, LongStream.range(0, 20).toArray());
+    LongStream.rangeClosed(2, 10).forEach(id -> reserve(id, 0));
+    for (long id = 1; id <= 5; id++) {
+      assertThat(holderIds).containsExactly(id);
+      release(id);
+    }
+    assertThat(holderIds).containsExactly(largeId);
+  }
+
+  private void reserve(long id, long... oids) {
+    pendingOidsById.put(id, oids);
+    reservations.reserve(new Reserve(id, oids), _ -> holderIds.add(id));
+  }
+
+  private void release(Long id) {
+    reservations.reserve(new Reserve(id, new long[0]), _ -> {});
+    pendingOidsById.remove(id);
+    holderIds.remove(id);
+  }
+
+  private static final class StoppedScheduler implements Scheduler {
+    @Override
+    public long getNanos() {
+      return 0;
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {}
+
+    @Override
+    public void execute(Runnable task) {
+      task.run();
+    }
+  }
+}
