@@ -36,6 +36,9 @@ final class TransactionRunner {
   private long reservationId;
   private long[] reservedOids = {};
 
+  /** The reserved objects that the next attempt will probably read again. */
+  private long[] rereadOids = {};
+
   TransactionRunner(ClientCore core, Duration retryTimeout) {
     this.core = core;
     this.deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
@@ -67,6 +70,10 @@ final class TransactionRunner {
         }
         transaction = transactionFactory.get();
         transaction.snapshot.setReservationId(reservationId);
+        if (reserve) {
+          // Others wait from now on, so whatever has changed is loaded in one round trip.
+          transaction.prefetch(rereadOids);
+        }
         R result = body.apply(transaction);
         transaction.commitIfUndecided();
         return result;
@@ -112,6 +119,7 @@ final class TransactionRunner {
             .limit(Limits.MAX_REQUEST_OIDS)
             .sorted()
             .toArray();
+    rereadOids = snapshot.selectCachedReads(reservedOids);
     return ++conflictCount >= CONFLICTS_BEFORE_RESERVATION
         || reservedOids.length >= LARGE_TRANSACTION_OIDS;
   }

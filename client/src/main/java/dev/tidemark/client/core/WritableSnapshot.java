@@ -131,6 +131,13 @@ public final class WritableSnapshot extends Snapshot {
         checkedTids.keySet().longStream());
   }
 
+  /** Returns those of {@code oids} that this transaction has read into the cache. */
+  public long[] selectCachedReads(long[] oids) {
+    return Arrays.stream(oids)
+        .filter(oid -> isAdmittedToCache() && readTids.containsKey(oid))
+        .toArray();
+  }
+
   /** Votes and finishes in one round trip, and ends the transaction. */
   public CompletableFuture<Long> commit() {
     CommitRequest request = startVote();

@@ -319,6 +319,37 @@ class TransactionTest {
   }
 
   @Test
+  void reservedAttemptPrefetchesTheReservedObjectsThatItHadRead() {
+    long[] oids = LongStream.range(0, 10).map(_ -> createText(first, "node")).toArray();
+    long[] readOids = Arrays.copyOfRange(oids, 1, oids.length);
+    List<Long> snapshotTids = new ArrayList<>();
+    assertThat(readLatestText(second, oids[0])).isEqualTo("node");
+
+    first.run(
+        transaction -> {
+          snapshotTids.add(transaction.getSnapshotTid());
+          if (snapshotTids.size() == 1) {
+            transaction.loadAll(readOids);
+            second.run(
+                edit -> {
+                  Arrays.stream(oids).forEach(oid -> edit.store(oid, encode("edited")));
+                });
+          } else {
+            await()
+                .pollInSameThread()
+                .until(
+                    () ->
+                        Arrays.stream(readOids)
+                            .allMatch(oid -> transaction.findCachedStartTid(oid) > 0));
+            assertThat(transaction.findCachedStartTid(oids[0])).isZero();
+          }
+          Arrays.stream(oids).forEach(oid -> transaction.store(oid, encode("reindexed")));
+        });
+
+    assertThat(snapshotTids).hasSize(2);
+  }
+
+  @Test
   void concurrentIncrementsAreNeverLostOrSeenApart() {
     storeText(first, x, "0");
     storeText(first, y, "0");
