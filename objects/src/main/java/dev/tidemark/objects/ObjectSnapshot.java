@@ -158,7 +158,16 @@ public sealed class ObjectSnapshot implements AutoCloseable permits ObjectTransa
   @Nullable Decoded findCached(long oid) {
     readCount++;
     long startTid = transaction.findCachedStartTid(oid);
-    return startTid > 0 ? database.decodedCache.find(generation, oid, startTid) : null;
+    return startTid > 0 ? findDecodedVersion(oid, startTid) : null;
+  }
+
+  /** Returns the committed version that this snapshot sees, if it is already decoded. */
+  @Nullable Decoded findDecodedVersion(long oid, long startTid) {
+    return database.decodedCache.find(generation, oid, startTid);
+  }
+
+  void keepDecodedVersion(ObjectVersion version, Decoded decoded, int encodedBytes) {
+    database.decodedCache.put(generation, version.oid(), version.startTid(), decoded, encodedBytes);
   }
 
   @Nullable Decoded findDecoded(long oid) {
@@ -173,8 +182,7 @@ public sealed class ObjectSnapshot implements AutoCloseable permits ObjectTransa
     }
     Decoded decoded = database.codec.decodeObject(version.oid(), data);
     if (decoded.immutable() && version.startTid() != ObjectVersion.UNCOMMITTED) {
-      database.decodedCache.put(
-          generation, version.oid(), version.startTid(), decoded, data.length);
+      keepDecodedVersion(version, decoded, data.length);
     }
     return decoded;
   }

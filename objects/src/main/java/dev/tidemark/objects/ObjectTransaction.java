@@ -1,5 +1,6 @@
 package dev.tidemark.objects;
 
+import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.Transaction;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
@@ -23,9 +24,14 @@ import org.jspecify.annotations.Nullable;
 public final class ObjectTransaction extends ObjectSnapshot {
   private record DirtyNode(Decoded decoded, boolean created) {}
 
+  private static final int MAX_READ_NODES = 1024;
+
   private final Transaction transaction;
   private final Long2ObjectOpenHashMap<DirtyNode> dirtyNodes = new Long2ObjectOpenHashMap<>(0);
   private final LongOpenHashSet allocatedOids = new LongOpenHashSet(0);
+
+  /** Nodes as the snapshot has them. The shared cache may decline one that is needed again soon. */
+  private final Long2ObjectOpenHashMap<Decoded> readNodes = new Long2ObjectOpenHashMap<>(0);
 
   /** The cell that this transaction adds to, by the counter's OID. */
   private final Long2ObjectOpenHashMap<CounterCellPool.Lease> counterCells =
@@ -155,6 +161,20 @@ public final class ObjectTransaction extends ObjectSnapshot {
     Decoded stored = super.findCached(oid);
     DirtyNode node = dirtyNodes.get(oid);
     return node != null ? node.decoded() : stored;
+  }
+
+  @Override
+  @Nullable Decoded findDecodedVersion(long oid, long startTid) {
+    Decoded node = readNodes.get(oid);
+    return node != null ? node : super.findDecodedVersion(oid, startTid);
+  }
+
+  @Override
+  void keepDecodedVersion(ObjectVersion version, Decoded decoded, int encodedBytes) {
+    super.keepDecodedVersion(version, decoded, encodedBytes);
+    if (decoded.value() instanceof TreeNode && readNodes.size() < MAX_READ_NODES) {
+      readNodes.put(version.oid(), decoded);
+    }
   }
 
   void createAt(long oid, Object value) {
