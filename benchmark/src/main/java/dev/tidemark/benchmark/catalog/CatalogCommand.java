@@ -3,6 +3,7 @@ package dev.tidemark.benchmark.catalog;
 import dev.tidemark.benchmark.command.ClusterOptions;
 import dev.tidemark.benchmark.command.Drivers;
 import dev.tidemark.benchmark.command.Options;
+import dev.tidemark.benchmark.command.PinningOption;
 import dev.tidemark.benchmark.command.WorkDirectory;
 import dev.tidemark.benchmark.driver.Driver;
 import dev.tidemark.benchmark.load.LoadGenerator;
@@ -73,6 +74,7 @@ public final class CatalogCommand implements Callable<Integer> {
 
   @Mixin private CatalogOptions catalog;
   @Mixin private ClusterOptions clusterOptions;
+  @Mixin private final PinningOption pinning = new PinningOption();
   @Mixin private OutputOptions output;
 
   @Override
@@ -91,12 +93,14 @@ public final class CatalogCommand implements Callable<Integer> {
       Driver driver = Drivers.createForCluster(cluster, work.resolve("caches"));
       CatalogReport report;
       try (CatalogWorkload workload =
-          catalog.createWorkload(
-              _ -> TidemarkClient.builder().servers(cluster.getServers()),
-              work.resolve("caches"),
-              clientCount,
-              seed,
-              log)) {
+              catalog.createWorkload(
+                  _ -> TidemarkClient.builder().servers(cluster.getServers()),
+                  work.resolve("caches"),
+                  clientCount,
+                  seed,
+                  log);
+          pinning) {
+        pinning.startPinning();
         List<StepReport> steps =
             offerLoad(new LoadGenerator(driver, workload, clientCount, MAX_IN_FLIGHT, seed), log);
         log.accept("checking the catalog");

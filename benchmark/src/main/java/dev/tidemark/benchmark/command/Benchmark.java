@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /**
@@ -118,13 +119,7 @@ public final class Benchmark {
       description = "Each client's cache. Default: 0.3%% of the database's bytes, at least 4MiB.")
   private @Nullable Long cacheBytes;
 
-  // Lowers the render p99 by a third on 32 cores. It is off because it needs Linux and a CPU for
-  // each
-  // event loop and carrier thread; bin/score sets their numbers (journal/scheduling.md).
-  @Option(
-      names = "--pin-threads",
-      description = "Give each event loop and carrier thread a CPU of its own. Linux only.")
-  private boolean pinThreads;
+  @Mixin private final PinningOption pinning = new PinningOption();
 
   @Option(names = "--populate-only", description = "Populate the database and offer no load.")
   private boolean populateOnly;
@@ -236,11 +231,9 @@ public final class Benchmark {
     List<Measurement> measurements = new ArrayList<>();
     try (Fleet fleet =
             new Fleet(driver, recorder, dataset, "client", firstIndex, size, capacityBytes);
-        ThreadPinner pinner = pinThreads ? new ThreadPinner() : null) {
+        pinning) {
       fleet.warmCaches(workload, seed, log);
-      if (pinner != null) {
-        pinner.start();
-      }
+      pinning.startPinning();
       awaitStartTime(log);
       LoadGenerator generator =
           new LoadGenerator(driver, fleet, workload, clientCount, MAX_IN_FLIGHT, seed);
