@@ -40,8 +40,8 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   }
 
   @Override
-  public long estimateObjectBytes(long oid) {
-    return store.estimateObjectBytes(oid);
+  public long estimateLoadBytes(long oid, long snapshotTid) {
+    return store.estimateLoadBytes(oid, snapshotTid);
   }
 
   @Override

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * errors are {@link java.io.UncheckedIOException}s.
  */
 public interface ObjectStore extends AutoCloseable {
+  /** {@link #loadIfResident} reads no version above this size into the heap. */
+  int MAX_RESIDENT_BYTES = 64 << 10;
+
   /** Returns the TID of the last applied commit, or 0. */
   long getLastTid();
 
@@ -32,7 +35,10 @@ public interface ObjectStore extends AutoCloseable {
    */
   Version load(long oid, long snapshotTid);
 
-  /** Like {@link #load}, but returns null instead of waiting for the disk. */
+  /**
+   * Like {@link #load}, but returns null instead of waiting for the disk or exceeding {@link
+   * #MAX_RESIDENT_BYTES}.
+   */
   @Nullable Version loadIfResident(long oid, long snapshotTid);
 
   /**
@@ -41,8 +47,11 @@ public interface ObjectStore extends AutoCloseable {
    */
   long getCurrentTid(long oid);
 
-  /** Estimates the size of the current version without reading it; 0 if that is not known. */
-  default long estimateObjectBytes(long oid) {
+  /**
+   * Estimates the heap that {@link #load} would allocate, without reading the object's data. May
+   * wait for the disk.
+   */
+  default long estimateLoadBytes(long oid, long snapshotTid) {
     return 0;
   }
 

@@ -17,8 +17,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Objects of the largest size, on a server whose heap holds only a few of them. */
 class LargeObjectsTest {
@@ -27,8 +28,9 @@ class LargeObjectsTest {
 
   @TempDir Path directory;
 
-  @Test
-  void readersThatDoNotReceiveCannotExhaustTheHeap() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readersThatDoNotReceiveCannotExhaustTheHeap(boolean oldVersion) {
     byte[] data = new byte[Limits.MAX_OBJECT_BYTES];
     new SplittableRandom(1).nextBytes(data);
     try (LocalCluster cluster =
@@ -46,6 +48,10 @@ class LargeObjectsTest {
                 .commitTimeout(TIMEOUT)
                 .connect()) {
       long oid = client.run(transaction -> transaction.create(data));
+      long largeTid = client.getLastTid();
+      if (oldVersion) {
+        client.begin().store(oid, new byte[1]).commit();
+      }
       long smallOid =
           client.run(
               transaction -> {
@@ -55,13 +61,14 @@ class LargeObjectsTest {
 
       try (NettyTransport transport = new NettyTransport("stopped-readers", 1)) {
         for (int count = 0; count < READER_COUNT; count++) {
-          requestWithoutReading(
-              transport, cluster, new Load(client.getLastTid(), new long[] {oid}));
+          requestWithoutReading(transport, cluster, new Load(largeTid, new long[] {oid}));
         }
         assertThat(client.<byte[]>read(transaction -> transaction.load(smallOid))).hasSize(1);
       }
 
-      assertThat(Arrays.equals(client.read(transaction -> transaction.load(oid)), data)).isTrue();
+      try (var transaction = client.beginAt(largeTid)) {
+        assertThat(Arrays.equals(transaction.load(oid), data)).isTrue();
+      }
     }
   }
 

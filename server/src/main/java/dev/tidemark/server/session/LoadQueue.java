@@ -25,7 +25,8 @@ import org.slf4j.LoggerFactory;
  * which owns this queue, and the others on the load executor. Loads share no lock with commits, and
  * a reply may follow a later commit's invalidation; the client accounts for that (I3).
  *
- * <p>Objects are read only while the socket accepts replies, so unsent bytes stay bounded.
+ * <p>Objects are read only while the socket accepts replies, so unsent bytes stay bounded. A large
+ * version is measured first, and read once it has {@link ReplyMemory}.
  */
 final class LoadQueue {
   private static final Logger LOG = LoggerFactory.getLogger(LoadQueue.class);
@@ -52,11 +53,15 @@ final class LoadQueue {
     }
   }
 
+  /** A disk read that has found its version to be large. */
+  private record LargeRead(Request request, long oid, long versionBytes) {}
+
   private final Connection connection;
   private final SessionContext context;
   private final ObjectStore store;
   private final Runnable onProgress;
   private final Queue<Request> requests = new ArrayDeque<>();
+  private final Queue<LargeRead> readsAwaitingMemory = new ArrayDeque<>();
   private final ReplyMemory memory;
   private int queuedOidCount;
   private int diskReadCount;
@@ -108,18 +113,15 @@ final class LoadQueue {
   /** Answers as much as the socket and one time slice allow. The caller flushes. */
   void advance() {
     memory.releaseIfSent();
+    startLargeReads();
     long deadlineNanos = connection.getScheduler().getNanos() + TIME_SLICE_NANOS;
-    boolean hasMemory = true;
-    while (hasMemory
-        && !requests.isEmpty()
-        && diskReadCount < MAX_DISK_READS
-        && connection.isWritable()) {
+    while (!requests.isEmpty() && diskReadCount < MAX_DISK_READS && connection.isWritable()) {
       if (hasPassed(deadlineNanos)) {
         scheduleNextSlice();
         return;
       }
       Request request = requests.element();
-      hasMemory = sendNextReply(request, deadlineNanos);
+      sendNextReply(request, deadlineNanos);
       if (!request.hasNext()) {
         requests.remove();
         queuedOidCount -= request.load.oids().length;
@@ -148,26 +150,17 @@ final class LoadQueue {
     }
   }
 
-  /** Returns false if the request's next object must wait for memory. */
-  private boolean sendNextReply(Request request, long deadlineNanos) {
+  private void sendNextReply(Request request, long deadlineNanos) {
     List<Version> versions = new ArrayList<>();
-    boolean hasMemory = true;
     for (int size = 0;
         request.hasNext()
             && size < REPLY_BYTES
             && diskReadCount < MAX_DISK_READS
             && !hasPassed(deadlineNanos); ) {
-      long oid = request.load.oids()[request.nextIndex];
-      long objectBytes = store.estimateObjectBytes(oid);
-      boolean large = objectBytes > ReplyMemory.UNCOUNTED_BYTES;
-      if (large && !memory.tryBeginRead(objectBytes)) {
-        hasMemory = false;
-        break;
-      }
-      request.nextIndex++;
-      Version version = large ? null : loadIfResident(oid, request.load.snapshotTid());
+      long oid = request.load.oids()[request.nextIndex++];
+      Version version = loadIfResident(oid, request.load.snapshotTid());
       if (version == null) {
-        readDisk(request, oid, large);
+        readDisk(request, oid);
       } else {
         versions.add(version);
         byte[] envelope = version.envelope();
@@ -177,7 +170,6 @@ final class LoadQueue {
     if (!versions.isEmpty()) {
       send(request, new Loaded(versions));
     }
-    return hasMemory;
   }
 
   private @Nullable Version loadIfResident(long oid, long snapshotTid) {
@@ -188,16 +180,49 @@ final class LoadQueue {
     }
   }
 
-  private void readDisk(Request request, long oid, boolean large) {
+  private void readDisk(Request request, long oid) {
     diskReadCount++;
     context.counters().diskLoads.increment();
     context
         .loadExecutor()
         .execute(
             () -> {
-              Message reply = loadBlocking(oid, request.load.snapshotTid());
-              connection.getScheduler().execute(() -> completeDiskRead(request, reply, large));
+              long versionBytes = estimateLoadBytes(oid, request.load.snapshotTid());
+              if (versionBytes <= ReplyMemory.UNCOUNTED_BYTES) {
+                readVersion(request, oid, false);
+              } else {
+                LargeRead read = new LargeRead(request, oid, versionBytes);
+                connection.getScheduler().execute(() -> awaitMemory(read));
+              }
             });
+  }
+
+  private long estimateLoadBytes(long oid, long snapshotTid) {
+    try {
+      return store.estimateLoadBytes(oid, snapshotTid);
+    } catch (DamagedRecordException | UncheckedIOException _) {
+      return Limits.MAX_OBJECT_BYTES; // The load repairs or reports it.
+    }
+  }
+
+  private void awaitMemory(LargeRead read) {
+    readsAwaitingMemory.add(read);
+    onProgress.run();
+  }
+
+  private void startLargeReads() {
+    while (!readsAwaitingMemory.isEmpty()
+        && connection.isWritable()
+        && memory.tryBeginRead(readsAwaitingMemory.element().versionBytes())) {
+      LargeRead read = readsAwaitingMemory.remove();
+      context.loadExecutor().execute(() -> readVersion(read.request(), read.oid(), true));
+    }
+  }
+
+  /** Runs on the load executor. */
+  private void readVersion(Request request, long oid, boolean large) {
+    Message reply = loadBlocking(oid, request.load.snapshotTid());
+    connection.getScheduler().execute(() -> completeDiskRead(request, reply, large));
   }
 
   private Message loadBlocking(long oid, long snapshotTid) {

@@ -1,6 +1,7 @@
 package dev.tidemark.server.session;
 
 import dev.tidemark.protocol.transport.Connection;
+import dev.tidemark.storage.ObjectStore;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
@@ -11,7 +12,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class ReplyMemory {
   /** The limits on disk reads and on unsent bytes are bound enough for objects up to this size. */
-  static final int UNCOUNTED_BYTES = 64 << 10;
+  static final int UNCOUNTED_BYTES = ObjectStore.MAX_RESIDENT_BYTES;
 
   private static final int OWN_BYTES = 1 << 20;
   private static final int SHARED_BYTES = 256 << 20;

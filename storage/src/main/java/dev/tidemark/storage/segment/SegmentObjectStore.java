@@ -153,11 +153,8 @@ public final class SegmentObjectStore implements ObjectStore {
   }
 
   @Override
-  public long estimateObjectBytes(long oid) {
-    IndexPage page = store.index.findPage(oid);
-    return page == null || !page.isLoaded()
-        ? 0
-        : RecordAddress.getRoundedBytes(page.getAddress(oid));
+  public long estimateLoadBytes(long oid, long snapshotTid) {
+    return reader.estimateVersionBytes(oid, snapshotTid);
   }
 
   @Override

@@ -1,7 +1,9 @@
 package dev.tidemark.storage.segment;
 
+import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.storage.DamagedRecordException;
+import dev.tidemark.storage.ObjectStore;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -51,6 +53,31 @@ final class VersionReader {
         return reportUnreadable(oid, snapshotTid, address);
       }
     }
+  }
+
+  /** Reads only headers, and none for a current version. Assumes the worst if one is unreadable. */
+  long estimateVersionBytes(long oid, long snapshotTid) {
+    IndexPage page = store.index.findPage(oid);
+    if (page == null) {
+      return 0;
+    }
+    long address = page.getAddress(oid);
+    if (Math.abs(page.getTid(oid)) <= snapshotTid) {
+      return RecordAddress.getRoundedBytes(address);
+    }
+    for (long endTid = Version.OPEN; address != RecordAddress.NONE; ) {
+      RecordHeader header = readHeader(address, oid, endTid);
+      if (header == null) {
+        return Limits.MAX_OBJECT_BYTES;
+      }
+      if (header.tid() <= snapshotTid) {
+        return header.getRecordBytes();
+      }
+      header = followSkipPointers(header, snapshotTid, true);
+      endTid = header.tid();
+      address = header.previousAddress();
+    }
+    return 0;
   }
 
   private Version reportUnreadable(long oid, long snapshotTid, long address) {
@@ -121,11 +148,11 @@ final class VersionReader {
   /** Returns as much of the record, or of only its header, as is available. */
   private MemorySegment readRecord(long address, boolean whole, boolean blocking, Arena arena) {
     Segment segment = store.segments.findSegment(address);
-    if (segment == null) {
+    long size = whole ? RecordAddress.getRoundedBytes(address) : RecordHeader.MAX_BYTES;
+    if (segment == null || (!blocking && size > ObjectStore.MAX_RESIDENT_BYTES)) {
       return MemorySegment.NULL;
     }
-    MemorySegment bytes =
-        arena.allocate(whole ? RecordAddress.getRoundedBytes(address) : RecordHeader.MAX_BYTES);
+    MemorySegment bytes = arena.allocate(size);
     try {
       return bytes.asSlice(0, segment.readBytes(bytes, RecordAddress.getOffset(address), blocking));
     } catch (DamagedRecordException _) {
