@@ -58,6 +58,19 @@ final class ChangeSegment {
     return List.copyOf(headers);
   }
 
+  /** Durably removes the blocks that end above {@code tid}. */
+  synchronized void truncateAfter(long tid) throws IOException {
+    for (Header header : getHeaders()) {
+      if (header.lastTid() > tid) {
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
+          channel.truncate(header.offset()).force(true);
+        }
+        headers = null;
+        return;
+      }
+    }
+  }
+
   private List<Header> scanFile() throws IOException {
     List<Header> intactHeaders = new ArrayList<>();
     try (FileChannel channel = FileChannel.open(path)) {

@@ -46,7 +46,8 @@ abstract class OfflineCommand implements Callable<Integer> {
   abstract String describeRisk();
 
   /** Changes the locked directory, and returns what the operator does next. */
-  abstract String execute(ServerConfig config, LogSettings log, LogPosition checkpoint)
+  abstract String execute(
+      ServerConfig config, DataDirectory directory, LogSettings log, LogPosition checkpoint)
       throws IOException;
 
   /** Returns whether the command must not run while a member is in this state. */
@@ -77,6 +78,7 @@ abstract class OfflineCommand implements Callable<Integer> {
       String message =
           execute(
               config,
+              directory,
               config.createLogSettings(directory.getLogDirectory(), false, null),
               checkpoint.getPosition());
       output.printResult(new Result(message), () -> message);

@@ -5,7 +5,9 @@ import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.MicroRaftLog;
 import dev.tidemark.server.config.ServerConfig;
+import dev.tidemark.server.node.DataDirectory;
 import dev.tidemark.server.node.ServerStatus;
+import dev.tidemark.storage.FileChangeLog;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -13,7 +15,7 @@ import picocli.CommandLine.Command;
 @Command(
     name = "recover",
     description =
-        "After the permanent loss of a majority, make a stopped server the only member. May lose saved commits.")
+        "After the permanent loss of a majority, or damage to the log of a single server, make a stopped server the only member. May lose saved commits.")
 final class RecoverCommand extends OfflineCommand {
   @Override
   String describeRisk() {
@@ -27,7 +29,11 @@ final class RecoverCommand extends OfflineCommand {
   }
 
   @Override
-  String execute(ServerConfig config, LogSettings log, LogPosition checkpoint) throws IOException {
+  String execute(
+      ServerConfig config, DataDirectory directory, LogSettings log, LogPosition checkpoint)
+      throws IOException {
+    // They may belong to entries that a damaged log has lost. The replay adds the others again.
+    FileChangeLog.discardUnsyncedRecords(directory.getState().getChangesDirectory());
     Member self = config.getSelf();
     MicroRaftLog.forceMembers(
         log,

@@ -4,6 +4,7 @@ import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.microraft.MicroRaftLog;
 import dev.tidemark.server.config.ServerConfig;
+import dev.tidemark.server.node.DataDirectory;
 import dev.tidemark.server.node.ServerStatus;
 import java.io.IOException;
 import picocli.CommandLine.Command;
@@ -25,7 +26,9 @@ final class TrustDiskCommand extends OfflineCommand {
   }
 
   @Override
-  String execute(ServerConfig config, LogSettings log, LogPosition checkpoint) throws IOException {
+  String execute(
+      ServerConfig config, DataDirectory directory, LogSettings log, LogPosition checkpoint)
+      throws IOException {
     MicroRaftLog.trustDisk(log);
     return "Server "
         + config.getSelf().id()
