@@ -87,17 +87,31 @@ sent its client away for a moment. That run's data then passed `backup` (base an
 | Every refusal of a finish precedes its entry or follows its fence; all other breaks give "unknown" | `Votes`, `Proposer`, `PrimaryLink`, `CommitOperation` |
 | The index publishes an address before its TID, the cache closes ranges before the watermark, and both ring buffers are validated after the copy | `IndexPage`, `Watermark`, `SegmentWriter`, `RecordLog` |
 
+## The reply budget and old versions
+
+The budget charged the size that the index holds, which is the current version's. Twenty readers of a 64 MiB version
+of an object that had since shrunk to one byte ended a server with a 512 MiB heap (`LargeObjectsTest`). A load before
+its index page was in memory was not charged either.
+
+| Option | Verdict |
+|---|---|
+| Charge 64 MiB for every old version | Four readers of a hot node's previous version would block all others |
+| Keep each object's largest retained size in the index | No spare bits in its 16 bytes |
+| Walk the headers on the event loop | May wait for the disk |
+| Measure on the load thread, and return to the loop for memory if the version is large | Chosen |
+
+A load on the event loop now refuses anything above 64 KiB, which also saves the resident path an index lookup. A
+large load pays one more hand-off, an old one a second walk of the headers, and a current one no further disk read.
+One estimate can still be low: the index publishes an address before its TID, so a load between those two stores is
+charged the next version's size.
+
 ## What remains
 
 - A commit is applied as a whole, so the others wait for the largest one (see the table).
 - A server with less than about 1.1 GiB of heap refuses the largest commit, and the client reports only
   that it was not saved.
-- The reply budget charges the size of the current version. A large old version of an object that is
-  now small is not counted, nor is a load in the seconds before its index page is in memory.
 - A sole voter's old disk leads alone if every witness is missing ([rejoin.md](rejoin.md#a-disk-from-before-the-cluster-grew)).
-- A single server treats a damaged last log record as a torn write.
+- A last log record that has lost a whole sector passes for a torn write after a reboot ([torn-writes.md](torn-writes.md)).
 - An open transaction may read its snapshot for one tick (100 ms) after a suspend. A pause of a virtual
   machine that stops both clocks cannot be detected.
-- A server that moves to another machine leaves a valid marker for the disk as it was at the move. Closing that
-  needs the incarnation in the log's barrier entries, so that peers can refuse a superseded one.
 - `import` holds up to `--concurrency` objects of any size at once.

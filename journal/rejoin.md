@@ -21,9 +21,8 @@ only rise, so "the disk has every counted write" is one comparison even when the
 the process died between a write and the marker. The incarnation changes at each unverified start and
 tells two histories of one disk apart. An update is one `pwrite` to a tmpfs per log write.
 
-The barrier entry does not contain the nonce. A follower that catches up by a store copy would never
-apply it. Instead the leader remembers the index that followed the nonce's arrival and reports when it
-is committed.
+The leader remembers the index of the barrier for a nonce, and reports when it is committed. The follower
+does not look for its nonce in the entry, since one that catches up by a store copy would never see it.
 
 ## Rules that looked safe and were not
 
@@ -113,7 +112,74 @@ beside the configuration, and in each hello. The verdict is saved in the log's s
 start deletes the marker. The cost is 2 s at a single server's start after a reboot, and nothing after a
 process restart.
 
-What remains is the case without any witness: both directories rolled back, a reboot, and no contact for
+That left the case without any witness: both directories rolled back, a reboot, and no contact for
 2 s, because the others are down, cut off, or have removed A. A longer wait would only move the bound.
 Such a server stops at its first contact and never rejoins with that log. `SoleVoterGuardTest` has a case for
 each witness alone, and for the two false alarms: removed voters that still run, and `trust-disk`.
+
+### Clients as witnesses
+
+The likeliest form of that case is a site that comes back with A first. A running client then failed for good with
+`HistoryDivergedException`, and a restarted one discarded its cache and committed on A, although both knew better.
+
+| Option | Verdict |
+|---|---|
+| Stop a sole voter at any cache of an unknown history | Also stops a single server's deliberate rollback, and a survivor after `member recover` |
+| Clients refuse a server whose membership omits their other addresses | A stale list would block a cluster that has shrunk |
+| Send the membership's index in pongs, and store it in the cache | Changes the protocol and the cache format, and older clients are no witnesses |
+| Put the index into the epoch's ID | Chosen: every client already stores that ID and sends it in its hello |
+
+The primary starts an epoch after each membership change, at a moment when no large commit is half logged. The ID
+holds a 24-bit tag, the index, the term and 40 random bits. Randomness only has to separate forks with the same
+term and index. A hello with a later index is refused, so the client keeps its cache and tries the other servers,
+and counts like a member's hello: within the 2 s the server waits and rejoins, and later it stops. Three false alarms
+had to be excluded:
+
+- A restore keeps the database ID and starts its indexes again, so the tag depends on the restore's TID.
+- `member recover` and `trust-disk` abandon a later membership on purpose. Both raise the term by 1,000 in that
+  case, and a hello from over 500 terms ago is ignored.
+- The ID is not authenticated, so only clients that may write count. They could destroy the data anyway.
+
+**What cannot be closed.** Take two worlds. In one, A is a single server and reboots. In the other, the cluster grew
+and A was rolled back as a whole. Until a message arrives from a process that saw the growth, A's disk, memory and
+input are the same in both, so it acts the same in both, and in the first it must serve. The loss is therefore confined
+to commits of clients without a cache from the grown cluster, made before any member or any writer with such a cache
+has reached A. The same holds for a machine that A left while it was the only voter, whose marker also spares it the
+2 s. Only an operator's confirmation after every start of a single server, or an external service, would close it.
+
+## An old disk with a valid marker
+
+X moves to another machine and rejoins there. It commits with A while B is down. Both stop, and X's old machine,
+which never rebooted, starts beside B. Its marker proves its disk, so the two elect a leader without those commits.
+Five of the six cases in `DiskFenceTest` failed before the change; the sixth guards `trust-disk`.
+
+| Option | Verdict |
+|---|---|
+| Markers expire | No time is safe, and a short one blocks elections after ordinary restarts |
+| A new member ID for each disk | Turns each reboot into a membership change, since a reboot cannot be told from a move |
+| Peers store the incarnation from each hello | Followers do not talk to each other, and a wiped peer forgets it |
+| Peers discount replies that name an older incarnation | Needs a second way to rejoin, for a server that believes it is verified |
+| The log names each rejoin's nonce, and a server that meets another one for itself becomes unverified | Chosen |
+
+The barrier carries the nonce, and commit points carry the last one of each member, through purges and manifests.
+The barrier was committed without X, so every quorum with the old X includes a voter that holds it. That voter refuses
+the old X as a candidate, and every candidate that it accepts holds the barrier and names the nonce in its request.
+A leader sends the barrier before any entry that X's acknowledgment could commit. The check precedes the write and
+the reply, so a disk with a marker always holds its own nonce as the last one, and the state file needs no new field.
+
+Three things were wrong in the first design:
+
+1. **An election by every voter commits no barrier.** B could vote, never receive an entry, stay verified, and later
+   elect the old X. Waiting for B to hold the barrier would stop the cluster for the length of B's store copy. Instead
+   a verified voter gives up its verification with such a vote, so that every verified voter holds the barrier. The
+   candidate supplies that voter's nonce, since one of the voter's own choice would look like a disk lost during the
+   candidacy (rule 2 above). For the same reason the leader admits nobody before its own copy is durable.
+2. **The admission's index was the next one in the log,** which a waiting command could take ahead of the barrier.
+   It is now the barrier's own.
+3. **`trust-disk` was undone** by a barrier for an unfinished rejoin that only the peer held. A trusted start now
+   ignores other nonces until a later term has committed.
+
+An election by every voter that fails midway now leaves them all unverified, so the next one needs them all too. An
+unverified candidate could defer to a verified majority instead, but that deadlocks when only its own log holds a promotion.
+The other cost is 12 bytes per member in a segment header and 16 in a vote request. Version 0.1.0 ignores both, so the
+fence works for rejoins under an upgraded primary. The Spin model does not include markers, and so not the fence.

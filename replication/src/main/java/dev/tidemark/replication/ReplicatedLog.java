@@ -34,6 +34,20 @@ public interface ReplicatedLog extends AutoCloseable {
 
   List<Member> getMembers();
 
+  /** Returns the index of the entry that established {@link #getMembers}, or 0 if unknown. */
+  default long getMembersIndex() {
+    return 0;
+  }
+
+  /**
+   * Reports that a primary of {@code term} had committed the membership at {@code membersIndex}.
+   * Returns whether that shows this server to be a sole voter on an outdated disk, which then waits
+   * for the other members or, if it has already led, fails.
+   */
+  default boolean reportMembership(long term, long membersIndex) {
+    return false;
+  }
+
   /** On the leader, changes the membership by one added, removed or promoted member. */
   CompletableFuture<Void> changeMembers(List<Member> members);
 

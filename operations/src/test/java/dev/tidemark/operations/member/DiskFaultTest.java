@@ -189,6 +189,41 @@ class DiskFaultTest {
     }
   }
 
+  /** The change log holds the commits that the log has lost, although no checkpoint does. */
+  @Test
+  void singleServerRefusesDamagedLogUntilForcedRecovery() throws IOException {
+    try (LocalCluster cluster =
+        TestCluster.configure(directory)
+            .setting("storage.checkpoint_interval", "1h")
+            .serverCount(1)
+            .create()
+            .start()) {
+      List<Long> oids = createObjects(cluster, 1);
+      cluster.stop();
+      cluster.start();
+      try (TidemarkClient client = CheckedLoad.connect(cluster.getServers())) {
+        client.begin().store(TidemarkClient.ROOT_OID, createData(2)).commit();
+        // This fills a block of the change log, which is then written.
+        Transaction transaction = client.begin();
+        for (int count = 0; count < 40_000; count++) {
+          transaction.create(new byte[0]);
+        }
+        transaction.commit();
+      }
+      cluster.killServer(0);
+      TestCluster.simulateReboot(cluster, 0);
+      damageFiles(cluster.getDataDirectory(0).resolve("log"), 2);
+
+      assertThatThrownBy(cluster::start).hasMessageContaining("tidemark member recover");
+
+      String config = "--config=" + cluster.getDirectory().getConfigFile(0);
+      TestCluster.runMember(ExitCode.SUCCESS, "recover", config, "--accept-data-loss");
+      cluster.start();
+      checkObjects(cluster, 0, oids);
+      checkObjects(cluster, 0, createObjects(cluster, 1));
+    }
+  }
+
   @Test
   void fullDiskRefusesCommitsServesReadsAndRecovers() {
     try (EmbeddedServer server = EmbeddedServer.start(directory, Map.of());
@@ -287,10 +322,13 @@ class DiskFaultTest {
   /** Flips a bit in the stored copy of an object, whose random bytes no store can compress. */
   private static void damageObject(LocalCluster cluster, int serverIndex, int objectIndex)
       throws IOException {
+    damageFiles(cluster.getDataDirectory(serverIndex).resolve("state/objects"), objectIndex);
+  }
+
+  private static void damageFiles(Path root, int objectIndex) throws IOException {
     String pattern = new String(createData(objectIndex), 1000, 32, StandardCharsets.ISO_8859_1);
     int damagedCount = 0;
-    for (Path file :
-        FileTrees.listFiles(cluster.getDataDirectory(serverIndex).resolve("state/objects"))) {
+    for (Path file : FileTrees.listFiles(root)) {
       byte[] bytes = Files.readAllBytes(file);
       int offset = new String(bytes, StandardCharsets.ISO_8859_1).indexOf(pattern);
       if (offset >= 0) {

@@ -8,8 +8,11 @@ import static dev.tidemark.server.command.ExitCode.SUCCESS;
 import static dev.tidemark.server.command.ExitCode.UNAVAILABLE;
 import static dev.tidemark.server.command.ExitCode.USAGE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.client.TidemarkClientBuilder;
+import dev.tidemark.client.UnavailableException;
 import dev.tidemark.protocol.io.DurableFiles;
 import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.protocol.transport.FreePorts;
@@ -18,6 +21,7 @@ import dev.tidemark.testkit.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -116,23 +120,14 @@ class MembershipTest {
       throws IOException {
     try (LocalCluster cluster = TestCluster.configure(directory).serverCount(1).create().start()) {
       String servers = "--servers=" + cluster.getServers();
-      Path data = cluster.getDataDirectory(0);
-      cluster.stopServer(0);
-      for (Path file : FileTrees.listFiles(data)) {
-        DurableFiles.copyFile(file, copy.resolve("data").resolve(data.relativize(file)));
-      }
-      restartServer(cluster, 0);
+      copyData(cluster, copy);
       addServer(cluster, servers, 1);
       runMember(SUCCESS, "promote", 1, servers);
       long savedTid;
       try (TidemarkClient client = CheckedLoad.connect(cluster.getServers())) {
         savedTid = client.begin().store(TidemarkClient.ROOT_OID, new byte[] {1}).commit();
       }
-      cluster.killServer(0);
-      cluster.killServer(1);
-      TestCluster.simulateReboot(cluster, 0);
-      FileTrees.deleteTree(data);
-      Files.move(copy.resolve("data"), data);
+      rollBackFounder(cluster, copy);
 
       cluster.startServer(0);
 
@@ -145,6 +140,66 @@ class MembershipTest {
             .isEqualTo(savedTid);
       }
     }
+  }
+
+  /**
+   * The client's cache is the only evidence: the whole machine is rolled back, the other is down.
+   */
+  @Test
+  void clientOfTheGrownClusterStopsRolledBackFounder(@TempDir Path copy, @TempDir Path cache)
+      throws IOException {
+    try (LocalCluster cluster = TestCluster.configure(directory).serverCount(1).create().start()) {
+      copyData(cluster, copy);
+      TidemarkClientBuilder builder =
+          TidemarkClient.builder()
+              .servers(cluster.getClientAddress(0))
+              .cacheDirectory(cache)
+              .cacheSizeBytes(8 << 20);
+      long savedTid;
+      try (TidemarkClient client = builder.connect()) {
+        String servers = "--servers=" + cluster.getServers();
+        addServer(cluster, servers, 1);
+        runMember(SUCCESS, "promote", 1, servers);
+        savedTid = client.begin().store(TidemarkClient.ROOT_OID, new byte[] {1}).commit();
+      }
+      rollBackFounder(cluster, copy);
+      Files.delete(cluster.getConfig(0).getMembershipFile());
+      restartServer(cluster, 0);
+
+      assertThatThrownBy(() -> builder.unavailableTimeout(Duration.ofSeconds(3)).connect().close())
+          .isInstanceOf(UnavailableException.class);
+
+      TestCluster.waitUntil(
+          "the founder stops",
+          () -> cluster.getProcess(0).filter(ProcessHandle::isAlive).isEmpty());
+      assertThatThrownBy(() -> restartServer(cluster, 0)).hasMessageContaining("later membership");
+
+      String founder = "--config=" + cluster.getDirectory().getConfigFile(0);
+      runMember(SUCCESS, "trust-disk", founder, "--accept-data-loss");
+      restartServer(cluster, 0);
+      try (TidemarkClient client = builder.unavailableTimeout(Duration.ofMinutes(1)).connect()) {
+        assertThat(client.<Long>read(tx -> tx.getStartTid(TidemarkClient.ROOT_OID)))
+            .isLessThan(savedTid);
+      }
+    }
+  }
+
+  private static void copyData(LocalCluster cluster, Path copy) throws IOException {
+    Path data = cluster.getDataDirectory(0);
+    cluster.stopServer(0);
+    for (Path file : FileTrees.listFiles(data)) {
+      DurableFiles.copyFile(file, copy.resolve("data").resolve(data.relativize(file)));
+    }
+    restartServer(cluster, 0);
+  }
+
+  /** Stops both servers, and gives server 0 the data of {@link #copyData} and a reboot. */
+  private static void rollBackFounder(LocalCluster cluster, Path copy) throws IOException {
+    cluster.killServer(0);
+    cluster.killServer(1);
+    TestCluster.simulateReboot(cluster, 0);
+    FileTrees.deleteTree(cluster.getDataDirectory(0));
+    Files.move(copy.resolve("data"), cluster.getDataDirectory(0));
   }
 
   private void addServer(LocalCluster cluster, String servers, int expectedId) {

@@ -1,14 +1,17 @@
 package dev.tidemark.replication.microraft;
 
 import dev.tidemark.replication.Member;
+import dev.tidemark.replication.microraft.peer.PeerMessage;
 import dev.tidemark.replication.microraft.peer.PeerMessage.VoteReply;
 import dev.tidemark.replication.microraft.peer.PeerMessage.VoteRequest;
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes votes between the network and MicroRaft, through the {@link RejoinGate}. It only ever
@@ -27,13 +30,16 @@ final class Elections {
   private final RaftContext context;
   private final long baseTimeoutNanos;
   private final long transferTimeoutNanos;
+  private final DiskFence fence;
+  private @Nullable VoteRequest handledRequest;
   private int candidacyTerm;
   private int undecidedElectionCount;
   private long quietUntilNanos = System.nanoTime();
   private long transferEndNanos = quietUntilNanos;
 
-  Elections(RaftContext context, Duration electionTimeout) {
+  Elections(RaftContext context, DiskFence fence, Duration electionTimeout) {
     this.context = context;
+    this.fence = fence;
     baseTimeoutNanos = electionTimeout.toNanos() / 2;
     transferTimeoutNanos = electionTimeout.toNanos() * TRANSFER_TIMEOUTS;
   }
@@ -83,18 +89,24 @@ final class Elections {
       }
     } else if (request.term() != candidacyTerm) {
       candidacyTerm = request.term();
-      context.getGate().startCandidacy();
+      context.getGate().startCandidacy(DiskFence.createNonce());
       onVoteCast();
       if (!request.sticky()) {
         awaitTransfer();
       }
     }
-    context.getNetwork().sendMessage(target, request);
+    long loggedNonce = context.getLog().getLatestNonces().getNonce(target.id());
+    long assignedNonce =
+        request.preVote() ? PeerMessage.VERIFIED : context.getGate().getAssignedNonce();
+    context.getNetwork().sendMessage(target, request.withNonces(loggedNonce, assignedNonce));
   }
 
   void sendReply(Member target, int term, boolean preVote, boolean granted) {
     if (granted && !preVote) {
       onVoteCast();
+    }
+    if (granted) {
+      fence.checkBeforeGrant(Objects.requireNonNull(handledRequest));
     }
     long nonce = context.getGate().getNonce();
     context.getNetwork().sendMessage(target, new VoteReply(term, preVote, granted, nonce));
@@ -110,6 +122,7 @@ final class Elections {
     // A request is sent once. A second one for the same term comes from a candidate that has
     // forgotten the term, and the library would repeat its vote without comparing the logs.
     if (request.preVote() || request.term() != state.term() || state.votedEndpoint() == null) {
+      handledRequest = request;
       context.getNode().handle(LibraryModels.convertMessage(sender, request));
       if (!request.sticky()
           && request.term() == state.term()
@@ -139,11 +152,10 @@ final class Elections {
             .map(endpoint -> Endpoint.getMember(endpoint).id())
             .collect(Collectors.toSet());
     int id = sender.member().id();
-    long nextIndex = state.log().lastLogOrSnapshotIndex() + 1;
     Set<Integer> quorum =
         reply.preVote()
             ? context.getGate().onPreVoteGranted(id, reply.nonce(), voterIds)
-            : context.getGate().onVoteGranted(id, reply.nonce(), voterIds, nextIndex);
+            : context.getGate().onVoteGranted(id, reply.nonce(), voterIds);
     for (int voterId : quorum) {
       node.handle(LibraryModels.convertMessage(Endpoint.forId(voterId), reply));
     }

@@ -180,7 +180,9 @@ final class FollowerStream {
   }
 
   private Admission getAdmission() {
-    return context.getGate().getAdmission(follower.id(), log.getTail().getCommitPoint().index());
+    return context
+        .getGate()
+        .getAdmission(follower.id(), log.getTail().getCommitPoint().index(), log.getDurableIndex());
   }
 
   private void sendEntries(Batch batch) {

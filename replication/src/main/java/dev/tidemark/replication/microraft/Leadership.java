@@ -5,6 +5,7 @@ import dev.tidemark.replication.microraft.peer.PeerMessage;
 import dev.tidemark.replication.microraft.peer.PeerMessage.AppendReply;
 import dev.tidemark.replication.microraft.store.CommitPoint;
 import dev.tidemark.replication.microraft.store.Entry;
+import dev.tidemark.replication.microraft.store.RejoinNonces;
 import io.microraft.RaftEndpoint;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.LeaderState;
@@ -113,9 +114,7 @@ final class Leadership {
     }
     stream.onReply(reply);
     RejoinGate gate = context.getGate();
-    if (gate.onFollowerReply(id, reply.nonce(), state.log().lastLogOrSnapshotIndex() + 1)) {
-      proposals.addLast(LibraryModels.Operation.createBarrier());
-    }
+    gate.onFollowerReply(id, reply.nonce());
     // The library would count read replicas, too, when it checks that it still has a quorum.
     if (!state.isVotingMember(sender)) {
       return;
@@ -166,11 +165,22 @@ final class Leadership {
       reportMatches();
       node.tryAdvanceCommitIndex();
     }
+    appendBarrier();
     if (change != null) {
       advanceChange(change);
     }
     while (!proposals.isEmpty() && tryToAppend(proposals.getFirst())) {
       proposals.removeFirst();
+    }
+  }
+
+  private void appendBarrier() {
+    RejoinGate gate = context.getGate();
+    if (!gate.getUnloggedNonces().isEmpty()) {
+      byte[] payload = new RejoinNonces(gate.getUnloggedNonces()).encodeNonces();
+      if (tryToAppend(new LibraryModels.Operation(Entry.Kind.BARRIER, payload))) {
+        gate.onBarrierAppended(state.log().lastLogOrSnapshotIndex());
+      }
     }
   }
 

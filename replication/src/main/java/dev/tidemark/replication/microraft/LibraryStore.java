@@ -2,6 +2,7 @@ package dev.tidemark.replication.microraft;
 
 import dev.tidemark.replication.microraft.store.CommitPoint;
 import dev.tidemark.replication.microraft.store.DurableLog;
+import dev.tidemark.replication.microraft.store.Entry;
 import dev.tidemark.replication.microraft.store.StateFile;
 import io.microraft.RaftEndpoint;
 import io.microraft.model.log.LogEntry;
@@ -24,10 +25,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class LibraryStore implements RaftStore, StateMachine {
   private final DurableLog log;
+  private final DiskFence fence;
   private final BooleanSupplier isSoleVoter;
   private final Consumer<Throwable> failureHandler;
 
-  LibraryStore(DurableLog log, BooleanSupplier isSoleVoter, Consumer<Throwable> failureHandler) {
+  LibraryStore(
+      DurableLog log,
+      DiskFence fence,
+      BooleanSupplier isSoleVoter,
+      Consumer<Throwable> failureHandler) {
+    this.fence = fence;
     this.log = log;
     this.isSoleVoter = isSoleVoter;
     this.failureHandler = failureHandler;
@@ -42,7 +49,12 @@ final class LibraryStore implements RaftStore, StateMachine {
 
   @Override
   public void persistLogEntries(List<LogEntry> entries) {
-    runOrFail(() -> entries.forEach(entry -> log.appendEntry(LibraryModels.takeEntry(entry))));
+    runOrFail(() -> entries.forEach(entry -> appendEntry(LibraryModels.takeEntry(entry))));
+  }
+
+  private void appendEntry(Entry entry) {
+    fence.checkBeforeAppend(entry);
+    log.appendEntry(entry);
   }
 
   @Override
@@ -65,7 +77,9 @@ final class LibraryStore implements RaftStore, StateMachine {
   public void installSnapshot(long index, List<Object> chunks) {
     // The library also calls this at its start, with the point that the log already has.
     if (index > log.getTail().getCommitPoint().index()) {
-      runOrFail(() -> log.resetTo((CommitPoint) chunks.getFirst()));
+      CommitPoint point = (CommitPoint) chunks.getFirst();
+      fence.checkBeforeReset(point);
+      runOrFail(() -> log.resetTo(point));
     }
   }
 

@@ -41,7 +41,7 @@ final class MembershipChange {
       throw new IllegalArgumentException(
           "Member " + leaderId + " is the primary; transfer that role before removing it");
     }
-    if (MemberCodec.encodeMembers(target).length > MemberCodec.MAX_MEMBERS_BYTES) {
+    if (MemberCodec.getStoredBytes(target) > MemberCodec.MAX_MEMBERS_BYTES) {
       throw new IllegalArgumentException(
           "The members' addresses exceed " + MemberCodec.MAX_MEMBERS_BYTES + " bytes in total");
     }

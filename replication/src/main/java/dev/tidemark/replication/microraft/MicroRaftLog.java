@@ -299,6 +299,18 @@ public final class MicroRaftLog implements ReplicatedLog {
     return started == null ? settings.initialMembers() : started.driver().getMembers();
   }
 
+  @Override
+  public long getMembersIndex() {
+    Parts started = parts;
+    return started == null ? 0 : started.driver().getMembersIndex();
+  }
+
+  @Override
+  public boolean reportMembership(long term, long membersIndex) {
+    Parts started = parts;
+    return started != null && started.driver().reportMembership(term, membersIndex);
+  }
+
   /**
    * {@inheritDoc} The leader cannot remove itself. A new voter is a read replica until it has
    * caught up, and the result waits for its promotion.

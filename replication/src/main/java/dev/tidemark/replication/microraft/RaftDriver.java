@@ -18,7 +18,6 @@ import io.microraft.RaftNodeStatus;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
 import java.io.IOException;
-import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -64,6 +63,7 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
   private int reportedTerm;
   private volatile boolean verified;
   private volatile List<Member> members;
+  private volatile long membersIndex;
 
   RaftDriver(
       LogSettings settings,
@@ -84,13 +84,13 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
     clock = new ScaledClock(settings.electionTimeout(), System::nanoTime);
     gate =
         new RejoinGate(
-            settings.memberId(),
-            verified ? PeerMessage.VERIFIED : new SecureRandom().nextLong() | 1);
+            settings.memberId(), verified ? PeerMessage.VERIFIED : DiskFence.createNonce());
     network = new PeerNetwork(settings, thread.getLoop(), this);
-    elections = new Elections(this, settings.electionTimeout());
+    DiskFence fence = new DiskFence(this, settings.memberId(), thread::fail);
+    elections = new Elections(this, fence, settings.electionTimeout());
     acknowledger = new Acknowledger(this, applier);
     soleVoterGuard = new SoleVoterGuard(this, settings, membershipRecord);
-    LibraryStore store = new LibraryStore(log, this::isSoleVoter, thread::fail);
+    LibraryStore store = new LibraryStore(log, fence, this::isSoleVoter, thread::fail);
     node =
         (RaftNodeImpl)
             RaftNode.newBuilder()
@@ -144,14 +144,25 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
     return leadership;
   }
 
+  /** Thread-safe. */
   @Override
   public long getMembersIndex() {
-    return log.getTail().getCommitPoint().membersIndex();
+    return membersIndex;
+  }
+
+  /** See {@link MicroRaftLog#reportMembership}. Thread-safe. */
+  boolean reportMembership(long term, long reportedIndex) {
+    if (reportedIndex <= membersIndex || !log.isSoleVoter(members) || log.isOverriddenTerm(term)) {
+      return false;
+    }
+    thread.execute(() -> soleVoterGuard.onMembershipReported("a client", reportedIndex));
+    return true;
   }
 
   @Override
-  public void onHello(Member sender, long membersIndex) {
-    thread.runGuarded(() -> soleVoterGuard.onHello(sender, membersIndex));
+  public void onHello(Member sender, long reportedIndex) {
+    thread.runGuarded(
+        () -> soleVoterGuard.onMembershipReported("member " + sender.id(), reportedIndex));
   }
 
   @Override
@@ -256,10 +267,12 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
     log.commitThrough(state.commitIndex());
     log.submitEntries();
     gate.onDurableMatch(state.term(), acknowledger.getDurableMatch());
-    if (!verified && gate.isVerified()) {
+    if (gate.isVerified() && !log.isMarkedVerified()) {
       log.markVerified();
-      verified = true;
       LOG.info("Member {} is verified in term {}", settings.memberId(), state.term());
+    }
+    if (verified != gate.isVerified()) {
+      verified = gate.isVerified();
     }
     soleVoterGuard.recordMembership();
     publishMembers();
@@ -280,9 +293,10 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
   }
 
   private void publishMembers() {
-    List<Member> committed = log.getTail().getCommitPoint().members();
-    if (!committed.isEmpty()) {
-      members = committed;
+    CommitPoint committed = log.getTail().getCommitPoint();
+    if (committed.membersIndex() != membersIndex && !committed.members().isEmpty()) {
+      members = committed.members();
+      membersIndex = committed.membersIndex();
     }
   }
 

@@ -17,16 +17,22 @@ import java.util.Set;
  *   <li>Its acknowledgments count toward no commit.
  *   <li>An election needs a majority of verified voters that includes the candidate, or else every
  *       voter. In the second case each nonce must have reached the candidate before its candidacy
- *       began, so that no vote predates another voter's loss.
- *   <li>It becomes verified once it durably holds an entry that a leader appended after learning
- *       its nonce, if that entry is committed (therefore without it) or if every voter elected that
- *       leader.
+ *       began, so that no vote predates another voter's loss. A verified voter becomes unverified
+ *       with such a vote.
+ *   <li>It becomes verified once it durably holds a leader's barrier that names its nonce, if that
+ *       entry is committed (therefore without it), or if every voter elected that leader and the
+ *       leader holds it durably.
  * </ol>
+ *
+ * <p>So every quorum of verified voters includes one that holds the barrier, which {@link
+ * DiskFence} relies on.
  *
  * <p>{@code models/rejoin.pml} checks the rule. This class has no I/O and belongs to the Raft
  * thread.
  */
 final class RejoinGate {
+  private static final long UNLOGGED = Long.MAX_VALUE;
+
   private final int selfId;
   private long nonce;
 
@@ -34,11 +40,14 @@ final class RejoinGate {
   private final Map<Integer, Long> preVotes = new HashMap<>();
   private final Map<Integer, Long> votes = new HashMap<>();
   private Map<Integer, Long> noncesBeforeCandidacy = Map.of();
+  private boolean needsEveryVoter;
+  private long assignedNonce;
 
-  // As a leader.
+  // As a leader. An admission's index is UNLOGGED until its barrier is appended.
   private record Verification(Admission admission, boolean exempt) {}
 
   private final Map<Integer, Verification> verifications = new HashMap<>();
+  private final Map<Integer, Long> unloggedNonces = new HashMap<>();
 
   // As a follower.
   private int admissionTerm;
@@ -62,39 +71,51 @@ final class RejoinGate {
     nonce = VERIFIED;
   }
 
+  /** Makes a verified server start the rule again, with {@code newNonce}. */
+  void revokeVerification(long newNonce) {
+    nonce = newNonce;
+    admissionIndex = 0;
+  }
+
   void startPreVote() {
     preVotes.clear();
+    needsEveryVoter = false;
   }
 
   /** Returns the voters whose pre-votes Raft may now count: a quorum, or none. */
   Set<Integer> onPreVoteGranted(int voterId, long voterNonce, Set<Integer> voterIds) {
     preVotes.put(voterId, voterNonce);
-    return hasVerifiedMajority(preVotes, voterIds) || hasEveryVoter(preVotes, voterIds)
-        ? Set.copyOf(preVotes.keySet())
-        : Set.of();
+    boolean hasMajority = hasVerifiedMajority(preVotes, voterIds);
+    needsEveryVoter = !hasMajority && hasEveryVoter(preVotes, voterIds);
+    return hasMajority || needsEveryVoter ? Set.copyOf(preVotes.keySet()) : Set.of();
   }
 
-  void startCandidacy() {
+  /** Starts the election that the last pre-vote allows. {@code freshNonce} is random. */
+  void startCandidacy(long freshNonce) {
     noncesBeforeCandidacy = Map.copyOf(preVotes);
+    assignedNonce = needsEveryVoter ? freshNonce : VERIFIED;
+    // The election of a leadership transfer has no pre-vote, and must not reuse this one.
+    startPreVote();
     votes.clear();
-    verifications.clear();
+    endLeadership();
   }
 
-  /**
-   * Returns the voters whose votes Raft may now count: a quorum, or none.
-   *
-   * @param nextIndex the index of the first entry that this server would append as the leader
-   */
-  Set<Integer> onVoteGranted(int voterId, long voterNonce, Set<Integer> voterIds, long nextIndex) {
+  /** Returns the nonce that verified voters take with their vote, or {@code VERIFIED} for none. */
+  long getAssignedNonce() {
+    return assignedNonce;
+  }
+
+  /** Returns the voters whose votes Raft may now count: a quorum, or none. */
+  Set<Integer> onVoteGranted(int voterId, long voterNonce, Set<Integer> voterIds) {
     if (voterNonce == VERIFIED
+        || voterNonce == assignedNonce
         || noncesBeforeCandidacy.getOrDefault(voterId, VERIFIED) == voterNonce) {
       votes.put(voterId, voterNonce);
     }
-    if (hasEveryVoter(votes, voterIds)) {
+    if (assignedNonce != VERIFIED && hasEveryVoter(votes, voterIds)) {
+      unloggedNonces.put(selfId, assignedNonce);
       nonce = VERIFIED;
-      votes.forEach(
-          (id, granted) ->
-              verifications.put(id, new Verification(new Admission(granted, nextIndex), true)));
+      votes.forEach((id, granted) -> startVerification(id, granted, true));
     } else if (!hasVerifiedMajority(votes, voterIds)) {
       return Set.of();
     }
@@ -112,21 +133,36 @@ final class RejoinGate {
         && voterIds.stream().allMatch(id -> id == selfId || grants.containsKey(id));
   }
 
-  /**
-   * Notes a follower's reply on the leader. Returns whether its nonce is new, in which case the
-   * leader must append an entry, at {@code nextIndex} or later.
-   */
-  boolean onFollowerReply(int followerId, long followerNonce, long nextIndex) {
+  /** Notes a follower's reply on the leader. */
+  void onFollowerReply(int followerId, long followerNonce) {
+    Verification known = verifications.get(followerId);
     if (followerNonce == VERIFIED) {
       verifications.remove(followerId);
-      return false;
+    } else if (known == null || known.admission().nonce() != followerNonce) {
+      startVerification(followerId, followerNonce, false);
     }
-    Verification known = verifications.get(followerId);
-    if (known != null && known.admission().nonce() == followerNonce) {
-      return false;
+  }
+
+  private void startVerification(int followerId, long followerNonce, boolean exempt) {
+    if (followerNonce != VERIFIED) {
+      verifications.put(
+          followerId, new Verification(new Admission(followerNonce, UNLOGGED), exempt));
+      unloggedNonces.put(followerId, followerNonce);
     }
-    verifications.put(followerId, new Verification(new Admission(followerNonce, nextIndex), false));
-    return true;
+  }
+
+  /** Returns the nonces, by member, that the leader must append in a barrier. */
+  Map<Integer, Long> getUnloggedNonces() {
+    return unloggedNonces;
+  }
+
+  /** Reports that the barrier at {@code index} names all of {@link #getUnloggedNonces}. */
+  void onBarrierAppended(long index) {
+    unloggedNonces.forEach(
+        (id, logged) ->
+            verifications.computeIfPresent(
+                id, (_, known) -> new Verification(new Admission(logged, index), known.exempt())));
+    unloggedNonces.clear();
   }
 
   /** Returns whether the follower becomes verified without the help of the other voters. */
@@ -135,23 +171,25 @@ final class RejoinGate {
     return verification != null && verification.exempt();
   }
 
-  Admission getAdmission(int followerId, long commitIndex) {
+  /** Returns what the leader, whose own log is durable through {@code durableIndex}, may send. */
+  Admission getAdmission(int followerId, long commitIndex, long durableIndex) {
     Verification verification = verifications.get(followerId);
     return verification != null
-            && (verification.exempt() || verification.admission().index() <= commitIndex)
+            && verification.admission().index()
+                <= (verification.exempt() ? durableIndex : commitIndex)
         ? verification.admission()
         : Admission.NONE;
   }
 
   void endLeadership() {
     verifications.clear();
+    unloggedNonces.clear();
   }
 
+  /** Every append repeats the admission, unless another nonce of this member has replaced it. */
   void onAdmission(int term, Admission admission) {
-    if (!isVerified() && admission.nonce() == nonce) {
-      admissionTerm = term;
-      admissionIndex = admission.index();
-    }
+    admissionTerm = term;
+    admissionIndex = !isVerified() && admission.nonce() == nonce ? admission.index() : 0;
   }
 
   /**

@@ -15,9 +15,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a server from leading alone on a disk from before its cluster grew. Such a disk equals that
  * of a single server after a reboot, so the evidence of a later membership must come from
- * elsewhere: the disk marker, the {@link MembershipRecord}, or another member's hello. A sole voter
- * that cannot prove its disk therefore listens for the others before it verifies itself. With
- * evidence it rejoins like any unverified server, or stops for good if it has already led.
+ * elsewhere: the disk marker, the {@link MembershipRecord}, or the hello of another member or a
+ * client. A sole voter that cannot prove its disk therefore listens for the others before it
+ * verifies itself. With evidence it rejoins like any unverified server, or stops for good if it has
+ * already led.
  *
  * <p>It belongs to the Raft thread. journal/rejoin.md has the alternatives.
  */
@@ -64,12 +65,12 @@ final class SoleVoterGuard {
   }
 
   /** Every membership after a sole voter's own needs its log, so a later one proves a rollback. */
-  void onHello(Member sender, long membersIndex) throws IOException {
+  void onMembershipReported(String source, long membersIndex) throws IOException {
     if (context.isSoleVoter() && membersIndex > getEffectiveMembersIndex()) {
       if (context.getGate().isVerified()) {
         throw log.markDiverged();
       }
-      markOutdated("member " + sender.id() + " knows a later membership");
+      markOutdated(source + " knows a later membership");
     }
   }
 

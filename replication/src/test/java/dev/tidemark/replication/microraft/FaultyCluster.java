@@ -144,10 +144,13 @@ final class FaultyCluster implements AutoCloseable {
 
   /** Clears the stopped server's marker, as a reboot does. */
   void clearMarker(Node node) throws IOException {
+    Files.deleteIfExists(getMarkerFile(node));
+  }
+
+  Path getMarkerFile(Node node) {
     LogSettings settings = getSettings(node);
-    Files.deleteIfExists(
-        MicroRaftLog.getDefaultMarkerDirectory()
-            .resolve(settings.databaseId() + "-" + settings.memberId() + ".marker"));
+    return MicroRaftLog.getDefaultMarkerDirectory()
+        .resolve(settings.databaseId() + "-" + settings.memberId() + ".marker");
   }
 
   Backup takeBackup(Node node) throws IOException {

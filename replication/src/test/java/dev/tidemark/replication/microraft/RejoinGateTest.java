@@ -10,50 +10,73 @@ import org.junit.jupiter.api.Test;
 class RejoinGateTest {
   private static final Set<Integer> THREE_VOTERS = Set.of(0, 1, 2);
   private static final Set<Integer> FIVE_VOTERS = Set.of(0, 1, 2, 3, 4);
-  private static final long NEXT_INDEX = 10;
+  private static final long ASSIGNED_NONCE = 55;
 
   @Test
   void releasesVotesOnlyWithVerifiedMajority() {
     RejoinGate gate = new RejoinGate(0, VERIFIED);
     gate.onPreVoteGranted(1, 71, FIVE_VOTERS);
-    gate.startCandidacy();
-    assertThat(gate.onVoteGranted(1, 71, FIVE_VOTERS, NEXT_INDEX)).isEmpty();
-    assertThat(gate.onVoteGranted(2, VERIFIED, FIVE_VOTERS, NEXT_INDEX)).isEmpty();
-    assertThat(gate.onVoteGranted(9, VERIFIED, FIVE_VOTERS, NEXT_INDEX)).isEmpty();
-    assertThat(gate.onVoteGranted(3, VERIFIED, FIVE_VOTERS, NEXT_INDEX)).contains(2, 3);
+    gate.startCandidacy(ASSIGNED_NONCE);
+    assertThat(gate.onVoteGranted(1, 71, FIVE_VOTERS)).isEmpty();
+    assertThat(gate.onVoteGranted(2, VERIFIED, FIVE_VOTERS)).isEmpty();
+    assertThat(gate.onVoteGranted(9, VERIFIED, FIVE_VOTERS)).isEmpty();
+    assertThat(gate.onVoteGranted(3, VERIFIED, FIVE_VOTERS)).contains(2, 3);
     assertThat(gate.isExempt(1)).isFalse();
   }
 
   @Test
   void unverifiedCandidateNeedsEveryVoter() {
     RejoinGate gate = new RejoinGate(0, 70);
-    gate.startCandidacy();
+    for (int id = 1; id <= 4; id++) {
+      assertThat(gate.onPreVoteGranted(id, VERIFIED, FIVE_VOTERS)).hasSize(id == 4 ? 4 : 0);
+    }
+    gate.startCandidacy(ASSIGNED_NONCE);
+    assertThat(gate.getAssignedNonce()).isEqualTo(ASSIGNED_NONCE);
     for (int id = 1; id <= 3; id++) {
-      assertThat(gate.onVoteGranted(id, VERIFIED, FIVE_VOTERS, NEXT_INDEX)).isEmpty();
+      assertThat(gate.onVoteGranted(id, ASSIGNED_NONCE, FIVE_VOTERS)).isEmpty();
     }
     assertThat(gate.isVerified()).isFalse();
-    assertThat(gate.onVoteGranted(4, VERIFIED, FIVE_VOTERS, NEXT_INDEX)).hasSize(4);
+    assertThat(gate.onVoteGranted(4, ASSIGNED_NONCE, FIVE_VOTERS)).hasSize(4);
     assertThat(gate.isVerified()).isTrue();
+    assertThat(gate.getUnloggedNonces()).containsOnlyKeys(FIVE_VOTERS);
+  }
+
+  @Test
+  void electionByVerifiedMajorityAssignsNoNonceAndExemptsNobody() {
+    RejoinGate gate = new RejoinGate(0, VERIFIED);
+    gate.onPreVoteGranted(1, 71, THREE_VOTERS);
+    gate.onPreVoteGranted(2, VERIFIED, THREE_VOTERS);
+    gate.startCandidacy(ASSIGNED_NONCE);
+    assertThat(gate.getAssignedNonce()).isEqualTo(VERIFIED);
+    gate.onVoteGranted(1, 71, THREE_VOTERS);
+    assertThat(gate.onVoteGranted(2, VERIFIED, THREE_VOTERS)).contains(2);
+    assertThat(gate.isExempt(1)).isFalse();
   }
 
   @Test
   void ignoresVoterThatRestartedDuringCandidacy() {
     RejoinGate gate = startCandidacyWithUnverifiedVoters();
-    assertThat(gate.onVoteGranted(1, 71, THREE_VOTERS, NEXT_INDEX)).isEmpty();
-    assertThat(gate.onVoteGranted(2, 99, THREE_VOTERS, NEXT_INDEX)).isEmpty();
+    assertThat(gate.onVoteGranted(1, 71, THREE_VOTERS)).isEmpty();
+    assertThat(gate.onVoteGranted(2, 99, THREE_VOTERS)).isEmpty();
   }
 
   @Test
   void bindsExemptionToTheNonceThatVoted() {
     RejoinGate gate = startCandidacyWithUnverifiedVoters();
-    gate.onVoteGranted(1, 71, THREE_VOTERS, NEXT_INDEX);
-    assertThat(gate.onVoteGranted(2, 72, THREE_VOTERS, NEXT_INDEX)).containsOnly(1, 2);
-    assertThat(gate.onFollowerReply(1, 71, 11)).isFalse();
-    assertThat(gate.getAdmission(1, 0)).isEqualTo(new Admission(71, NEXT_INDEX));
+    gate.onVoteGranted(1, 71, THREE_VOTERS);
+    assertThat(gate.onVoteGranted(2, 72, THREE_VOTERS)).containsOnly(1, 2);
+    assertThat(gate.getAdmission(1, 9, 9)).isEqualTo(Admission.NONE);
+    gate.onBarrierAppended(10);
+    gate.onFollowerReply(1, 71);
+    assertThat(gate.getUnloggedNonces()).isEmpty();
+    assertThat(gate.getAdmission(1, 0, 9)).isEqualTo(Admission.NONE);
+    assertThat(gate.getAdmission(1, 0, 10)).isEqualTo(new Admission(71, 10));
 
-    assertThat(gate.onFollowerReply(2, 99, 11)).isTrue();
-    assertThat(gate.getAdmission(2, 10)).isEqualTo(Admission.NONE);
-    assertThat(gate.getAdmission(2, 11)).isEqualTo(new Admission(99, 11));
+    gate.onFollowerReply(2, 99);
+    assertThat(gate.getUnloggedNonces()).containsOnlyKeys(2);
+    gate.onBarrierAppended(11);
+    assertThat(gate.getAdmission(2, 10, 11)).isEqualTo(Admission.NONE);
+    assertThat(gate.getAdmission(2, 11, 11)).isEqualTo(new Admission(99, 11));
   }
 
   @Test
@@ -82,7 +105,7 @@ class RejoinGateTest {
     RejoinGate gate = new RejoinGate(0, VERIFIED);
     assertThat(gate.onPreVoteGranted(1, 71, THREE_VOTERS)).isEmpty();
     assertThat(gate.onPreVoteGranted(2, 72, THREE_VOTERS)).containsOnly(1, 2);
-    gate.startCandidacy();
+    gate.startCandidacy(ASSIGNED_NONCE);
     return gate;
   }
 }

@@ -21,14 +21,13 @@ import dev.tidemark.protocol.transport.Scheduler;
 import dev.tidemark.server.ServerEnvironment;
 import dev.tidemark.server.state.Command;
 import dev.tidemark.server.state.Entry;
+import dev.tidemark.server.state.EpochOrigin;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.server.state.Timeline;
 import dev.tidemark.storage.DamagedRecordException;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
 
 /**
  * The primary for one term: it decides every {@link PrimaryRequest}. It is ready once its own epoch
@@ -47,6 +46,7 @@ final class CommitCoordinator implements PrimaryEndpoint {
   private final Votes votes;
   private final HorizonPolicy horizonPolicy;
   private boolean ready;
+  private long epochMembersIndex;
   private long nextOid;
   private long lastTickNanos;
 
@@ -60,11 +60,7 @@ final class CommitCoordinator implements PrimaryEndpoint {
     this.votes = new Votes(context, proposer, diskBudget);
     this.lastTickNanos = scheduler.getNanos();
     this.horizonPolicy = new HorizonPolicy(context.settings(), lastTickNanos);
-    RandomGenerator random = context.environment().random();
-    proposer.proposeEpoch(
-        new UUID(random.nextLong(), random.nextLong()),
-        context.state().get().getRestoredTid(),
-        whenApplied(() -> start(onReady), _ -> {}));
+    proposeEpoch(whenApplied(() -> start(onReady), _ -> {}));
   }
 
   long getTerm() {
@@ -97,6 +93,12 @@ final class CommitCoordinator implements PrimaryEndpoint {
 
   void onEntryApplied(Entry entry, Set<CommitId> rejectedCommits) {
     proposer.onEntryApplied(entry, rejectedCommits);
+    // Clients learn of a membership from the epoch's ID. An epoch would discard a staged commit.
+    if (ready
+        && epochMembersIndex != context.environment().log().getMembersIndex()
+        && proposer.isQueueEmpty()) {
+      proposeEpoch(whenApplied(() -> {}, _ -> {}));
+    }
   }
 
   @Override
@@ -104,6 +106,16 @@ final class CommitCoordinator implements PrimaryEndpoint {
     ready = false;
     votes.close(DEPOSED);
     proposer.close();
+  }
+
+  private void proposeEpoch(Proposer.Completion completion) {
+    ReplicatedState state = context.state().get();
+    epochMembersIndex = context.environment().log().getMembersIndex();
+    proposer.proposeEpoch(
+        new EpochOrigin(term, epochMembersIndex)
+            .createEpochId(state, context.environment().random()),
+        state.getRestoredTid(),
+        completion);
   }
 
   private void start(Runnable onReady) {

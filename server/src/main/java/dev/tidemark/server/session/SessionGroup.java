@@ -1,12 +1,16 @@
 package dev.tidemark.server.session;
 
 import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.ControlHello;
 import dev.tidemark.protocol.Message.Hello;
 import dev.tidemark.protocol.transport.Connection;
 import dev.tidemark.protocol.transport.ConnectionHandler;
+import dev.tidemark.protocol.transport.Role;
 import dev.tidemark.protocol.transport.Scheduler;
+import dev.tidemark.server.state.EpochOrigin;
+import dev.tidemark.server.state.ReplicatedState;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -235,7 +239,10 @@ public final class SessionGroup {
     }
 
     private void startClientSession(Hello hello) {
-      String unavailability = findUnavailability();
+      String unavailability =
+          reportMembership(hello)
+              ? "The server's disk predates a membership that the client has seen"
+              : findUnavailability();
       if (unavailability != null) {
         refuse(unavailability);
         return;
@@ -244,6 +251,19 @@ public final class SessionGroup {
       session = client;
       clients.add(client);
       awaitingBarrier.add(client);
+    }
+
+    /** Returns whether the hello proves a rollback. That can stop the server, so readers cannot. */
+    private boolean reportMembership(Hello hello) {
+      HistoryPosition position = hello.position();
+      if (position == null || !connection.getRemoteRole().includes(Role.WRITE)) {
+        return false;
+      }
+      ReplicatedState state = context.state().get();
+      EpochOrigin origin = EpochOrigin.findOrigin(position.epochId(), state);
+      return origin != null
+          && position.databaseId().equals(state.getDatabaseId())
+          && context.environment().log().reportMembership(origin.term(), origin.membersIndex());
     }
 
     void refuse(String reason) {

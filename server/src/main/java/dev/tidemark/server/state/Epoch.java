@@ -3,7 +3,7 @@ package dev.tidemark.server.state;
 import java.util.UUID;
 
 /**
- * One primary term, or one restore.
+ * One primary term under one membership, or one restore.
  *
  * @param previousTid the last TID of the preceding epoch
  * @param startTid the TID of the record that starts this epoch

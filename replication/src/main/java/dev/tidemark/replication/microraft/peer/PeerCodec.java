@@ -71,8 +71,12 @@ final class PeerCodec {
       throw new CorruptedFrameException(
           "The peer serves database " + peerDatabaseId + ", this server database " + databaseId);
     }
-    // The first release sends no membersIndex.
-    return new Hello(MemberCodec.readMember(frame), frame.isReadable() ? frame.readLong() : 0);
+    return new Hello(MemberCodec.readMember(frame), readAddedField(frame));
+  }
+
+  /** Reads a last field that the first release does not send. */
+  private static long readAddedField(ByteBuf frame) {
+    return frame.isReadable() ? frame.readLong() : 0;
   }
 
   static ByteBuf encodeMessage(ByteBufAllocator allocator, PeerMessage message) {
@@ -98,6 +102,7 @@ final class PeerCodec {
         frame.writeByte(VOTE_REQUEST).writeInt(request.term());
         frame.writeBoolean(request.preVote()).writeBoolean(request.sticky());
         frame.writeInt(request.lastTerm()).writeLong(request.lastIndex());
+        frame.writeLong(request.loggedNonce()).writeLong(request.assignedNonce());
       }
       case VoteReply(int term, boolean preVote, boolean granted, long nonce) -> {
         frame.writeByte(VOTE_REPLY).writeInt(term);
@@ -132,7 +137,13 @@ final class PeerCodec {
               frame.readLong());
       case VOTE_REQUEST ->
           new VoteRequest(
-              term, frame.readBoolean(), frame.readBoolean(), frame.readInt(), frame.readLong());
+              term,
+              frame.readBoolean(),
+              frame.readBoolean(),
+              frame.readInt(),
+              frame.readLong(),
+              readAddedField(frame),
+              readAddedField(frame));
       case VOTE_REPLY ->
           new VoteReply(term, frame.readBoolean(), frame.readBoolean(), frame.readLong());
       case TIMEOUT_NOW -> new TimeoutNow(term, frame.readInt(), frame.readLong());

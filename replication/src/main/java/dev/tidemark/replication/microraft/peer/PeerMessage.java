@@ -46,9 +46,27 @@ public sealed interface PeerMessage {
    * Asks for a vote or pre-vote.
    *
    * @param sticky false if the leader asked for this election
+   * @param loggedNonce the receiver's last nonce in the candidate's log, or 0
+   * @param assignedNonce if the election needs every voter, the nonce that a verified one takes;
+   *     else 0
    */
-  record VoteRequest(int term, boolean preVote, boolean sticky, int lastTerm, long lastIndex)
-      implements PeerMessage {}
+  record VoteRequest(
+      int term,
+      boolean preVote,
+      boolean sticky,
+      int lastTerm,
+      long lastIndex,
+      long loggedNonce,
+      long assignedNonce)
+      implements PeerMessage {
+    public VoteRequest(int term, boolean preVote, boolean sticky, int lastTerm, long lastIndex) {
+      this(term, preVote, sticky, lastTerm, lastIndex, 0, 0);
+    }
+
+    public VoteRequest withNonces(long logged, long assigned) {
+      return new VoteRequest(term, preVote, sticky, lastTerm, lastIndex, logged, assigned);
+    }
+  }
 
   record VoteReply(int term, boolean preVote, boolean granted, long nonce) implements PeerMessage {}
 

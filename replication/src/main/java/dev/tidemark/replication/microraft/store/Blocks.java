@@ -4,6 +4,7 @@ import dev.tidemark.protocol.io.DurableFiles;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -29,7 +30,10 @@ import org.jspecify.annotations.Nullable;
 final class Blocks {
   static final int BLOCK_BYTES = 4096;
   static final int RECORD_HEADER_BYTES = 16;
-  private static final int FORMAT_VERSION = 1;
+
+  /** Version 2 stores a segment's batches as {@link StampedRecords}. */
+  private static final int FORMAT_VERSION = 2;
+
   private static final OpenOption DIRECT = findDirectOption();
 
   private Blocks() {}
@@ -90,14 +94,20 @@ final class Blocks {
   static int writeRecord(
       FileChannel file, long offset, ByteBuffer buffer, long tag, Consumer<ByteBuf> bodyWriter)
       throws IOException {
+    int end = encodeRecord(buffer, tag, bodyWriter);
+    MemorySegment.ofBuffer(buffer).asSlice(end, roundUp(end) - end).fill((byte) 0);
+    DurableFiles.writeFully(file, buffer.limit(roundUp(end)), offset);
+    return roundUp(end);
+  }
+
+  /** Puts one record at the start of {@code buffer} and returns its unpadded size. */
+  static int encodeRecord(ByteBuffer buffer, long tag, Consumer<ByteBuf> bodyWriter) {
     ByteBuf body = Unpooled.wrappedBuffer(buffer.clear()).writerIndex(RECORD_HEADER_BYTES);
     bodyWriter.accept(body);
     int end = body.writerIndex();
-    body.writeZero(roundUp(end) - end);
     buffer.putInt(4, end - RECORD_HEADER_BYTES).putLong(8, tag);
     buffer.putInt(0, computeChecksum(buffer, 0, end));
-    DurableFiles.writeFully(file, buffer.limit(roundUp(end)), offset);
-    return roundUp(end);
+    return end;
   }
 
   /** Fills {@code buffer} with up to {@code bytes} bytes, fewer at the end of the file. */
@@ -130,7 +140,7 @@ final class Blocks {
         buffer.slice(start + RECORD_HEADER_BYTES, (int) bytes - RECORD_HEADER_BYTES));
   }
 
-  /** Reads a one-block header; null if it is not intact. Refuses another format version. */
+  /** Reads a one-block header; null if it is not intact. Refuses a later format version. */
   static @Nullable ByteBuf readHeader(FileChannel file, long offset, ByteBuffer buffer, int magic)
       throws IOException {
     readBlocks(file, offset, buffer, BLOCK_BYTES);
@@ -138,12 +148,17 @@ final class Blocks {
       return null;
     }
     ByteBuf body = findBody(buffer, 0, buffer.getLong(8));
-    if (body != null && buffer.getInt(12) != FORMAT_VERSION) {
+    if (body != null && getFormatVersion(buffer) > FORMAT_VERSION) {
       throw new IOException(
-          "The log has format version %d, but this server reads only version %d"
-              .formatted(buffer.getInt(12), FORMAT_VERSION));
+          "The log has format version %d, but this server reads only versions up to %d"
+              .formatted(getFormatVersion(buffer), FORMAT_VERSION));
     }
     return body;
+  }
+
+  /** Returns the version of the header that {@link #readHeader} has left in {@code buffer}. */
+  static int getFormatVersion(ByteBuffer buffer) {
+    return buffer.getInt(12);
   }
 
   private static int computeChecksum(ByteBuffer buffer, int start, int recordBytes) {

@@ -111,14 +111,22 @@ final class DiskMarker implements AutoCloseable {
         && content.getLong(24) <= logWriteCounter;
   }
 
+  /** Returns whether a disk with these counters lacks the end of its log and nothing else. */
+  boolean provesLostLogWrite(long incarnation, long stateWriteCounter, long logWriteCounter)
+      throws IOException {
+    return provesDisk(incarnation, stateWriteCounter, Long.MAX_VALUE)
+        && !provesDisk(incarnation, stateWriteCounter, logWriteCounter);
+  }
+
   /** Returns the index of the last membership that was committed since the reboot, or 0. */
   long readMembersIndex() throws IOException {
     ByteBuffer content = path == null ? null : readMarker(path);
     return content == null ? 0 : content.getLong(32);
   }
 
-  /** Returns whether there was a marker. */
-  boolean deleteMarker() throws IOException {
+  /** Stops publishing the counters, and returns whether there was a marker. */
+  synchronized boolean deleteMarker() throws IOException {
+    close();
     return path != null && Files.deleteIfExists(path);
   }
 
@@ -157,6 +165,7 @@ final class DiskMarker implements AutoCloseable {
   public synchronized void close() throws IOException {
     if (file != null) {
       file.close();
+      file = null;
     }
   }
 }

@@ -49,6 +49,8 @@ public final class DurableLog implements AutoCloseable {
   private final LogTail tail = new LogTail();
   private final List<Entry> unsubmittedEntries = new ArrayList<>();
   private boolean verifiedAtStart;
+  private boolean trustedAtStart;
+  private boolean markedVerified;
   private boolean unprovenSoleVoter;
 
   /** Locks the directory. {@link #recover} or {@link #forceMembers} must follow. */
@@ -104,7 +106,8 @@ public final class DurableLog implements AutoCloseable {
         scan.intact()
             && marker.provesDisk(
                 stateFile.getIncarnation(), stateFile.getWriteCounter(), scan.writeCounter());
-    verifiedAtStart = proven || diskStatus == DiskStatus.TRUSTED;
+    trustedAtStart = diskStatus == DiskStatus.TRUSTED;
+    verifiedAtStart = proven || trustedAtStart;
     if (!proven) {
       if (isSoleVoter
           && diskStatus == DiskStatus.MEMBER
@@ -133,16 +136,25 @@ public final class DurableLog implements AutoCloseable {
     if (diskStatus == DiskStatus.JOINING && !isSoleVoter(settings.initialMembers())) {
       return; // It is replaying the membership of the time before the cluster grew.
     }
-    if (!scan.intact() || diskStatus == DiskStatus.JOINING || lastIndex < checkpoint.index()) {
+    // If the cluster has grown since, its other members have the lost write.
+    boolean hasLostWrite =
+        marker.readMembersIndex() <= tail.getLatestPoint().membersIndex()
+            && marker.provesLostLogWrite(
+                stateFile.getIncarnation(), stateFile.getWriteCounter(), scan.writeCounter());
+    if (!scan.intact()
+        || hasLostWrite
+        || diskStatus == DiskStatus.JOINING
+        || lastIndex < checkpoint.index()) {
       throw new IOException(
           ("The log in %s is missing or damaged after index %d (the checkpoint is at index %d),"
-                  + " and there is no other voter to repair it. Restore a backup, or force"
-                  + " recovery to continue without the later commits")
+                  + " and there is no other voter to repair it. Restore a backup, or run"
+                  + " 'tidemark member recover' to continue without the later commits")
               .formatted(settings.directory(), lastIndex, checkpoint.index()));
     }
   }
 
-  private boolean isSoleVoter(List<Member> members) {
+  /** Thread-safe. */
+  public boolean isSoleVoter(List<Member> members) {
     return members.stream()
         .filter(Member::voter)
         .map(Member::id)
@@ -152,7 +164,8 @@ public final class DurableLog implements AutoCloseable {
 
   private static CommitPoint createFoundingPoint(LogPosition checkpoint, List<Member> members) {
     long index = Math.max(checkpoint.index(), CommitPoint.FOUNDING_INDEX);
-    return new CommitPoint(index, Math.toIntExact(Math.max(checkpoint.term(), 1)), index, members);
+    return new CommitPoint(
+        index, Math.toIntExact(Math.max(checkpoint.term(), 1)), index, members, RejoinNonces.EMPTY);
   }
 
   private Scan scanSegments(LogPosition checkpoint) throws IOException {
@@ -185,7 +198,7 @@ public final class DurableLog implements AutoCloseable {
     if (files.countSpareFiles() == 0) {
       files.prepareSpareFile();
     }
-    writer.startSegment(tail.getLastIndex(), lastTerm, tail.getCommitPoint(), startsLog);
+    writer.continueAfter(tail, startsLog);
     writer.start();
   }
 
@@ -213,11 +226,30 @@ public final class DurableLog implements AutoCloseable {
           "The log in " + settings.directory() + " is empty or has never caught up");
     }
     marker.deleteMarker();
+    if (stateFile.getDiskStatus() == DiskStatus.OUTDATED
+        || stateFile.getDiskStatus() == DiskStatus.DIVERGED) {
+      stateFile.saveVote(stateFile.getTerm() + FORCED_TERM_INCREMENT, StateFile.NO_VOTE);
+    }
     stateFile.saveDiskStatus(DiskStatus.TRUSTED, stateFile.getIncarnation());
+  }
+
+  /** Returns whether an operator may have abandoned the history of {@code term}. Thread-safe. */
+  public boolean isOverriddenTerm(long term) {
+    return term + FORCED_TERM_INCREMENT / 2 < stateFile.getTerm();
   }
 
   public boolean isVerifiedAtStart() {
     return verifiedAtStart;
+  }
+
+  /** Returns whether an operator's override has verified this start. */
+  public boolean isTrustedAtStart() {
+    return trustedAtStart;
+  }
+
+  /** Returns the nonces at the end of the log, committed or not. */
+  public RejoinNonces getLatestNonces() {
+    return tail.getLatestPoint().nonces();
   }
 
   /** Returns whether the log makes this server the only voter, and nothing proves or refutes it. */
@@ -238,7 +270,7 @@ public final class DurableLog implements AutoCloseable {
 
   private IOException createDivergedException() {
     return new IOException(
-        ("This server has run as the only voter on the log in %s, but another member knows a later"
+        ("This server has run as the only voter on the log in %s, but a member or client knows a later"
                 + " membership. Move its data aside, list the current [[members]] in its"
                 + " configuration, and start it empty")
             .formatted(settings.directory()));
@@ -256,6 +288,18 @@ public final class DurableLog implements AutoCloseable {
     }
     marker.recordMembersIndex(tail.getCommitPoint().membersIndex());
     marker.activate(stateFile.getIncarnation());
+    markedVerified = true;
+  }
+
+  public boolean isMarkedVerified() {
+    return markedVerified;
+  }
+
+  /** Withdraws the proof of this disk, for later starts too, until {@link #markVerified}. */
+  public void markUnverified() throws IOException {
+    markedVerified = false;
+    marker.deleteMarker();
+    stateFile.saveDiskStatus(stateFile.getDiskStatus(), new SecureRandom().nextLong());
   }
 
   public StateFile getStateFile() {
@@ -328,13 +372,13 @@ public final class DurableLog implements AutoCloseable {
   public void truncateFrom(long index) throws IOException {
     awaitDurable();
     tail.truncateFrom(index);
-    writer.startSegment(index - 1, tail.getTerm(index - 1), tail.getCommitPoint(), false);
+    writer.continueAfter(tail, false);
   }
 
   /** Replaces all entries with {@code point}, which the durable state must cover. */
   public void resetTo(CommitPoint point) throws IOException {
     awaitDurable();
-    writer.startSegment(point.index(), point.term(), point, true);
+    writer.restartAt(point);
     tail.resetTo(point);
   }
 

@@ -19,7 +19,7 @@ public record Entry(long index, int term, Kind kind, byte[] payload) {
   public enum Kind {
     /** An entry of the state machine. */
     COMMAND,
-    /** An empty entry that starts a term or verifies a member. */
+    /** Starts a term, or verifies the members whose {@link RejoinNonces} it holds. */
     BARRIER,
     /** The complete new membership. */
     MEMBERS

@@ -76,11 +76,13 @@ public final class LogReader implements AutoCloseable {
       getBuffer().limit(0);
     }
     while (batch == null || batch.getLastIndex() < firstIndex) {
-      ByteBuf body = readRecord(nextOffset, expected.salt());
+      ByteBuf body = readRecord(nextOffset, expected);
       if (body == null) {
         return null;
       }
-      nextOffset += Blocks.roundUp(Blocks.RECORD_HEADER_BYTES + body.readableBytes());
+      nextOffset +=
+          Blocks.roundUp(
+              (int) expected.getStoredBytes(Blocks.RECORD_HEADER_BYTES + body.readableBytes()));
       batch = Batch.readFrom(body);
     }
     return firstIndex <= batch.previousIndex()
@@ -89,14 +91,19 @@ public final class LogReader implements AutoCloseable {
   }
 
   /**
-   * After {@link #readBatch} has found no batch, returns whether the log ends there. Only one write
-   * is in flight at a time, so an intact batch beyond a bad one means damage, not a torn write.
+   * After {@link #readBatch} has found no batch, returns whether the log ends there. A bad batch is
+   * a torn write unless all of its sectors were written or, since only one write is in flight at a
+   * time, another batch follows.
    */
   boolean isAtEndOfLog() throws IOException {
     if (file == null || segment == null || !segment.equals(files.getList().segments().getLast())) {
       return false;
     }
     ByteBuffer blocks = getBuffer();
+    fillBuffer(nextOffset, blocks.capacity());
+    if (segment.stamped() && StampedRecords.hasAllSectors(blocks, segment.salt())) {
+      return false;
+    }
     for (long offset = nextOffset + Blocks.BLOCK_BYTES;
         offset < file.size();
         offset += Blocks.BLOCK_BYTES) {
@@ -115,21 +122,21 @@ public final class LogReader implements AutoCloseable {
     return segment == null ? 0 : segment.getWriteCounter(nextOffset);
   }
 
-  private @Nullable ByteBuf readRecord(long offset, long salt) throws IOException {
+  private @Nullable ByteBuf readRecord(long offset, Segment current) throws IOException {
     ByteBuffer blocks = getBuffer();
     if (offset >= bufferOffset && offset < bufferOffset + blocks.limit()) {
-      ByteBuf body = Blocks.findBody(blocks, (int) (offset - bufferOffset), salt);
+      ByteBuf body = current.findBody(blocks, (int) (offset - bufferOffset));
       if (body != null) {
         return body;
       }
     }
     // The buffer ends within the record, or it was filled before the record was written.
     fillBuffer(offset, READ_AHEAD_BYTES);
-    long recordBytes = Blocks.getRecordBytes(blocks, 0, salt);
+    long recordBytes = current.getStoredBytes(Blocks.getRecordBytes(blocks, 0, current.salt()));
     if (recordBytes > READ_AHEAD_BYTES && recordBytes <= blocks.capacity()) {
       fillBuffer(offset, Blocks.roundUp((int) recordBytes));
     }
-    return Blocks.findBody(blocks, 0, salt);
+    return current.findBody(blocks, 0);
   }
 
   private void fillBuffer(long offset, int bytes) throws IOException {

@@ -25,7 +25,9 @@ import org.slf4j.LoggerFactory;
  * while the writer is idle. {@link DurableLog#getApplicableIndex} bounds the queue.
  */
 final class LogWriter implements AutoCloseable {
-  static final int MAX_RECORD_BYTES = ReplicatedLog.MAX_ENTRY_BYTES + Blocks.BLOCK_BYTES;
+  static final int MAX_RECORD_BYTES =
+      Blocks.roundUp(
+          (int) StampedRecords.getStoredBytes(ReplicatedLog.MAX_ENTRY_BYTES + Blocks.BLOCK_BYTES));
 
   private static final Logger LOG = LoggerFactory.getLogger(LogWriter.class);
   private static final long SLOW_WRITE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -50,6 +52,7 @@ final class LogWriter implements AutoCloseable {
   private int durableTerm;
   private long nextReportNanos = System.nanoTime();
   private CommitPoint durablePoint = CommitPoint.EMPTY;
+  private RejoinNonces durableNonces = RejoinNonces.EMPTY;
 
   private volatile long durableIndex;
   private final AtomicLong queuedBytes = new AtomicLong();
@@ -97,14 +100,28 @@ final class LogWriter implements AutoCloseable {
     }
   }
 
-  /** Durably replaces all entries above {@code previousIndex}. The writer must be idle. */
-  void startSegment(long previousIndex, int previousTerm, CommitPoint point, boolean startsLog)
+  /** Durably replaces all entries above the end of {@code tail}. The writer must be idle. */
+  void continueAfter(LogTail tail, boolean startsLog) throws IOException {
+    CommitPoint end = tail.getLatestPoint();
+    durableNonces = end.nonces();
+    startSegment(end.index(), end.term(), tail.getCommitPoint(), startsLog);
+  }
+
+  /** Durably replaces all entries with {@code point}. The writer must be idle. */
+  void restartAt(CommitPoint point) throws IOException {
+    durableNonces = point.nonces();
+    startSegment(point.index(), point.term(), point, true);
+  }
+
+  private void startSegment(
+      long previousIndex, int previousTerm, CommitPoint point, boolean startsLog)
       throws IOException {
     List<Segment> segments = files.getList().segments();
     long lastSequence = segments.isEmpty() ? 0 : segments.getLast().sequence();
     Path path = files.takeFile();
     Segment segment =
-        new Segment(path, lastSequence + 1, random.nextLong(), startsLog, previousIndex, point);
+        new Segment(
+            path, lastSequence + 1, random.nextLong(), startsLog, previousIndex, point, true);
     if (file != null) {
       file.close();
     }
@@ -172,7 +189,8 @@ final class LogWriter implements AutoCloseable {
 
   /** Returns the first queued entry and as many more as fit in the buffer and the segment. */
   private List<Entry> peekEntries() {
-    long freeBytes = Math.min(MAX_RECORD_BYTES, files.getSegmentBytes() - offset);
+    long freeBytes =
+        StampedRecords.getCapacity(Math.min(MAX_RECORD_BYTES, files.getSegmentBytes() - offset));
     freeBytes -= Blocks.RECORD_HEADER_BYTES + Batch.HEADER_BYTES;
     List<Entry> entries = new ArrayList<>();
     for (Entry entry : queue) {
@@ -192,7 +210,9 @@ final class LogWriter implements AutoCloseable {
         batch.entries().getFirst().index(),
         durableIndex);
     if (offset > Blocks.BLOCK_BYTES
-        && offset + Blocks.RECORD_HEADER_BYTES + batch.getEncodedBytes()
+        && offset
+                + StampedRecords.getStoredBytes(
+                    Blocks.RECORD_HEADER_BYTES + batch.getEncodedBytes())
             > files.getSegmentBytes()) {
       startSegment(durableIndex, durableTerm, durablePoint, false);
     }
@@ -201,15 +221,24 @@ final class LogWriter implements AutoCloseable {
     offset +=
         FullDisks.writeWhenSpace(
             segment.path(),
-            () -> Blocks.writeRecord(current, offset, buffer, segment.salt(), batch::writeTo));
+            () ->
+                StampedRecords.writeRecord(
+                    current, offset, buffer, segment.salt(), batch::writeTo));
     marker.recordLogWrite(segment.getWriteCounter(offset));
+    for (Entry entry : batch.entries()) {
+      durableNonces = durableNonces.advanceTo(entry);
+    }
     if (point.index() <= batch.getLastIndex()) {
       durablePoint = point;
     } else if (point.membersIndex() <= batch.getLastIndex()) {
       // The disk lags behind the commits. Without a recent point, no segment could be purged.
       durablePoint =
           new CommitPoint(
-              batch.getLastIndex(), batch.getLastTerm(), point.membersIndex(), point.members());
+              batch.getLastIndex(),
+              batch.getLastTerm(),
+              point.membersIndex(),
+              point.members(),
+              durableNonces);
     }
     durableTerm = batch.getLastTerm();
     durableIndex = batch.getLastIndex();

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 
 /** Encodes members for log entries, segment headers and the peer handshake. */
 public final class MemberCodec {
-  /** The limit for an encoded membership, which must fit in a segment header. */
+  /** The limit for {@link #getStoredBytes}: a membership must fit in a segment header. */
   public static final int MAX_MEMBERS_BYTES = 3_900;
 
   private MemberCodec() {}
@@ -19,6 +19,11 @@ public final class MemberCodec {
     ByteBuf output = Unpooled.buffer().writeShort(members.size());
     members.forEach(member -> writeMember(output, member));
     return ByteBufUtil.getBytes(output);
+  }
+
+  /** Returns the size of a membership with its {@link RejoinNonces}. */
+  public static int getStoredBytes(List<Member> members) {
+    return encodeMembers(members).length + members.size() * RejoinNonces.BYTES_PER_MEMBER;
   }
 
   static List<Member> readMembers(ByteBuf input) {

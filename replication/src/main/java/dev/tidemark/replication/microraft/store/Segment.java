@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param salt the random tag of the batches, which sets them apart from the file's earlier contents
  * @param startsLog whether all earlier segments are obsolete
  * @param commitPoint at or below {@code previousIndex}; recovery can start there
+ * @param stamped whether the batches are {@link StampedRecords}; false in format version 1
  */
 record Segment(
     Path path,
@@ -23,7 +24,8 @@ record Segment(
     long salt,
     boolean startsLog,
     long previousIndex,
-    CommitPoint commitPoint) {
+    CommitPoint commitPoint,
+    boolean stamped) {
   private static final int MAGIC = 0x544d4c53; // "TMLS"
 
   void writeHeader(FileChannel file, ByteBuffer buffer) throws IOException {
@@ -52,8 +54,21 @@ record Segment(
               body.readLong(),
               body.readBoolean(),
               body.readLong(),
-              CommitPoint.readFrom(body));
+              CommitPoint.readFrom(body),
+              Blocks.getFormatVersion(buffer) >= 2);
     }
+  }
+
+  /** Returns the space that a batch's record of {@code recordBytes} takes, without padding. */
+  long getStoredBytes(long recordBytes) {
+    return stamped ? StampedRecords.getStoredBytes(recordBytes) : recordBytes;
+  }
+
+  /** Returns the body of the batch at {@code start}, or null unless it is complete and intact. */
+  @Nullable ByteBuf findBody(ByteBuffer buffer, int start) {
+    return stamped
+        ? StampedRecords.findBody(buffer, start, salt)
+        : Blocks.findBody(buffer, start, salt);
   }
 
   /** Returns a number that rises with every write to the log. */

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -57,7 +58,7 @@ class DurableLogTest {
     assertThat(log.getStateFile().getTerm()).isEqualTo(2);
     assertThat(log.getStateFile().getVotedFor()).isEqualTo(1);
     assertThat(log.getTail().getCommitPoint())
-        .isEqualTo(new CommitPoint(32, 2, 32, MEMBERS.subList(0, 2)));
+        .isEqualTo(new CommitPoint(32, 2, 32, MEMBERS.subList(0, 2), RejoinNonces.EMPTY));
     assertThat(readTerms()).hasSize(32).containsOnly(2);
   }
 
@@ -151,7 +152,9 @@ class DurableLogTest {
 
   @Test
   void purgesWhileTheDiskLagsBehindTheCommitIndex() throws IOException {
-    for (long index = 2; index <= 100; index++) {
+    RejoinNonces nonces = new RejoinNonces(Map.of(2, 71L));
+    log.appendEntry(new Entry(2, 1, Entry.Kind.BARRIER, nonces.encodeNonces()));
+    for (long index = 3; index <= 100; index++) {
       log.appendEntry(new Entry(index, 1, Entry.Kind.COMMAND, new byte[10_000]));
     }
     log.commitThrough(100);
@@ -161,7 +164,8 @@ class DurableLogTest {
 
     assertThat(log.getBaseIndex()).isGreaterThan(80);
     reopenLog();
-    assertThat(log.getTail().getCommitPoint()).isEqualTo(new CommitPoint(100, 1, 1, MEMBERS));
+    assertThat(log.getTail().getCommitPoint())
+        .isEqualTo(new CommitPoint(100, 1, 1, MEMBERS, nonces));
   }
 
   private void reopenLog() throws IOException {

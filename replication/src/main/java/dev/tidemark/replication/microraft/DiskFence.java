@@ -1,0 +1,95 @@
+package dev.tidemark.replication.microraft;
+
+import dev.tidemark.replication.microraft.peer.PeerMessage;
+import dev.tidemark.replication.microraft.peer.PeerMessage.VoteRequest;
+import dev.tidemark.replication.microraft.store.CommitPoint;
+import dev.tidemark.replication.microraft.store.DurableLog;
+import dev.tidemark.replication.microraft.store.Entry;
+import dev.tidemark.replication.microraft.store.RejoinNonces;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fences a disk that its member has replaced. The marker proves only that a disk is the last one
+ * written on its machine, but the log names the nonce of each member's last rejoin. A verified
+ * server that meets another nonce for itself, in an entry, a manifest or a vote request, becomes
+ * unverified before it stores or answers anything.
+ *
+ * <p>It belongs to the Raft thread. journal/rejoin.md has the argument.
+ */
+final class DiskFence {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskFence.class);
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private final RaftContext context;
+  private final DurableLog log;
+  private final int selfId;
+  private final int initialTerm;
+  private final Consumer<Throwable> failureHandler;
+
+  DiskFence(RaftContext context, int selfId, Consumer<Throwable> failureHandler) {
+    this.context = context;
+    this.selfId = selfId;
+    this.failureHandler = failureHandler;
+    log = context.getLog();
+    initialTerm = log.getStateFile().getTerm();
+  }
+
+  /** Returns a random number other than {@link PeerMessage#VERIFIED}. */
+  static long createNonce() {
+    return RANDOM.nextLong() | 1;
+  }
+
+  /** A removal drops the nonce, so a member that is added again rejoins with a new one. */
+  void checkBeforeAppend(Entry entry) {
+    // A leader's barrier may name the leader itself.
+    if (entry.kind() != Entry.Kind.COMMAND && context.getNode().state().leaderState() == null) {
+      checkNonce(log.getLatestNonces().advanceTo(entry).getNonce(selfId));
+    }
+  }
+
+  void checkBeforeReset(CommitPoint point) {
+    checkNonce(point.nonces().getNonce(selfId));
+  }
+
+  /** Raft grants only to a log that is at least as recent, so the request's nonce is too. */
+  void checkBeforeGrant(VoteRequest request) {
+    if (request.loggedNonce() != RejoinNonces.NO_NONCE) {
+      checkNonce(request.loggedNonce());
+    }
+    if (request.assignedNonce() != PeerMessage.VERIFIED && context.getGate().isVerified()) {
+      LOG.info("Member {} is unverified until an election by every voter has ended", selfId);
+      revokeVerification(request.assignedNonce());
+    }
+  }
+
+  private void checkNonce(long loggedNonce) {
+    if (context.getGate().isVerified()
+        && loggedNonce != log.getLatestNonces().getNonce(selfId)
+        && !isOverridden()) {
+      LOG.warn(
+          "Member {} was replaced or removed since it last used this disk, so it is unverified"
+              + " until it has caught up",
+          selfId);
+      revokeVerification(createNonce());
+    }
+  }
+
+  /** An operator's override covers what the log holds up to the next committed term. */
+  private boolean isOverridden() {
+    return log.isTrustedAtStart() && log.getTail().getCommitPoint().term() <= initialTerm;
+  }
+
+  private void revokeVerification(long nonce) {
+    context.getGate().revokeVerification(nonce);
+    try {
+      log.markUnverified();
+    } catch (IOException e) {
+      failureHandler.accept(e);
+      throw new IllegalStateException("The log has failed", e);
+    }
+  }
+}

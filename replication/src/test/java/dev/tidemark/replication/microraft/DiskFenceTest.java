@@ -1,0 +1,164 @@
+package dev.tidemark.replication.microraft;
+
+import static dev.tidemark.replication.LogCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.replication.LogCluster.Node;
+import dev.tidemark.replication.microraft.FaultyCluster.Backup;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A server moves to another machine, and later the old one starts with its disk and marker. */
+class DiskFenceTest {
+  @TempDir Path directory;
+  private FaultyCluster cluster;
+  private List<Node> nodes;
+  private Node moved;
+  private Backup oldDisk;
+  private byte[] oldMarker;
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void oldDiskAndLaggingServersWaitForTheOneWithTheCommits(int voterCount) throws IOException {
+    startCluster(voterCount);
+    leaveOldMachine();
+    moved.start(false);
+    cluster.waitUntilCaughtUp();
+
+    assertOldDiskLosesNoCommit();
+  }
+
+  @Test
+  void fencesDiskWhoseSuccessorWasVerifiedByAnElection() throws IOException {
+    startCluster(3);
+    leaveOldMachine();
+    cluster.stop(nodes.getFirst());
+    cluster.clearMarker(nodes.getFirst());
+    nodes.getFirst().start(false);
+    moved.start(false);
+    cluster.commit();
+    cluster.waitUntilCaughtUp();
+
+    assertOldDiskLosesNoCommit();
+  }
+
+  @Test
+  void fenceSurvivesPurgeAndStoreCopy() throws IOException {
+    startCluster(3);
+    leaveOldMachine();
+    moved.start(false);
+    cluster.waitUntilCaughtUp();
+    Node copied = nodes.get(1);
+    cluster.stop(copied);
+    for (int round = 0; round < 12; round++) {
+      cluster.commit(2, 60 << 10);
+      cluster.waitUntilCaughtUp();
+      cluster.getRunningNodes().forEach(Node::writeCheckpoint);
+    }
+    cluster.restoreBackup(copied, FaultyCluster.EMPTY_DISK);
+    copied.start(false);
+    cluster.waitUntilCaughtUp();
+
+    assertOldDiskLosesNoCommit();
+  }
+
+  @Test
+  void oldDiskGivesLeaderNoMajority() throws IOException {
+    startCluster(3);
+    leaveOldMachine();
+    moved.start(false);
+    cluster.waitUntilCaughtUp();
+    returnToOldMachine();
+    cluster.partition(List.of(moved));
+    moved.start(false);
+    assertThat(moved.getLog().isVerified()).isTrue();
+
+    cluster.partition(
+        List.of(
+            cluster.getNodesByRole().stream()
+                .skip(1)
+                .filter(node -> !node.equals(moved))
+                .findFirst()
+                .orElseThrow()));
+
+    waitUntil("the old disk is fenced", () -> !moved.getLog().isVerified());
+    assertThat(cluster.getMarkerFile(moved)).doesNotExist();
+    cluster.partition(List.of());
+    cluster.commit();
+    cluster.waitUntilCaughtUp();
+  }
+
+  @Test
+  void trustedOldDiskCounts() throws IOException {
+    startCluster(3);
+    leaveOldMachine();
+    moved.start(false);
+    cluster.waitUntilCaughtUp();
+    nodes.forEach(cluster::stop);
+    returnToOldMachine();
+    MicroRaftLog.trustDisk(cluster.getSettings(moved));
+
+    nodes.getFirst().start(false);
+    moved.start(false);
+
+    cluster.commit();
+    cluster.waitUntilCaughtUp();
+  }
+
+  private void startCluster(int voterCount) {
+    cluster = new FaultyCluster(directory, voterCount);
+    cluster.commit();
+    cluster.waitUntilCaughtUp();
+    nodes = cluster.getNodesByRole();
+    moved = nodes.getLast();
+  }
+
+  private void leaveOldMachine() throws IOException {
+    cluster.stop(moved);
+    oldDisk = cluster.takeBackup(moved);
+    oldMarker = Files.readAllBytes(cluster.getMarkerFile(moved));
+    cluster.clearMarker(moved);
+  }
+
+  private void returnToOldMachine() throws IOException {
+    cluster.stop(moved);
+    cluster.restoreBackup(moved, oldDisk);
+    Files.write(cluster.getMarkerFile(moved), oldMarker);
+  }
+
+  /** The last commits are on a bare majority that includes the new machine. */
+  private void assertOldDiskLosesNoCommit() throws IOException {
+    int minorityCount = nodes.size() / 2;
+    List<Node> intact = nodes.subList(0, minorityCount);
+    List<Node> lagging = nodes.subList(minorityCount, 2 * minorityCount);
+    lagging.forEach(cluster::stop);
+    cluster.commit();
+    intact.forEach(cluster::stop);
+    returnToOldMachine();
+
+    moved.start(false);
+    lagging.forEach(node -> node.start(false));
+    waitUntil(
+        "the old disk is fenced or elects a leader",
+        () -> !moved.getLog().isVerified() || moved.getLeader() != null);
+    cluster.assertNoLeaderIsElected();
+
+    intact.forEach(node -> node.start(false));
+    cluster.commit();
+    cluster.waitUntilCaughtUp();
+    lagging.forEach(cluster::stop);
+    cluster.commit();
+  }
+}
