@@ -9,6 +9,7 @@ import dev.tidemark.replication.LogCluster.Node;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,16 @@ class SlowLeaderTest {
     assertThat(cluster.getFailures()).isEmpty();
   }
 
+  @Test
+  void handsOverWhenOnlyItsOwnStateMachineIsBlocked() {
+    synchronized (leadership.node()) {
+      leadership.append(nextValue.getAndIncrement(), 16);
+      waitUntilAFollowerLeads();
+    }
+    cluster.waitForLeader().append(nextValue.getAndIncrement(), 16);
+    waitUntilAllHaveApplied();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void handsOverToTheFollowerThatHasAppliedTheOverdueEntry(int blockedIndex) {
@@ -59,8 +70,7 @@ class SlowLeaderTest {
     synchronized (leadership.node()) {
       synchronized (followers.get(blockedIndex)) {
         leadership.append(nextValue.getAndIncrement(), 16);
-        waitUntil(
-            "a follower leads", () -> followers.stream().anyMatch(node -> node.getLedTerm() >= 0));
+        waitUntilAFollowerLeads();
         assertThat(successor.getLedTerm()).isEqualTo(leadership.term() + 1);
       }
     }
@@ -73,8 +83,7 @@ class SlowLeaderTest {
     synchronized (ResourceLimitTest.getDiskLock(leadership.node())) {
       leadership.append(nextValue.getAndIncrement(), SEGMENT_BYTES);
       waitUntilAllHaveApplied();
-      waitUntil(
-          "a follower leads", () -> followers.stream().anyMatch(node -> node.getLedTerm() >= 0));
+      waitUntilAFollowerLeads();
     }
     cluster.waitForLeader().append(nextValue.getAndIncrement(), 16);
     waitUntilAllHaveApplied();
@@ -104,10 +113,15 @@ class SlowLeaderTest {
     waitUntilAllHaveApplied();
   }
 
+  private void waitUntilAFollowerLeads() {
+    waitUntil(
+        "a follower leads", () -> followers.stream().anyMatch(node -> node.getLedTerm() >= 0));
+  }
+
   private void waitUntilAllHaveApplied() {
+    List<Long> expected = LongStream.range(0, nextValue.get()).boxed().toList();
     for (Node node : cluster.getRunningNodes()) {
-      waitUntil(
-          node.getMember() + " applies", () -> node.getState().values().size() == nextValue.get());
+      waitUntil(node.getMember() + " applies", () -> node.getState().values().equals(expected));
     }
   }
 }
