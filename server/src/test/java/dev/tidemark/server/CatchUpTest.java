@@ -7,9 +7,13 @@ import dev.tidemark.protocol.Message.AllocateOids;
 import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.Message.Loaded;
 import dev.tidemark.protocol.Message.Ping;
+import dev.tidemark.protocol.Message.Pong;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Write;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +44,27 @@ class CatchUpTest {
 
     assertThat(observedTid[0]).isStrictlyBetween(startTid, tid);
     assertThat(lagging.watermark).isEqualTo(tid);
+  }
+
+  @Test
+  void returningClientsGetTheirLeasesBeforeTheFirstOnesLoadsAreServed() {
+    server.setCommitting(false);
+    List<ScriptedServer.Client> returning = Stream.generate(server::connect).limit(50).toList();
+    returning.forEach(client -> client.submit(new Ping(0, 0, Long.MAX_VALUE, true)));
+    List<Long> leaseCounts = new ArrayList<>();
+    returning.getFirst().onPong =
+        () ->
+            server.scheduler.executeAfterInput(
+                () ->
+                    leaseCounts.add(
+                        returning.stream()
+                            .flatMap(client -> client.received.stream())
+                            .filter(Pong.class::isInstance)
+                            .count()));
+
+    server.setCommitting(true);
+
+    assertThat(leaseCounts).containsExactly(50L);
   }
 
   @Test

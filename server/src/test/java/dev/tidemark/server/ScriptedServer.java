@@ -120,6 +120,7 @@ final class ScriptedServer {
     private boolean writable = true;
     private boolean closed;
     long watermark;
+    Runnable onPong = () -> {};
 
     private Client() {
       submit(new Hello("test", null));
@@ -181,6 +182,7 @@ final class ScriptedServer {
         }
         case PrimaryReply reply ->
             Invariant.check(reply.requiredTid() <= watermark, "a reply follows its invalidation");
+        case Message.Pong _ -> onPong.run();
         default -> {}
       }
       received.add(message);

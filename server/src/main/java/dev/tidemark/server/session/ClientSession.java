@@ -148,6 +148,9 @@ final class ClientSession extends Session {
     if (confirmation.round() < awaitedRound) {
       return true;
     }
+    // A client without a lease waits for this. In a queue of slices it would wait behind the whole
+    // backlog of the clients that returned before it (journal/scheduling.md).
+    boolean urgent = cursor == null || lastPing.urgent();
     InvalidationCursor stream = cursor == null ? sendWelcome() : cursor;
     PendingPing answered = null;
     while (!pings.isEmpty() && pings.getFirst().round() <= confirmation.round()) {
@@ -157,7 +160,11 @@ final class ClientSession extends Session {
       stream.sendAfter(confirmation.tid(), 0, new Pong(answered.sendNanos()));
       waitingSinceNanos = getNanos();
     }
-    group.queueStreamFlush(this);
+    if (urgent) {
+      flushStream();
+    } else {
+      group.queueStreamFlush(this);
+    }
     return !pings.isEmpty();
   }
 
