@@ -3,6 +3,7 @@ package dev.tidemark.server;
 import static dev.tidemark.server.ScriptedServer.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Message.AllocateOids;
 import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.Message.Loaded;
@@ -65,6 +66,22 @@ class CatchUpTest {
     server.setCommitting(true);
 
     assertThat(leaseCounts).containsExactly(50L);
+  }
+
+  @Test
+  void singleLoadWaitsForOneReplyOfAnEarlierBatch() {
+    byte[] envelope = Envelope.encode(new byte[40 << 10], new long[0]);
+    long tid = writer.commit(new Write(1, Write.CREATE, envelope), write(2, Write.CREATE));
+    writer.setWritable(false);
+    writer.submit(new Load(tid, new long[] {1, 1, 1}));
+    writer.submit(new Load(tid, new long[] {2}));
+    writer.received.clear();
+
+    writer.setWritable(true);
+
+    assertThat(writer.received)
+        .extracting(reply -> ((Loaded) reply).versions().getFirst().oid())
+        .containsExactly(1L, 2L, 1L, 1L);
   }
 
   @Test

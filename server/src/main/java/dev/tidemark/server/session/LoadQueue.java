@@ -125,6 +125,9 @@ final class LoadQueue {
       if (!request.hasNext()) {
         requests.remove();
         queuedOidCount -= request.load.oids().length;
+      } else {
+        // Requests take turns, so a single load waits for one reply of each batch, not for all.
+        requests.add(requests.remove());
       }
     }
   }
