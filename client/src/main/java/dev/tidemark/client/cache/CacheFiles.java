@@ -22,7 +22,13 @@ public interface CacheFiles extends AutoCloseable {
    */
   MemorySegment mapRecords(long sizeBytes) throws IOException;
 
+  /** Writes at the disk's pace, which leaves the disk to its other users in between. */
   void writeRecords(long offset, MemorySegment source) throws IOException;
+
+  /** Like {@link #writeRecords}, but waits for the disk only when it lags far behind. */
+  default void writeRecordsBehind(long offset, MemorySegment source) throws IOException {
+    writeRecords(offset, source);
+  }
 
   /** Returns null if there is no checkpoint. */
   @Nullable InputStream openCheckpoint() throws IOException;

@@ -44,6 +44,7 @@ final class CacheSlot implements CacheFiles {
   private final Path directory;
   private final FileChannel lockChannel;
   private final RandomAccessFile recordFile;
+  private final BackgroundSync backgroundSync;
 
   @SuppressWarnings("MustBeClosedChecker") // close() closes it.
   private final Arena arena = Arena.ofShared();
@@ -54,6 +55,8 @@ final class CacheSlot implements CacheFiles {
     Path recordPath = directory.resolve("records");
     openPrivateFile(recordPath).close();
     recordFile = new RandomAccessFile(recordPath.toFile(), "rw");
+    FileChannel recordChannel = recordFile.getChannel();
+    backgroundSync = BackgroundSync.create(() -> recordChannel.force(false));
   }
 
   /** Locks the free slot with the largest checkpoint, or a new slot if all are in use. */
@@ -115,13 +118,23 @@ final class CacheSlot implements CacheFiles {
 
   @Override
   public void writeRecords(long offset, MemorySegment source) throws IOException {
+    writeToPageCache(offset, source);
+    // Safety needs no sync. Without one, the kernel collects gigabytes of dirty pages and then
+    // writes them at once, which stalls every other user of the disk (journal/disk-stalls.md).
+    recordFile.getChannel().force(false);
+  }
+
+  @Override
+  public void writeRecordsBehind(long offset, MemorySegment source) throws IOException {
+    writeToPageCache(offset, source);
+    backgroundSync.requestSync(Math.toIntExact(source.byteSize()));
+  }
+
+  private void writeToPageCache(long offset, MemorySegment source) throws IOException {
     ByteBuffer buffer = source.asByteBuffer();
     while (buffer.hasRemaining()) {
       recordFile.getChannel().write(buffer, offset + buffer.position());
     }
-    // Safety needs no sync. Without one, the kernel collects gigabytes of dirty pages and then
-    // writes them at once, which stalls every other user of the disk (journal/disk-stalls.md).
-    recordFile.getChannel().force(false);
   }
 
   @Override

@@ -19,11 +19,18 @@ final class LogFile {
     this.mapping = mapping;
   }
 
-  /** A failed write leaves records that fail verification. */
-  void write(long address, MemorySegment source) {
+  /**
+   * A failed write leaves records that fail verification.
+   *
+   * @param urgent whether appends need the memory of {@code source}
+   */
+  void write(long address, MemorySegment source, boolean urgent) {
+    long offset = fileOffset + address % mapping.byteSize();
     background.tryDiskOperation(
         "write records",
-        () -> files.writeRecords(fileOffset + address % mapping.byteSize(), source));
+        urgent
+            ? () -> files.writeRecordsBehind(offset, source)
+            : () -> files.writeRecords(offset, source));
   }
 
   /**

@@ -17,7 +17,8 @@ public final class ObjectCaches {
   private static final int DISK_THREAD_COUNT = 4;
 
   /** Shared by all caches of this JVM, each of which has at most one task in its queue. */
-  private static final Executor DISK_EXECUTOR = createDiskExecutor();
+  private static final Executor DISK_EXECUTOR =
+      createExecutor("tidemark-cache-", DISK_THREAD_COUNT);
 
   private ObjectCaches() {}
 
@@ -68,15 +69,15 @@ public final class ObjectCaches {
     return new SplittableRandom(new SecureRandom().nextLong());
   }
 
-  private static Executor createDiskExecutor() {
+  static Executor createExecutor(String threadNamePrefix, int threadCount) {
     ThreadPoolExecutor executor =
         new ThreadPoolExecutor(
-            DISK_THREAD_COUNT,
-            DISK_THREAD_COUNT,
+            threadCount,
+            threadCount,
             30,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name("tidemark-cache-", 0).daemon().factory());
+            Thread.ofPlatform().name(threadNamePrefix, 0).daemon().factory());
     executor.allowCoreThreadTimeOut(true);
     return executor;
   }

@@ -325,7 +325,7 @@ final class RecordLog implements AutoCloseable {
           Math.min(
               Math.min(endAddress - address, MAX_TRANSFER_BYTES),
               getRemainingSegmentBytes(address));
-      target.write(address, buffer.asSlice(address % bufferBytes, byteCount));
+      target.write(address, buffer.asSlice(address % bufferBytes, byteCount), !isFullyBuffered());
       address += byteCount;
       flushedAddress = address;
     }
