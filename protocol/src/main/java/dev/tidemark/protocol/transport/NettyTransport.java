@@ -117,20 +117,20 @@ public final class NettyTransport implements Connector, AutoCloseable {
    * Returns the handlers of event loops that poll for {@code defaultPollMicros} after each event,
    * unless other threads need their CPU.
    *
-   * <p>The system property {@code tidemark.pollMicros} makes all loops poll unconditionally. It
-   * saves wake-ups, but doubles a commit's latency if the loops share cores. Set it only with a
-   * spare core for each loop (journal/scheduling.md).
+   * <p>The system property {@code tidemark.pollMicros} sets that time for all loops, which saves
+   * wake-ups and costs CPU time. With {@code tidemark.reservedCpus} they also never yield. That
+   * lowers the tail, but doubles a commit's latency if loops share cores, so set it only with a
+   * core for each loop (journal/scheduling.md).
    */
   public static IoHandlerFactory createIoHandlerFactory(long defaultPollMicros) {
-    Long configuredMicros = Long.getLong("tidemark.pollMicros");
-    long pollMicros = configuredMicros == null ? defaultPollMicros : configuredMicros;
+    long pollMicros = Long.getLong("tidemark.pollMicros", defaultPollMicros);
+    boolean adaptive = !Boolean.getBoolean("tidemark.reservedCpus");
     if (!EPOLL) {
       return NioIoHandler.newFactory();
     }
     return pollMicros == 0
         ? EpollIoHandler.newFactory()
-        : EpollIoHandler.newFactory(
-            0, () -> new PollingStrategy(pollMicros, configuredMicros == null));
+        : EpollIoHandler.newFactory(0, () -> new PollingStrategy(pollMicros, adaptive));
   }
 
   /** Returns the schedulers in turn. */
