@@ -44,6 +44,15 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   /** Frames are handed to the channel in buffers of about this size, which the allocator pools. */
   private static final int MAX_BUFFERED_BYTES = 48 << 10;
 
+  /**
+   * A large message sends one chunk in each turn, and one more for each such time that the turn had
+   * to wait. An overloaded loop would otherwise starve backups and store copies
+   * (journal/backup.md).
+   */
+  private static final long MAX_NANOS_PER_CHUNK = TimeUnit.MICROSECONDS.toNanos(500);
+
+  private static final int MAX_CHUNKS_PER_TURN = 32;
+
   private static final long STALL_CHECK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final AtomicLong NEXT_REFUSAL_LOG_NANOS = new AtomicLong(System.nanoTime());
@@ -64,6 +73,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private boolean deliveredSinceReadComplete;
   private boolean writableEventPending;
   private boolean resumeScheduled;
+  private long resumeScheduledNanos;
   private boolean stallCheckScheduled;
   private @Nullable String closeReason;
 
@@ -279,13 +289,16 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         && (writableEventPending || writer.getChunkedBytes() > 0)
         && channel.isWritable()) {
       resumeScheduled = true;
+      resumeScheduledNanos = scheduler.getNanos();
       scheduler.executeAfterInput(this::resumeWriting);
     }
   }
 
   private void resumeWriting() {
     resumeScheduled = false;
-    if (writer.getChunkedBytes() > 0) {
+    long waitedNanos = scheduler.getNanos() - resumeScheduledNanos;
+    long chunkCount = Math.min(1 + waitedNanos / MAX_NANOS_PER_CHUNK, MAX_CHUNKS_PER_TURN);
+    for (; chunkCount > 0 && writer.getChunkedBytes() > 0; chunkCount--) {
       flush();
     }
     if (writableEventPending && closeReason == null && handler != null && isWritable()) {
