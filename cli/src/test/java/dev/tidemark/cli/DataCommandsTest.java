@@ -134,7 +134,11 @@ class DataCommandsTest {
         assertState(reader, firstOid, lastTid);
         assertThat(reader.<Long>read(tx -> tx.getStartTid(firstOid))).isEqualTo(lastTid);
       }
-      Files.write(backup.resolve("commits-" + lastTid + ".cbor"), new byte[] {1});
+      try (var increments = Files.newDirectoryStream(backup, "commits-*.cbor")) {
+        for (Path increment : increments) {
+          Files.write(increment, new byte[] {1});
+        }
+      }
       assertThat(run("restore", "--input", backup, "--directory", directory.resolve("damaged")))
           .extracting(Outcome::exitCode)
           .isEqualTo(ExitCode.CORRUPTION.getCode());

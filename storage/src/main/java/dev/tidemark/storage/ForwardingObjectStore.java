@@ -50,6 +50,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   }
 
   @Override
+  public CommitScanner createScanner() {
+    return store.createScanner();
+  }
+
+  @Override
   public void repair(Version version) {
     store.repair(version);
   }

@@ -55,6 +55,11 @@ public interface ObjectStore extends AutoCloseable {
     return 0;
   }
 
+  /** Returns a shortcut to the writes of consecutive commits. The default finds none. */
+  default CommitScanner createScanner() {
+    return (_, _) -> List.of();
+  }
+
   /** Allows background reclamation of versions that end at or below {@code horizonTid}. */
   void setHorizon(long horizonTid);
 

@@ -46,7 +46,7 @@ public final class BackupCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     try (Cluster cluster = new Cluster(connection, "backup");
         Archive archive = Archive.openForWriting(directory)) {
-      BackupWriter writer = new BackupWriter(cluster, archive);
+      BackupWriter writer = new BackupWriter(cluster, archive, BackupWriter.MAX_INCREMENT_BYTES);
       BackupManifest manifest = writer.update();
       long lastTid = manifest.position().tid();
       Result result = new Result(manifest.firstTid(), lastTid, Tids.toInstant(lastTid).toString());

@@ -1,22 +1,19 @@
 package dev.tidemark.operations.backup;
 
-import dev.tidemark.client.Change;
-import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.ReadTransaction;
-import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.operations.Cluster;
-import dev.tidemark.operations.Parallel;
 import dev.tidemark.operations.Progress;
 import dev.tidemark.operations.archive.Archive;
 import dev.tidemark.operations.archive.ArchiveFile;
-import dev.tidemark.operations.archive.ArchivedObject;
 import dev.tidemark.operations.backup.BackupManifest.ArchivedCommit;
 import dev.tidemark.operations.backup.BackupManifest.Increment;
 import dev.tidemark.operations.backup.ClockReadings.Reading;
 import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.Tids;
 import dev.tidemark.protocol.transport.ControlClient;
 import dev.tidemark.protocol.transport.ControlException;
+import dev.tidemark.server.admin.CommitPages;
 import dev.tidemark.server.admin.HistoryCommands;
 import dev.tidemark.server.admin.HistoryCommands.Location;
 import dev.tidemark.server.command.CommandException;
@@ -34,28 +31,25 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Creates or extends a backup. The base is a store copy, as a new member would make. Increments are
- * read as a client, so the servers keep no state for them.
+ * read as {@link CommitPages}, while a client pins their versions.
  */
 final class BackupWriter {
-  private static final int CONCURRENT_COMMITS = 64;
-  private static final int MAX_PREFETCHED_BYTES = 4 << 20;
-  private static final int OBJECT_OVERHEAD_BYTES = 64;
+  /** A backup that is far behind saves its progress after this much. */
+  static final long MAX_INCREMENT_BYTES = 256L << 20;
 
   /** A following backup extends its last increment up to this size, to keep the files few. */
   private static final long MIN_INCREMENT_BYTES = 4L << 20;
 
   private final Cluster cluster;
   private final Archive archive;
+  private final long maxIncrementBytes;
 
-  BackupWriter(Cluster cluster, Archive archive) {
+  BackupWriter(Cluster cluster, Archive archive, long maxIncrementBytes) {
+    this.maxIncrementBytes = maxIncrementBytes;
     this.cluster = cluster;
     this.archive = archive;
   }
@@ -71,7 +65,7 @@ final class BackupWriter {
       if (manifest == null || manifest.baseFiles().isEmpty()) {
         manifest = cluster.callAnyServer(server -> copyBase(server, pin.getSnapshotTid()));
       }
-      return addIncrement(manifest);
+      return addIncrements(manifest);
     }
   }
 
@@ -118,38 +112,51 @@ final class BackupWriter {
         BackupManifest.FORMAT, baseFiles, List.of(), firstTid, end.position(), end.nextOid());
   }
 
-  private BackupManifest addIncrement(BackupManifest manifest) throws IOException {
+  private BackupManifest addIncrements(BackupManifest manifest) throws IOException {
     long startMicros = Tids.fromInstant(Instant.now());
-    try (ReadTransaction end = cluster.pinLatest()) {
-      long afterTid = manifest.position().tid();
+    try (ReadTransaction end = cluster.pinLatest();
+        ReadTransaction _ = cluster.beginScan(manifest.position().tid())) {
       long lastTid = end.getSnapshotTid();
       recordClocks(cluster.locate(manifest.position(), lastTid), startMicros);
-      List<Increment> increments = new ArrayList<>(manifest.increments());
-      Increment extended = null;
-      if (lastTid > afterTid) {
-        Increment last = increments.isEmpty() ? null : increments.getLast();
-        boolean small =
-            last != null && last.exact() && last.file().sizeBytes() < MIN_INCREMENT_BYTES;
-        Increment added = writeIncrement(small ? last : null, afterTid, lastTid);
-        extended = added.afterTid() < afterTid ? increments.removeLast() : null;
-        increments.add(added);
-      }
-      // A restore during the increment would have mixed two histories in it.
-      Location location = cluster.locate(manifest.position(), lastTid);
-      BackupManifest updated =
-          new BackupManifest(
-              manifest.format(),
-              manifest.baseFiles(),
-              increments,
-              manifest.firstTid(),
-              location.position(),
-              location.nextOid());
-      archive.writeManifest(updated);
-      if (extended != null) {
-        Files.delete(archive.resolve(extended.file().name()));
-      }
+      BackupManifest updated = manifest;
+      do {
+        updated = addIncrement(updated, lastTid);
+      } while (updated.position().tid() < lastTid);
       return updated;
     }
+  }
+
+  /** Extends the backup durably toward {@code targetTid}. */
+  private BackupManifest addIncrement(BackupManifest manifest, long targetTid) throws IOException {
+    HistoryPosition start = manifest.position();
+    List<Increment> increments = new ArrayList<>(manifest.increments());
+    Increment extended = null;
+    long lastTid = targetTid;
+    if (targetTid > start.tid()) {
+      Increment last = increments.isEmpty() ? null : increments.getLast();
+      boolean small = last != null && last.exact() && last.file().sizeBytes() < MIN_INCREMENT_BYTES;
+      Increment added =
+          cluster.callAnyServer(
+              server -> writeIncrement(server, small ? last : null, start, targetTid));
+      extended = added.afterTid() < start.tid() ? increments.removeLast() : null;
+      increments.add(added);
+      lastTid = added.lastTid();
+    }
+    // A restore during the increment would have mixed two histories in it.
+    Location location = cluster.locate(start, lastTid);
+    BackupManifest updated =
+        new BackupManifest(
+            manifest.format(),
+            manifest.baseFiles(),
+            increments,
+            manifest.firstTid(),
+            location.position(),
+            location.nextOid());
+    archive.writeManifest(updated);
+    if (extended != null) {
+      Files.delete(archive.resolve(extended.file().name()));
+    }
+    return updated;
   }
 
   /**
@@ -181,81 +188,50 @@ final class BackupWriter {
             });
   }
 
-  private Increment writeIncrement(@Nullable Increment prefix, long afterTid, long lastTid)
+  /** Writes every version if the server still has them, or else those at {@code targetTid}. */
+  private Increment writeIncrement(
+      ControlClient server, @Nullable Increment prefix, HistoryPosition start, long targetTid) {
+    for (boolean exact : List.of(true, false)) {
+      try {
+        return downloadIncrement(
+            server,
+            exact ? prefix : null,
+            new CommitPages.Request(start, start.tid() + 1, 0, targetTid, exact));
+      } catch (ControlException refusal) {
+        if (refusal.getCode() != ErrorCode.SNAPSHOT_TOO_OLD
+            && refusal.getCode() != ErrorCode.CHANGES_EXPIRED) {
+          throw refusal;
+        }
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
+      }
+    }
+    throw new CommandException(
+        ExitCode.FAILURE,
+        "The servers no longer hold the changes after TID %d; start a backup in a new directory"
+            .formatted(start.tid()));
+  }
+
+  private Increment downloadIncrement(
+      ControlClient server, @Nullable Increment prefix, CommitPages.Request request)
       throws IOException {
-    String name = "commits-" + lastTid + ".cbor";
-    try (ReadTransaction pin = cluster.beginScan(afterTid)) {
-      ArchiveFile file =
-          archive.<ArchivedCommit>writeRecords(
-              name,
-              output -> {
-                if (prefix != null) {
-                  archive.forEachRecord(prefix.file(), ArchivedCommit.class, output);
-                }
-                readCommits(afterTid, lastTid, Change::tid, output);
-              });
-      return new Increment(prefix == null ? afterTid : prefix.afterTid(), lastTid, true, file);
-    } catch (SnapshotTooOldException _) {
-      return writeInexactIncrement(name, afterTid, lastTid);
-    }
-  }
-
-  private Increment writeInexactIncrement(String name, long afterTid, long lastTid)
-      throws IOException {
-    try {
-      ArchiveFile file =
-          archive.<ArchivedCommit>writeRecords(
-              name, output -> readCommits(afterTid, lastTid, _ -> lastTid, output));
-      return new Increment(afterTid, lastTid, false, file);
-    } catch (SnapshotTooOldException expired) {
-      throw new CommandException(
-          ExitCode.FAILURE,
-          "The servers no longer hold the changes after TID %d; start a backup in a new directory"
-              .formatted(afterTid),
-          expired);
-    }
-  }
-
-  /** Outputs the versions of each commit that are still current at its {@code snapshotTid}. */
-  private void readCommits(
-      long afterTid,
-      long lastTid,
-      ToLongFunction<Change> snapshotTid,
-      Consumer<ArchivedCommit> output) {
-    try (Stream<Change> changes = cluster.getClient().changesSince(afterTid)) {
-      Parallel.map(
-              changes.takeWhile(change -> change.tid() <= lastTid),
-              CONCURRENT_COMMITS,
-              change -> prefetchCommit(change, snapshotTid.applyAsLong(change)))
-          .map(Supplier::get)
-          .filter(commit -> !commit.objects().isEmpty())
-          .forEach(output);
-    }
-  }
-
-  /** A commit's size is known only once it is read, so a large one is dropped and read in turn. */
-  private Supplier<ArchivedCommit> prefetchCommit(Change change, long snapshotTid) {
-    long maxBytes = MAX_PREFETCHED_BYTES - (long) OBJECT_OVERHEAD_BYTES * change.oids().length;
-    List<ObjectVersion> prefetched =
-        maxBytes > 0 ? loadVersions(change, snapshotTid, maxBytes) : List.of();
-    if (prefetched.size() < change.oids().length) {
-      return () -> createCommit(change, loadVersions(change, snapshotTid, Long.MAX_VALUE));
-    }
-    return () -> createCommit(change, prefetched);
-  }
-
-  private List<ObjectVersion> loadVersions(Change change, long snapshotTid, long maxBytes) {
-    try (ReadTransaction scan = cluster.beginScan(snapshotTid)) {
-      return scan.loadVersionsWithin(maxBytes, change.oids());
-    }
-  }
-
-  private static ArchivedCommit createCommit(Change change, List<ObjectVersion> versions) {
-    return new ArchivedCommit(
-        change.tid(),
-        versions.stream()
-            .filter(version -> version.startTid() == change.tid())
-            .map(ArchivedObject::from)
-            .toList());
+    long afterTid = request.firstTid() - 1;
+    // Only the end of an inexact increment is a consistent state.
+    CommitDownload download =
+        new CommitDownload(server, request, request.exact() ? maxIncrementBytes : Long.MAX_VALUE);
+    ArchiveFile file =
+        archive.<ArchivedCommit>writeRecords(
+            "commits-after-" + afterTid + ".cbor",
+            output -> {
+              if (prefix != null) {
+                archive.forEachRecord(prefix.file(), ArchivedCommit.class, output);
+              }
+              download.copyTo(output);
+            });
+    return new Increment(
+        prefix == null ? afterTid : prefix.afterTid(),
+        download.getLastTid(),
+        request.exact(),
+        file);
   }
 }

@@ -3,9 +3,15 @@ package dev.tidemark.operations.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.client.Transaction;
+import dev.tidemark.operations.Cluster;
 import dev.tidemark.operations.archive.Archive;
+import dev.tidemark.operations.archive.ArchivedObject;
+import dev.tidemark.operations.backup.BackupManifest.ArchivedCommit;
+import dev.tidemark.operations.backup.BackupManifest.Increment;
 import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.server.command.Commands;
+import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.node.StateDirectory;
 import dev.tidemark.storage.ObjectStore;
@@ -20,7 +26,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -81,6 +90,48 @@ class BackupTest {
     try (ObjectStore store = SegmentObjectStore.open(state.getObjectsDirectory())) {
       assertThat(store.getCurrentTid(TidemarkClient.ROOT_OID)).isEqualTo(targetTid);
     }
+  }
+
+  @Test
+  void catchesUpInIncrementsOfWholeCommitsThatSpanPages() throws IOException {
+    assertThat(runBackup()).isZero();
+    int objectCount = 100;
+    long firstOid = client.allocateOids(objectCount);
+    List<Long> tids = new ArrayList<>();
+    for (int round = 0; round < 3; round++) {
+      Transaction transaction = client.begin();
+      for (int index = objectCount - 1; index >= 0; index--) {
+        transaction.store(firstOid + index, createData(round, index));
+      }
+      tids.add(transaction.commit());
+    }
+    ConnectionOptions options = new ConnectionOptions();
+    Commands.createCommandLine(options).parseArgs("--servers", server.getAddress());
+
+    try (Cluster cluster = new Cluster(options, "backup");
+        Archive archive = Archive.openForWriting(directory.resolve("backup"))) {
+      List<Increment> increments = new BackupWriter(cluster, archive, 1).update().increments();
+
+      assertThat(increments).extracting(Increment::lastTid).isEqualTo(tids);
+      for (int round = 0; round < tids.size(); round++) {
+        List<ArchivedCommit> commits = new ArrayList<>();
+        archive.forEachRecord(increments.get(round).file(), ArchivedCommit.class, commits::add);
+        assertThat(commits).extracting(ArchivedCommit::tid).containsExactly(tids.get(round));
+        List<ArchivedObject> objects = commits.getFirst().objects();
+        assertThat(objects).hasSize(objectCount);
+        for (int index = 0; index < objectCount; index++) {
+          assertThat(objects.get(index).oid()).isEqualTo(firstOid + index);
+          assertThat(objects.get(index).data()).isEqualTo(createData(round, index));
+        }
+      }
+    }
+  }
+
+  /** Incompressible, and in part larger than a scanner's buffer. */
+  private static byte[] createData(int round, int index) {
+    byte[] data = new byte[index % 10 == 0 ? 300_000 : 80_000];
+    new SplittableRandom(1000L * round + index).nextBytes(data);
+    return data;
   }
 
   @Test

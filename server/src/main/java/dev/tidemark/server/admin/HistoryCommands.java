@@ -50,6 +50,15 @@ public final class HistoryCommands {
         body ->
             Json.encode(answer(replica.get().getCore(), clock, Json.decode(body, Request.class))));
     commands.register(
+        CommitPages.COMMAND,
+        Role.ADMIN,
+        body -> {
+          CommitPages.Request request = Json.decode(body, CommitPages.Request.class);
+          Replica current = replica.get();
+          checkHistory(awaitTid(current.getCore(), request.lastTid()), request.earlier());
+          return CommitPages.answerRequest(current, request);
+        });
+    commands.register(
         RangeVerifier.COMMAND,
         Role.ADMIN,
         body -> {
@@ -73,18 +82,21 @@ public final class HistoryCommands {
   private static Location answer(ServerCore core, InstantSource clock, Request request)
       throws InterruptedException {
     ReplicatedState state = awaitTid(core, request.tid());
-    HistoryPosition earlier = request.earlier();
-    if (earlier != null && state.verifyCache(earlier) != Verdict.RESUME) {
-      throw new ControlException(
-          ErrorCode.INVALID_REQUEST,
-          "The directory holds another database, or a history that a restore has abandoned");
-    }
+    checkHistory(state, request.earlier());
     return new Location(
         state.getHistoryPosition(request.tid()),
         state.getHorizonTid(),
         state.getNextOid(),
         Tids.fromInstant(clock.instant()),
         state.getTimeline());
+  }
+
+  private static void checkHistory(ReplicatedState state, @Nullable HistoryPosition earlier) {
+    if (earlier != null && state.verifyCache(earlier) != Verdict.RESUME) {
+      throw new ControlException(
+          ErrorCode.INVALID_REQUEST,
+          "The directory holds another database, or a history that a restore has abandoned");
+    }
   }
 
   /** The caller learned {@code tid} from a server that may be a moment ahead of this one. */

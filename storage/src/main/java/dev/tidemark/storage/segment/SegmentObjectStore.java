@@ -6,6 +6,7 @@ import dev.tidemark.protocol.Invariant;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
+import dev.tidemark.storage.CommitScanner;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ObjectStore;
 import java.io.IOException;
@@ -160,6 +161,11 @@ public final class SegmentObjectStore implements ObjectStore {
   @Override
   public synchronized void setHorizon(long horizonTid) {
     store.horizonTid = Math.max(store.horizonTid, horizonTid);
+  }
+
+  @Override
+  public CommitScanner createScanner() {
+    return new SegmentScanner(store, reader);
   }
 
   @Override

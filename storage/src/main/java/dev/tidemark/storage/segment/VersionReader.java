@@ -145,6 +145,18 @@ final class VersionReader {
     }
   }
 
+  /** Returns the address of the version at {@code snapshotTid}, or NONE if it is unreadable. */
+  long findAddress(long oid, long snapshotTid) {
+    long address = store.index.getAddress(oid);
+    RecordHeader header = readHeader(address, oid, Version.OPEN);
+    while (header != null && header.tid() > snapshotTid) {
+      header = followSkipPointers(header, snapshotTid, true);
+      address = header.previousAddress();
+      header = readHeader(address, oid, header.tid());
+    }
+    return header == null ? RecordAddress.NONE : address;
+  }
+
   /** Returns as much of the record, or of only its header, as is available. */
   private MemorySegment readRecord(long address, boolean whole, boolean blocking, Arena arena) {
     Segment segment = store.segments.findSegment(address);

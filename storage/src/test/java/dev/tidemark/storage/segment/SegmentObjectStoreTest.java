@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
+import dev.tidemark.storage.CommitScanner;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.ObjectStoreContract;
@@ -18,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -56,6 +58,35 @@ final class SegmentObjectStoreTest extends ObjectStoreContract {
               store.sync();
               return store.getSizeBytes() < maxBytes;
             });
+  }
+
+  @Test
+  void scannerReturnsSupersededVersionsAndMissesOnlyThoseBeyondSegmentEnds() {
+    RandomGenerator random = new SplittableRandom(5);
+    List<List<Write>> commits = new ArrayList<>();
+    for (int index = 0; index < 500; index++) {
+      List<Write> writes = new ArrayList<>();
+      for (long oid = 1; oid <= 3; oid++) {
+        byte[] payload = new byte[random.nextInt(1, 200)];
+        random.nextBytes(payload);
+        writes.add(new Write(oid, Write.BLIND, index % 7 == oid ? null : payload));
+      }
+      commits.add(writes);
+      store.apply(commits.size(), writes);
+    }
+
+    CommitScanner scanner = store.createScanner();
+    int completeCount = 0;
+    for (int tid = 1; tid <= commits.size(); tid++) {
+      List<Write> expected = commits.get(tid - 1);
+      List<Write> scanned = scanner.scanCommit(tid, 1);
+      assertThat(scanned)
+          .isNotEmpty()
+          .usingRecursiveFieldByFieldElementComparator()
+          .containsExactlyElementsOf(expected.subList(0, scanned.size()));
+      completeCount += scanned.size() == expected.size() ? 1 : 0;
+    }
+    assertThat(completeCount).isGreaterThan(450);
   }
 
   @Test

@@ -1,0 +1,184 @@
+package dev.tidemark.server.admin;
+
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.HistoryPosition;
+import dev.tidemark.protocol.InvalidationRecords;
+import dev.tidemark.protocol.Message.Invalidations;
+import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.Version;
+import dev.tidemark.protocol.Write;
+import dev.tidemark.protocol.transport.ControlClient;
+import dev.tidemark.protocol.transport.ControlException;
+import dev.tidemark.server.command.Json;
+import dev.tidemark.server.node.Replica;
+import dev.tidemark.storage.CommitScanner;
+import dev.tidemark.storage.ObjectStore;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads what commits wrote, in pages ordered by TID and OID, for backups. It runs beside the event
+ * loops and reads the store sequentially, so neither load nor lag slows it (journal/backup.md). The
+ * server keeps no state between pages.
+ *
+ * <pre>
+ * page:  nextTid:8  nextOid:8  item ...
+ * item:  tid:8  oid:8  length:4 (-1 for a delete)  envelope
+ * </pre>
+ */
+public final class CommitPages {
+  static final String COMMAND = "history.commits";
+
+  private static final int PAGE_BYTES = 8 << 20;
+
+  /** Each may wait for the disk, and a page must be answered within the request's timeout. */
+  private static final int MAX_PAGE_LOADS = 1024;
+
+  private static final int CHANGE_BATCH_BYTES = 64 << 10;
+  private static final int PAGE_HEADER_BYTES = 2 * Long.BYTES;
+  private static final int ITEM_HEADER_BYTES = 2 * Long.BYTES + Integer.BYTES;
+
+  /**
+   * Asks for the writes from {@code firstOid} of the commit {@code firstTid} up to {@code lastTid}.
+   *
+   * @param earlier a position that must belong to the server's history
+   * @param exact false for only those versions that are current at {@code lastTid}
+   */
+  public record Request(
+      HistoryPosition earlier, long firstTid, long firstOid, long lastTid, boolean exact) {}
+
+  /** One written object, whose {@code envelope} is null for a delete. */
+  public record Item(long tid, long oid, byte @Nullable [] envelope) {}
+
+  /** Some items, and the request for the remaining ones, or null after the last page. */
+  public record Page(List<Item> items, @Nullable Request next) {}
+
+  private CommitPages() {}
+
+  /**
+   * Reads one page from {@code server}.
+   *
+   * @throws ControlException with {@code SNAPSHOT_TOO_OLD} if the versions are reclaimed, or with
+   *     {@code CHANGES_EXPIRED} if the change log is
+   */
+  public static Page fetchPage(ControlClient server, Request request) {
+    ByteBuffer page = ByteBuffer.wrap(server.runCommand(COMMAND, Json.encode(request)));
+    Request next =
+        new Request(
+            request.earlier(), page.getLong(), page.getLong(), request.lastTid(), request.exact());
+    List<Item> items = new ArrayList<>();
+    while (page.hasRemaining()) {
+      long tid = page.getLong();
+      long oid = page.getLong();
+      int length = page.getInt();
+      byte[] envelope = length < 0 ? null : new byte[length];
+      if (envelope != null) {
+        page.get(envelope);
+      }
+      items.add(new Item(tid, oid, envelope));
+    }
+    return new Page(items, next.firstTid() > request.lastTid() ? null : next);
+  }
+
+  /** The server has applied {@code request.lastTid()}. */
+  static byte[] answerRequest(Replica replica, Request request) {
+    Invalidations changes =
+        replica.getChangeLog().read(request.firstTid() - 1, request.lastTid(), CHANGE_BATCH_BYTES);
+    if (changes == null) {
+      throw new ControlException(
+          ErrorCode.CHANGES_EXPIRED,
+          "The changes from TID " + request.firstTid() + " on are not retained");
+    }
+    PageBuilder page = new PageBuilder(replica.getStore(), request);
+    InvalidationRecords.decode(changes.records(), page);
+    // The horizon is checked after the reads, which reclamation may have raced with.
+    Refused tooOld = replica.getCore().getState().findSnapshotError(page.oldestSnapshotTid);
+    if (tooOld != null) {
+      throw new ControlException(tooOld.code(), tooOld.reason());
+    }
+    return page.encode(changes.records().length == 0 ? request.lastTid() : changes.lastTid());
+  }
+
+  private static final class PageBuilder implements InvalidationRecords.Visitor {
+    private final ObjectStore store;
+    private final Request request;
+    private final CommitScanner scanner;
+    private final List<Item> items = new ArrayList<>();
+    private Long2ObjectMap<Write> scannedWrites = new Long2ObjectOpenHashMap<>();
+    private long scannedTid;
+    private int loadCount;
+    private long oldestSnapshotTid = Long.MAX_VALUE;
+    private int sizeBytes = PAGE_HEADER_BYTES;
+    private @Nullable Item firstOmitted;
+
+    PageBuilder(ObjectStore store, Request request) {
+      this.store = store;
+      this.request = request;
+      this.scanner = store.createScanner();
+    }
+
+    @Override
+    public void visitOid(long tid, long oid) {
+      if (firstOmitted != null || (tid == request.firstTid() && oid < request.firstOid())) {
+        return;
+      }
+      if (sizeBytes >= PAGE_BYTES || loadCount >= MAX_PAGE_LOADS) {
+        firstOmitted = new Item(tid, oid, null);
+        return;
+      }
+      long snapshotTid = request.exact() ? tid : request.lastTid();
+      oldestSnapshotTid = Math.min(oldestSnapshotTid, snapshotTid);
+      long currentTid = Math.abs(store.getCurrentTid(oid));
+      if (currentTid > tid && currentTid <= snapshotTid) {
+        return; // Superseded within an inexact range.
+      }
+      Write scanned = request.exact() || currentTid == tid ? scanWrite(tid, oid) : null;
+      if (scanned != null) {
+        addItem(new Item(tid, oid, scanned.envelope()));
+        return;
+      }
+      loadCount++;
+      Version version = store.load(oid, snapshotTid);
+      if (version.startTid() == tid) {
+        addItem(new Item(tid, oid, version.envelope()));
+      }
+    }
+
+    private @Nullable Write scanWrite(long tid, long oid) {
+      if (scannedTid != tid) {
+        scannedTid = tid;
+        scannedWrites = new Long2ObjectOpenHashMap<>();
+        for (Write write : scanner.scanCommit(tid, oid)) {
+          scannedWrites.put(write.oid(), write);
+        }
+      }
+      return scannedWrites.get(oid);
+    }
+
+    private void addItem(Item item) {
+      byte[] envelope = item.envelope();
+      sizeBytes += ITEM_HEADER_BYTES + (envelope == null ? 0 : envelope.length);
+      items.add(item);
+    }
+
+    /** The commits up to {@code visitedTid} were visited. */
+    byte[] encode(long visitedTid) {
+      Item next = firstOmitted == null ? new Item(visitedTid + 1, 0, null) : firstOmitted;
+      ByteBuffer page = ByteBuffer.allocate(sizeBytes).putLong(next.tid()).putLong(next.oid());
+      for (Item item : items) {
+        byte[] envelope = item.envelope();
+        page.putLong(item.tid()).putLong(item.oid());
+        if (envelope == null) {
+          page.putInt(-1);
+        } else {
+          page.putInt(envelope.length).put(envelope);
+        }
+      }
+      return page.array();
+    }
+  }
+}

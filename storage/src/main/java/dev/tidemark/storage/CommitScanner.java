@@ -1,0 +1,18 @@
+package dev.tidemark.storage;
+
+import dev.tidemark.protocol.Write;
+import java.util.List;
+
+/**
+ * Reads consecutive commits at a cost that does not grow with their age, unlike {@link
+ * ObjectStore#load}, which passes an object's later versions. One thread uses it at a time.
+ */
+public interface CommitScanner {
+  /**
+   * Returns those writes of the commit {@code tid} that are cheap to find, usually all. The caller
+   * loads the others.
+   *
+   * @param writtenOid any object that the commit wrote
+   */
+  List<Write> scanCommit(long tid, long writtenOid);
+}
