@@ -17,7 +17,7 @@ acknowledged and was damaged later, a single server lost the commit without a me
 | Locate one flipped bit from the CRC | Covers one bit only, and would repair 0.2% of torn 1 MiB records wrongly |
 | A checksum per sector | A damaged sector and an unwritten one both fail it |
 | A stamp per sector | Chosen |
-| The disk marker's write counter | Chosen too; it covers any damage, but only until a reboot |
+| The disk marker's write counter | Chosen too; it covers a lost sector, but only until a reboot |
 
 Each 512-byte sector ends with the segment's random salt, inverted in the record's last sector, so the test needs no
 field of the damaged record. An offset is written once per salt, so an unwritten sector cannot have the stamp, in a
@@ -34,6 +34,10 @@ Median µs from an append until it is durable, in three alternating runs on an 8
 
 The tmpfs runs show the CPU's share, about 12 µs per 256 KiB, which the disk's variation hides.
 
+The marker's first use was too strict: it refused any log that ended before its count. `torture --voters 1` failed on
+that, since it restores a snapshot of the running server, which must start. The marker now counts only if a part of
+the bad record is there.
+
 ## The way forward had a fault of its own
 
 The error names `tidemark member recover`. After it, the change log could still hold blocks of the dropped commits,
@@ -44,5 +48,6 @@ checkpoint's sync already covers needs a backup.
 ## What remains
 
 After a reboot, a last record with a sector that reads back as zeros or other foreign data is byte for byte what a torn
-write leaves. Only a second write after the first could tell them apart. A disk that tears within a sector and writes its
+write leaves, and at any time a record that has lost all of its sectors equals a restored snapshot. Only a second write
+after the first could tell a lost sector from an unwritten one. A disk that tears within a sector and writes its
 end first causes a refusal, never a loss. Segments of format version 1 have no stamps; each start begins a new segment.

@@ -73,7 +73,7 @@ public final class DurableLog implements AutoCloseable {
     writer = new LogWriter(files, stateFile, marker, listener, threadName);
   }
 
-  private record Scan(boolean intact, long writeCounter) {}
+  private record Scan(boolean intact, boolean hasPartialBatch, long writeCounter) {}
 
   /**
    * Reads the log from {@code checkpoint} on and opens it for appends. A damaged log keeps its
@@ -136,9 +136,10 @@ public final class DurableLog implements AutoCloseable {
     if (diskStatus == DiskStatus.JOINING && !isSoleVoter(settings.initialMembers())) {
       return; // It is replaying the membership of the time before the cluster grew.
     }
-    // If the cluster has grown since, its other members have the lost write.
+    // A log that ends cleanly before the marker's count was rolled back, which an operator may do.
     boolean hasLostWrite =
-        marker.readMembersIndex() <= tail.getLatestPoint().membersIndex()
+        scan.hasPartialBatch()
+            && marker.readMembersIndex() <= tail.getLatestPoint().membersIndex()
             && marker.provesLostLogWrite(
                 stateFile.getIncarnation(), stateFile.getWriteCounter(), scan.writeCounter());
     if (!scan.intact()
@@ -172,7 +173,7 @@ public final class DurableLog implements AutoCloseable {
     SegmentList list = files.getList();
     CommitPoint start = list.findCommitPoint(checkpoint.index());
     if (start == null) {
-      return new Scan(false, 0);
+      return new Scan(false, false, 0);
     }
     // A write that the process did not outlive may be readable and yet not durable.
     DurableFiles.syncFile(list.segments().getLast().path());
@@ -186,7 +187,10 @@ public final class DurableLog implements AutoCloseable {
       }
       boolean hasLastSegment =
           list.segments().getLast().sequence() >= stateFile.getSegmentSequence();
-      return new Scan(hasLastSegment && reader.isAtEndOfLog(), reader.getWriteCounter());
+      return new Scan(
+          hasLastSegment && reader.isAtEndOfLog(),
+          reader.hasPartialBatch(),
+          reader.getWriteCounter());
     }
   }
 

@@ -117,6 +117,15 @@ public final class LogReader implements AutoCloseable {
     return true;
   }
 
+  /** After {@link #readBatch} has found no batch, returns whether a part of one is there. */
+  boolean hasPartialBatch() throws IOException {
+    if (segment == null || !segment.stamped()) {
+      return false;
+    }
+    fillBuffer(nextOffset, getBuffer().capacity());
+    return StampedRecords.hasAnySector(getBuffer(), segment.salt());
+  }
+
   /** Returns the write counter after the last batch that was read. */
   long getWriteCounter() {
     return segment == null ? 0 : segment.getWriteCounter(nextOffset);

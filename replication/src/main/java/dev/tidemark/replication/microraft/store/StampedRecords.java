@@ -80,6 +80,17 @@ final class StampedRecords {
     return false;
   }
 
+  /** Returns whether {@code buffer} holds a sector of some record. */
+  static boolean hasAnySector(ByteBuffer buffer, long salt) {
+    for (int start = 0; start + SECTOR_BYTES <= buffer.limit(); start += SECTOR_BYTES) {
+      long stamp = buffer.getLong(start + PART_BYTES);
+      if (matchesStamp(stamp, salt) || matchesStamp(stamp, ~salt)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private static boolean matchesStamp(long actual, long expected) {
     return Long.bitCount(actual ^ expected) <= MAX_FLIPPED_STAMP_BITS;
   }

@@ -12,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -91,6 +92,14 @@ class LastRecordTest {
     System.arraycopy(new byte[SECTOR_BYTES], 0, content, RECORD_OFFSET, SECTOR_BYTES);
 
     assertThatThrownBy(() -> recoverWith(content)).hasMessageContaining("missing or damaged");
+  }
+
+  @Test
+  void acceptsSnapshotFromBeforeTheLastWrite() throws IOException {
+    byte[] content = intactFiles.get(segment).clone();
+    Arrays.fill(content, RECORD_OFFSET, content.length, (byte) 0);
+
+    assertThat(recoverWith(content)).isEqualTo(LAST_INDEX - 1);
   }
 
   /** A disk may write the sectors in any order. A reused file has other data where it did not. */
