@@ -92,3 +92,19 @@ The guess was that a publication's first conflict shows only a stale watermark, 
 without a reservation. The extra attempts cost the CPU that the holder lacks. Neither change was kept.
 A profile of the clients showed no single hot spot in the typed layer: decoding took 4% and the decoded
 cache 4%. The clients' collector paused for 16 to 80 ms every one to three seconds, which sets the p99.
+
+## Shortening the hold
+
+On 32 cores the date leaf did not take the 414 publications a second of 3x. Unpinned, a publication held
+it for 9.9 ms (median): 0.9 for the grant, 2.5 for the body, 1.0 to send the vote and 3.7 to log it. Most
+of that was waiting for a CPU. With all the changes below the hold is 1.7 ms. The second and third were
+switched on and off every 300 ms within one run.
+
+| Change | Gain by itself |
+|---|---|
+| A queue for each object. Each hand-over had sorted and re-examined all waiters, so a long queue slowed itself | A hand-over with 100, 1,000 and 5,000 waiters: 29-36, 256-341 and 1,747-2,905 µs → 4 to 13 µs for each (three alternated runs) |
+| The reserved attempt prefetches what the previous one read | A publication's body 0.46 → 0.36 ms; its p99 at 2x 27 → 22 ms. Nothing for a re-index, which loads in batches |
+| A transaction keeps the tree nodes that it decoded, which a full shared cache often declined | A re-index's body 7.4 → 6.2 ms; publish p99 at 3x 54 → 40 ms |
+| Pinned threads, as for the score | The rest; not measured by itself |
+
+The prefetch is the one that showed nothing above, where saturated cores hid it.
