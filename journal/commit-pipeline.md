@@ -65,7 +65,7 @@ every 300 ms within one run, in random order, and sorted the transactions by the
 | A window of 8 | 2.97 and 12.5 ms | |
 | Five or six CPUs for the commit path alone | Edit p50 1.91 → 1.81 and 1.87 ms; p99 11.5 → 18.6 and 9.2 | No gain shown |
 | Scheduler slices of 300 µs for those threads (steps of 5 s) | Within the noise | Rejected |
-| An idle-class spinner on each CPU, so that none halts (steps of 6 s) | Edit p50 lower in five of six steps, p99 in one | Rejected |
+| An idle-class spinner on each CPU, so that none halts (steps of 6 s) | Edit p50 lower in four of six steps, p99 in two | Rejected |
 
 We expected the small window to win at the peak, through larger batches. It lost: the log writers
 batch whatever is queued anyway, and a commit that waits for the window misses their next write.
