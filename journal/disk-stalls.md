@@ -41,3 +41,15 @@ A log write of 100 ms or more is now logged, so that the next such period names 
 The search also found that surplus log files were never deleted under load: files are reused in turn,
 so none stayed unused for the required minute. One server kept about 100 of them, 3.2 GB. The surplus
 is now judged by how long the count has stayed above two.
+
+## The sync of a large cache
+
+A cache that is larger than its memory can append only as fast as its buffer is written. With a sync after each
+MiB, a fill at full speed outran the disk's latency and dropped installs. Such a cache now syncs on another
+thread, and writes that arrive during a sync share the next one. A JVM may have 128 MiB unsynced, which bounds a
+burst at about 100 ms of this disk. Small caches write only at checkpoints, where nothing waits for them, so they
+keep the sync after each MiB.
+
+In `SingleServerBenchmark --hits`, alternated on an 8-core virtual machine, the first trial's loads missed in
+2.9%, 0 and 0 of cases before, and never afterwards. The symptom appeared in only one run, so this is weak evidence.
+A disk whose throughput is below the fill's still drops installs, as it must with bounded dirty pages.

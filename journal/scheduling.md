@@ -84,5 +84,35 @@ server would do the same to its client's loop. Render p99 at scale 1, with every
 
 So the default still yields, but suspends polling for 100 times the length of a slow yield. A threshold
 of 20 µs also tripped on the caller that the loop had just woken, and an idle miss took 61 to 95 µs. With
-500 µs it takes 37 to 51 µs. An explicit `tidemark.pollMicros` means that the CPUs are reserved, and never
-yields.
+500 µs it takes 37 to 51 µs. At first an explicit `tidemark.pollMicros` meant that the CPUs are reserved, and
+never yielded; the next section says why that is now a switch of its own.
+
+## What the slices and the polling cost
+
+Each comparison alternated three runs of commit 644f968 with three of the fix, on 8-core virtual machines.
+
+| Measurement | Before | After |
+|---|---|---|
+| `restart-storm`, first to last of 400 clients, nine restarts | 0.48 to 0.54 s | 0.05 to 0.08 s |
+| The same, until all serve | 2.1 to 2.4 s | 1.3 to 2.3 s |
+| Idle commit with `tidemark.pollMicros=600`, p50 | 2.08, 1.82, 2.07 ms | 0.79, 0.48, 0.43 ms |
+| Uncached `get` beside four scans of 200,000 objects, p99 (only the last runs alternated) | 3.9, 3.7, 6.8 ms | 0.95, 0.92, 1.8 ms |
+| The same beside one scan (two runs before) | 2.2, 3.3 ms | 0.33, 0.42, 0.57 ms |
+
+**The restart.** Half a second equals the ping interval, so we suspected a lost pong. None was lost. Handshakes
+went through the fan-out's slices, and between two slices a cold server read the whole backlog of the clients
+that had just returned. A handshake or an urgent pong is now flushed at once, since its client can do nothing
+until then. Commit ed9f419, before the slices, had 0.08 to 0.11 s.
+
+**Polling.** Three servers and a client have more polling threads than 8 cores, so without a yield each hop
+waited for a time slice. `tidemark.pollMicros` now only sets the time, and `tidemark.reservedCpus` removes the
+yield. Detecting a pinned thread instead would be wrong for threads that are pinned to the same CPU.
+
+**A `get` beside scans.** We blamed the slices for a p99 of 8 ms, but commit ed9f419 had 3.1 to 3.5 ms, close to
+two of the three runs above. The cause was older: a connection's requests were answered in order, so the `get`
+waited for up to four batches of 1,024 objects. They now take turns, one reply each. Scans were not slower
+(2.7 to 4.7 µs an object, against 4.7 and 5.4). The benchmark's small input, which runs before the JIT has
+finished, stayed at 2.5 to 3.5 ms.
+
+With these changes, and those to [backups](backup.md#keeping-up) and the cache's sync, one server at 1.5x had a
+render p99 of 10.0, 10.3 and 17.9 ms, against 11.8, 10.1 and 13.3 before. That shows no difference beyond the noise.
