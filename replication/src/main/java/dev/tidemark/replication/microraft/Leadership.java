@@ -5,7 +5,6 @@ import dev.tidemark.replication.microraft.peer.PeerMessage;
 import dev.tidemark.replication.microraft.peer.PeerMessage.AppendReply;
 import dev.tidemark.replication.microraft.store.CommitPoint;
 import dev.tidemark.replication.microraft.store.Entry;
-import dev.tidemark.replication.microraft.store.RejoinNonces;
 import io.microraft.RaftEndpoint;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.LeaderState;
@@ -177,7 +176,7 @@ final class Leadership {
   private void appendBarrier() {
     RejoinGate gate = context.getGate();
     if (!gate.getUnloggedNonces().isEmpty()) {
-      byte[] payload = new RejoinNonces(gate.getUnloggedNonces()).encodeNonces();
+      byte[] payload = DiskFence.encodeBarrier(gate.getUnloggedNonces());
       if (tryToAppend(new LibraryModels.Operation(Entry.Kind.BARRIER, payload))) {
         gate.onBarrierAppended(state.log().lastLogOrSnapshotIndex());
       }
