@@ -10,6 +10,8 @@ enum Fault {
   STALL_THREAD,
   JUMP_WALL_CLOCK,
   FORCE_ELECTION,
+  /** A membership entry that keeps the voters, after which the primary starts an epoch. */
+  CHANGE_MEMBERSHIP,
   DRAIN_SERVER,
   CRASH_SERVER,
   CRASH_ALL_SERVERS,

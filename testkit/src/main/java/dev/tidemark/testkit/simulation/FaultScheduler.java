@@ -66,6 +66,7 @@ final class FaultScheduler {
       case JUMP_WALL_CLOCK ->
           server.jumpWallClock(random.nextLong(-MAX_CLOCK_JUMP_MICROS, MAX_CLOCK_JUMP_MICROS));
       case FORCE_ELECTION -> cluster.consensus.holdElection();
+      case CHANGE_MEMBERSHIP -> cluster.consensus.appendMembership();
       case DRAIN_SERVER -> server.drain(durationNanos);
       case CRASH_SERVER -> crashServer(server, durationNanos);
       case CRASH_ALL_SERVERS ->

@@ -5,6 +5,8 @@ import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.ReplicatedLog;
 import dev.tidemark.server.ServerCore;
+import dev.tidemark.server.state.EpochOrigin;
+import dev.tidemark.server.state.ReplicatedState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +24,12 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedConsensus {
   private static final long TICK_NANOS = SeededRandom.toNanos(100);
 
-  private record LoggedEntry(LogPosition position, byte[] bytes) {}
+  /** An entry without bytes establishes a membership, and the state machine never sees it. */
+  private record LoggedEntry(LogPosition position, byte[] bytes) {
+    boolean isMembership() {
+      return bytes.length == 0;
+    }
+  }
 
   private final Simulator simulator;
   private final SimulatedNetwork network;
@@ -58,6 +65,14 @@ final class SimulatedConsensus {
     truncateAfter(LogPosition.START);
     firstIndex = position.index() + 1;
     term = Math.max(term, position.term());
+  }
+
+  /** Logs a membership with the same voters, as the addition or removal of a read replica does. */
+  void appendMembership() {
+    if (leader != null) {
+      uncommitted.add(new byte[0]);
+      scheduleCommit();
+    }
   }
 
   void holdElection() {
@@ -133,6 +148,7 @@ final class SimulatedConsensus {
     private final long verifiedNanos;
     private @Nullable ServerCore core;
     private int nextIndex;
+    private long membersIndex;
     private long knownTerm;
     private @Nullable Member knownLeader;
     private boolean catchUpScheduled;
@@ -148,6 +164,13 @@ final class SimulatedConsensus {
     void attach(ServerCore server, LogPosition checkpoint) {
       core = server;
       nextIndex = Math.toIntExact(checkpoint.index() + 1 - firstIndex);
+      membersIndex =
+          committed.stream()
+              .limit(nextIndex)
+              .filter(LoggedEntry::isMembership)
+              .mapToLong(entry -> entry.position().index())
+              .max()
+              .orElse(0);
       replicas.add(this);
     }
 
@@ -175,6 +198,11 @@ final class SimulatedConsensus {
     }
 
     @Override
+    public long getMembersIndex() {
+      return membersIndex;
+    }
+
+    @Override
     public void onCheckpoint(LogPosition checkpoint) {}
 
     @Override
@@ -189,7 +217,7 @@ final class SimulatedConsensus {
 
     @Override
     public CompletableFuture<Void> changeMembers(List<Member> newMembers) {
-      throw new UnsupportedOperationException("The simulated membership is fixed");
+      throw new UnsupportedOperationException("Only the simulation changes the membership");
     }
 
     @Override
@@ -232,8 +260,31 @@ final class SimulatedConsensus {
       ServerCore server = Objects.requireNonNull(core);
       for (; nextIndex < committed.size(); nextIndex++) {
         LoggedEntry entry = committed.get(nextIndex);
-        applyThread.execute(() -> server.apply(entry.position(), entry.bytes()));
+        if (entry.isMembership()) {
+          membersIndex = entry.position().index();
+        } else {
+          applyThread.execute(() -> applyEntry(server, entry));
+        }
       }
+    }
+
+    private void applyEntry(ServerCore server, LoggedEntry entry) {
+      EpochOrigin previous = findEpochOrigin(server.getState());
+      server.apply(entry.position(), entry.bytes());
+      EpochOrigin current = findEpochOrigin(server.getState());
+      if (previous != null
+          && current != null
+          && current.term() == previous.term()
+          && current.membersIndex() != previous.membersIndex()) {
+        simulator.count(Coverage.MID_TERM_EPOCH);
+      }
+    }
+
+    private static @Nullable EpochOrigin findEpochOrigin(ReplicatedState state) {
+      long tid = state.getLastTid();
+      return tid == 0
+          ? null
+          : EpochOrigin.findOrigin(state.getHistoryPosition(tid).epochId(), state);
     }
 
     private void reportLeader(long newTerm, @Nullable Member newLeader) {
