@@ -99,16 +99,27 @@ and compression. What each change gained by itself:
 | Paced disk writes and deletions | No log write of 100 ms in the later five-minute runs on the first machine. Not alternated |
 | Raft and commit loops no longer poll on shared CPUs | Edit p99 25-30 → 10-14 ms at scale 6 on a busy host; not alternated |
 
-Three costs appeared, none with its cause isolated. Commits on the catalog's one contended leaf are 7 to
-14% fewer at scale 3. An explicit `tidemark.pollMicros=600` no longer yields, and on 8 shared cores makes
-an idle commit take 2.2 to 2.6 ms instead of 0.45. And a cache that is filled at full speed now declines
-some installs, probably because each write is synced.
+These changes had costs: a slower restart storm, a slow idle commit with explicit polling, and dropped
+installs. `scheduling.md` and `disk-stalls.md` have their causes and fixes. Edits and the catalog had not
+gained at all, so the commit path came next (`commit-pipeline.md`, `reservations.md`):
+
+| Change | Gain |
+|---|---|
+| A window of 32 log entries | Edit p99 12.9 → 10.8 ms at scale 4; 10 to 15% more commits at the peak |
+| A queue of reservations for each object | A hand-over with 1,000 waiters 0.3 → 0.01 ms |
+| Prefetching under a reservation | The catalog's publish p99 27 → 22 ms at scale 2 |
+| Tree nodes kept by their transaction | The catalog's publish p99 54 → 40 ms at scale 3 |
 
 ## Why not 10x
 
 With the probe of `scheduling.md` at 215 ns, one step of 7 s held the latency limits at scale 10: render
 3.3 ms, edit 15 ms, re-index 76 ms. The step before it, at scale 9 and 237 ns, missed them (22, 53 and
-565 ms). Two limits of the machine keep that from lasting five minutes.
+565 ms). Three limits of the machine keep that from lasting five minutes.
+
+**The disk's write budget comes first.** The virtual disk slows to 4 to 33 ms a request once 12 to 14 GB of
+distinct blocks were written within 35 s, and a plain write loop reproduces that. Three servers at scale 5
+write 14 to 15 GB in that time. In two such runs the edit p99 was 85 and 95 ms, although most periods of the
+first had 9 to 14 ms. `disk-stalls.md` has the probes and the options tried. Scale 10 would write twice the budget.
 
 **Memory latency on a shared host.** At scale 9, 22 cores run event loops and carriers, the others'
 threads need about 7, and the client loops are 63 to 83% busy. Their profile is cache misses and
@@ -117,15 +128,17 @@ memory latency from 170 to 300 ns and more, for minutes at a time, the same work
 CPU again. Within one run at scale 6, the render p99 was 1.3 to 2.0 ms in periods below 180 ns, and 4 to
 24 ms in most periods above 230 ns. Re-indexes then hold their reservations for longer, and queue.
 
+The host can also withhold CPU time. Two five-minute runs at scale 4 ran at commit 9d68605, shortly before the
+published ones. In one the cores waited for 946 s in all, and the render, edit and re-index p99 were 40 ms, 90 ms and
+20 s (it also retained less log, 128 MiB). In the other they waited for 225 s, and the limits held at 3.7, 10 and 50 ms.
+
 **Disk space.** A five-minute run at scale 6 peaked at 61 GB, above the limit of 60: 12 GB of caches,
 and for each of three servers the live data, 20 s of history, and garbage near its optimum
 (`object-store.md`). Compacting harder saves nothing, because an emptied file must outlast the history.
 
 **Unexplained.** Three five-minute runs had one period of 5 s, each about 70 s into the measurement, with
-a render p99 of 23 to 86 ms. The timing suggests an event of ours, not the host's. And on a second
-machine, periods of slow commits with normal renders remain: five adjacent ones with an edit p99 of 49 to
-104 ms at scale 4, and one of 1.1 s at scale 5. Its servers' logs were not kept, so `disk-stalls.md` may
-not have found every cause. Read their warnings about slow log writes first.
+a render p99 of 23 to 86 ms. The timing suggests an event of ours, not the host's. It did not appear in the
+published runs.
 
 ## Not tried
 
