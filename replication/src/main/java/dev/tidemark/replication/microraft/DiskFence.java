@@ -29,6 +29,7 @@ final class DiskFence {
   private final RaftContext context;
   private final DurableLog log;
   private final int selfId;
+  private final long processId = createNonce();
   private final int initialTerm;
   private final Consumer<Throwable> failureHandler;
 
@@ -56,6 +57,18 @@ final class DiskFence {
     return new RejoinNonces(evenNonces).encodeNonces();
   }
 
+  long getProcessId() {
+    return processId;
+  }
+
+  /**
+   * Returns the nonce with which a verified voter votes in an election by every voter. A process
+   * that started after the pre-vote may run on an old disk, so its vote must not count.
+   */
+  static long selectVoteNonce(VoteRequest request, long processId) {
+    return request.assigneeProcessId() == processId ? request.assignedNonce() : createNonce();
+  }
+
   /** A removal drops the nonce, so a member that is added again rejoins with a new one. */
   void checkBeforeAppend(Entry entry) {
     // A leader's barrier may name the leader itself.
@@ -75,7 +88,7 @@ final class DiskFence {
     }
     if (request.assignedNonce() != PeerMessage.VERIFIED && context.getGate().isVerified()) {
       LOG.info("Member {} is unverified until an election by every voter has ended", selfId);
-      revokeVerification(request.assignedNonce());
+      revokeVerification(selectVoteNonce(request, processId));
     }
   }
 

@@ -8,6 +8,8 @@ import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -31,6 +33,10 @@ final class Elections {
   private final long baseTimeoutNanos;
   private final long transferTimeoutNanos;
   private final DiskFence fence;
+
+  /** The process of each voter that granted its latest pre-vote, and so precedes the candidacy. */
+  private final Map<Integer, Long> processIdsByVoter = new HashMap<>();
+
   private @Nullable VoteRequest handledRequest;
   private int candidacyTerm;
   private int undecidedElectionCount;
@@ -98,7 +104,10 @@ final class Elections {
     long loggedNonce = context.getLog().getLatestNonces().getNonce(target.id());
     long assignedNonce =
         request.preVote() ? PeerMessage.VERIFIED : context.getGate().getAssignedNonce();
-    context.getNetwork().sendMessage(target, request.withNonces(loggedNonce, assignedNonce));
+    long processId = processIdsByVoter.getOrDefault(target.id(), 0L);
+    context
+        .getNetwork()
+        .sendMessage(target, request.withNonces(loggedNonce, assignedNonce, processId));
   }
 
   void sendReply(Member target, int term, boolean preVote, boolean granted) {
@@ -109,7 +118,9 @@ final class Elections {
       fence.checkBeforeGrant(Objects.requireNonNull(handledRequest));
     }
     long nonce = context.getGate().getNonce();
-    context.getNetwork().sendMessage(target, new VoteReply(term, preVote, granted, nonce));
+    context
+        .getNetwork()
+        .sendMessage(target, new VoteReply(term, preVote, granted, nonce, fence.getProcessId()));
   }
 
   private void onVoteCast() {
@@ -152,6 +163,9 @@ final class Elections {
             .map(endpoint -> Endpoint.getMember(endpoint).id())
             .collect(Collectors.toSet());
     int id = sender.member().id();
+    if (reply.preVote()) {
+      processIdsByVoter.put(id, reply.processId());
+    }
     Set<Integer> quorum =
         reply.preVote()
             ? context.getGate().onPreVoteGranted(id, reply.nonce(), voterIds)

@@ -4,6 +4,7 @@ import static dev.tidemark.replication.microraft.peer.PeerMessage.VERIFIED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.replication.microraft.peer.PeerMessage.Admission;
+import dev.tidemark.replication.microraft.peer.PeerMessage.VoteRequest;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -39,6 +40,24 @@ class RejoinGateTest {
     assertThat(gate.onVoteGranted(4, ASSIGNED_NONCE, FIVE_VOTERS)).hasSize(4);
     assertThat(gate.isVerified()).isTrue();
     assertThat(gate.getUnloggedNonces()).containsOnlyKeys(FIVE_VOTERS);
+  }
+
+  @Test
+  void voteOfAVerifiedProcessThatStartedAfterThePreVoteDoesNotCount() {
+    long preVoteProcessId = 12;
+    RejoinGate gate = new RejoinGate(0, 70);
+    gate.onPreVoteGranted(1, 71, THREE_VOTERS);
+    gate.onPreVoteGranted(2, VERIFIED, THREE_VOTERS);
+    gate.startCandidacy(ASSIGNED_NONCE);
+    gate.onVoteGranted(1, 71, THREE_VOTERS);
+    VoteRequest request =
+        new VoteRequest(2, false, true, 1, 1)
+            .withNonces(0, gate.getAssignedNonce(), preVoteProcessId);
+
+    long restartedNonce = DiskFence.selectVoteNonce(request, preVoteProcessId + 2);
+    assertThat(gate.onVoteGranted(2, restartedNonce, THREE_VOTERS)).isEmpty();
+    long runningNonce = DiskFence.selectVoteNonce(request, preVoteProcessId);
+    assertThat(gate.onVoteGranted(2, runningNonce, THREE_VOTERS)).containsOnly(1, 2);
   }
 
   @Test

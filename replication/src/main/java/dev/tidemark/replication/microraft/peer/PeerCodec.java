@@ -103,10 +103,11 @@ final class PeerCodec {
         frame.writeBoolean(request.preVote()).writeBoolean(request.sticky());
         frame.writeInt(request.lastTerm()).writeLong(request.lastIndex());
         frame.writeLong(request.loggedNonce()).writeLong(request.assignedNonce());
+        frame.writeLong(request.assigneeProcessId());
       }
-      case VoteReply(int term, boolean preVote, boolean granted, long nonce) -> {
+      case VoteReply(int term, boolean preVote, boolean granted, long nonce, long processId) -> {
         frame.writeByte(VOTE_REPLY).writeInt(term);
-        frame.writeBoolean(preVote).writeBoolean(granted).writeLong(nonce);
+        frame.writeBoolean(preVote).writeBoolean(granted).writeLong(nonce).writeLong(processId);
       }
       case TimeoutNow(int term, int lastTerm, long lastIndex) ->
           frame.writeByte(TIMEOUT_NOW).writeInt(term).writeInt(lastTerm).writeLong(lastIndex);
@@ -143,9 +144,15 @@ final class PeerCodec {
               frame.readInt(),
               frame.readLong(),
               readAddedField(frame),
+              readAddedField(frame),
               readAddedField(frame));
       case VOTE_REPLY ->
-          new VoteReply(term, frame.readBoolean(), frame.readBoolean(), frame.readLong());
+          new VoteReply(
+              term,
+              frame.readBoolean(),
+              frame.readBoolean(),
+              frame.readLong(),
+              readAddedField(frame));
       case TIMEOUT_NOW -> new TimeoutNow(term, frame.readInt(), frame.readLong());
       default -> throw new CorruptedFrameException("Unknown message type " + type);
     };

@@ -49,6 +49,7 @@ public sealed interface PeerMessage {
    * @param loggedNonce the receiver's last nonce in the candidate's log, or 0
    * @param assignedNonce if the election needs every voter, the nonce that a verified one takes;
    *     else 0
+   * @param assigneeProcessId the only process that may take it: the one that granted the pre-vote
    */
   record VoteRequest(
       int term,
@@ -57,18 +58,22 @@ public sealed interface PeerMessage {
       int lastTerm,
       long lastIndex,
       long loggedNonce,
-      long assignedNonce)
+      long assignedNonce,
+      long assigneeProcessId)
       implements PeerMessage {
     public VoteRequest(int term, boolean preVote, boolean sticky, int lastTerm, long lastIndex) {
-      this(term, preVote, sticky, lastTerm, lastIndex, 0, 0);
+      this(term, preVote, sticky, lastTerm, lastIndex, 0, 0, 0);
     }
 
-    public VoteRequest withNonces(long logged, long assigned) {
-      return new VoteRequest(term, preVote, sticky, lastTerm, lastIndex, logged, assigned);
+    public VoteRequest withNonces(long logged, long assigned, long processId) {
+      return new VoteRequest(
+          term, preVote, sticky, lastTerm, lastIndex, logged, assigned, processId);
     }
   }
 
-  record VoteReply(int term, boolean preVote, boolean granted, long nonce) implements PeerMessage {}
+  /** {@code processId} is random for each start of the voter. */
+  record VoteReply(int term, boolean preVote, boolean granted, long nonce, long processId)
+      implements PeerMessage {}
 
   /** Asks a follower whose log ends at the given position to start an election. */
   record TimeoutNow(int term, int lastTerm, long lastIndex) implements PeerMessage {}

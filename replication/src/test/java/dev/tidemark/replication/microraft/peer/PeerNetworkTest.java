@@ -31,7 +31,7 @@ class PeerNetworkTest implements PeerNetwork.Handler {
   private static final ByteBufAllocator ALLOCATOR = UnpooledByteBufAllocator.DEFAULT;
   private static final Member SELF = new Member(0, "client:1", "peer:1", true);
   private static final Member PEER = new Member(1, "client:2", "peer:2", true);
-  private static final PeerMessage REQUEST = new VoteRequest(3, false, true, 2, 17, 71, 72);
+  private static final PeerMessage REQUEST = new VoteRequest(3, false, true, 2, 17, 71, 72, 73);
 
   private final UUID databaseId = UUID.randomUUID();
   private final EventLoopGroup group = PeerNetwork.createEventLoopGroup("peer-network-test");
