@@ -42,6 +42,14 @@ check_result violated -DVOTERS=3 -DUNBOUND_NONCE
 five_voters=(-DVOTERS=5 -DTERMS=2 -DREBOOTS=0)
 check_result violated "${five_voters[@]}" -DLOSSES=1 -DNO_RULE
 check_result violated "${five_voters[@]}" -DLOSSES=1 -DUNVERIFIED_CANDIDATE
+moved_server=(-DVOTERS=3 -DMOVES=1 -DLOSSES=0)
+for mutation in NO_FENCE NO_VOTE_FENCE NO_APPEND_FENCE KEPT_VERIFICATION; do
+  check_result violated "${moved_server[@]}" "-D$mutation"
+done
+two_moved_servers=(-DVOTERS=3 -DMOVES=2 -DLOSSES=0 -DREBOOTS=2 -DENTRIES=1)
+check_result violated "${two_moved_servers[@]}" -DUNBOUND_ASSIGNMENT
+check_result safe "${moved_server[@]}"
+check_result safe "${two_moved_servers[@]}"
 check_result safe -DVOTERS=3
 check_result safe "${five_voters[@]}" -DLOSSES=1
-check_result safe "${five_voters[@]}" -DLOSSES=2 -DCANDIDACIES=2
+check_result safe "${five_voters[@]}" -DLOSSES=1 -DCANDIDACIES=2 -DMOVES=1

@@ -1,14 +1,22 @@
 /*
- * Raft with the rejoin rule (RejoinGate.java), on servers whose disks may be rolled back or wiped.
+ * Raft with the rejoin rule (RejoinGate.java) and the old-disk fence (DiskFence.java), on servers
+ * whose disks may be rolled back or wiped, or return with a valid marker after they were replaced.
  * Run it with models/check-rejoin.sh.
  *
  * Checked: one leader per term, and every leader holds all entries committed in earlier terms.
- * Assumed: at any time, only a minority has lost data and is not verified again yet.
+ * Assumed: at any time, only a minority has lost data and is not verified again yet. A server
+ * that returns to an old disk has lost data, although its marker lets it start verified.
  *
  * Messages are not stored. Instead, a candidacy keeps its request and, once elected, its log, and a
  * server may act on either at any later time; entries outlive their leader. A vote or an
  * acknowledgment stays counted after its sender has lost its disk, like a delayed reply. Pre-votes,
  * rejections and timeouts only prevent steps, so they are left out. Membership is fixed.
+ *
+ * A leader reads a follower's replies from one connection at a time (PeerNetwork.java), so its
+ * barriers name that follower's nonces in order.
+ *
+ * Nonces have values only after their server has moved. Earlier ones all count as 0, which can only
+ * suppress the fence; on a server without an old disk, the fence has the effect of a reboot.
  *
  * A server's state names no other server, so sorting the servers removes symmetric states.
  */
@@ -32,6 +40,12 @@
 #ifndef REBOOTS /* restarts with an intact disk but no proof of that */
 #define REBOOTS 1
 #endif
+#ifndef MOVES /* losses or reboots that leave the old disk and its marker on another machine */
+#define MOVES 0
+#endif
+#ifndef RETURNS /* restarts on such a machine */
+#define RETURNS MOVES
+#endif
 
 /*
  * Each of these switches removes a part of the rule, and the search must then find a violation:
@@ -39,7 +53,18 @@
  *   UNCOMMITTED_BARRIER   holding the leader's new entry verifies a server before it is committed
  *   UNBOUND_NONCE         an election by every voter accepts a nonce newer than the candidacy
  *   UNVERIFIED_CANDIDATE  a majority of verified voters elects an unverified candidate
+ * These need MOVES > 0:
+ *   NO_FENCE              a server never compares nonces
+ *   NO_VOTE_FENCE         it does not compare them before it grants a vote
+ *   NO_APPEND_FENCE       it does not compare them before it appends entries
+ *   KEPT_VERIFICATION     a voter stays verified in an election by every voter
+ *   UNBOUND_ASSIGNMENT    a process newer than the candidacy takes its assigned nonce (MOVES=2)
  */
+
+#ifdef NO_FENCE
+#define NO_VOTE_FENCE
+#define NO_APPEND_FENCE
+#endif
 
 #define MAJORITY (VOTERS / 2 + 1)
 
@@ -49,22 +74,28 @@
 #define LAST_TERM(log) ((log) == 0 -> 0 : candidacyTerm[(log) >> (2 * LENGTH(log) - 2)])
 #define RANK(log) (4 * LAST_TERM(log) + LENGTH(log))
 
-/* A server is two words of bit fields: word, shift, mask. */
+/* A server is three words of bit fields: word, shift, mask. */
 #define TERM server, 0, 3
 #define VOTED server, 2, 1
 #define LOG server, 3, 63
+#define DISK server, 0, 511 /* the three fields above */
 #define UNVERIFIED server, 9, 1
 #define HAS_LOST_DATA server, 10, 1
 #define OWN_CANDIDACY server, 11, 3
+#define HAS_MOVED server, 13, 1
+#define HAS_OLD_DISK server, 14, 1
+#define OLD_DISK server, 15, 511
+#define NONCE server, 24, 7 /* 0 until a barrier names the current nonce */
+#define NONCE_COUNT server, 27, 7
 /* What candidacy c knows about the server. */
-#define VOTE(c) known, 7 * (c) - 7, 3
-#define NONCE_PRECEDES(c) known, 7 * (c) - 5, 1
+#define VOTE(c) known, 7 * (c) - 7, 1
+#define PROCESS_PRECEDES(c) known, 7 * (c) - 6, 1 /* the request echoes this process's ID */
+#define NONCE_ACCEPTED(c) known, 7 * (c) - 5, 1 /* it precedes c, or c has assigned it */
 #define ACKNOWLEDGED(c) known, 7 * (c) - 4, 3
 #define BARRIER(c) known, 7 * (c) - 2, 3
 #define KNOWLEDGE(c) known, 7 * (c) - 7, 127
-
-#define VERIFIED_VOTE 1
-#define UNVERIFIED_VOTE 2
+/* The server's nonce in the entry that candidacy c appended at an index, or 0. */
+#define LOGGED_NONCE(c, index) logged, 9 * (c) + 3 * (index) - 12, 7
 
 #define GET_FIELD(s, word, shift, mask) ((word[s] >> (shift)) & mask)
 #define SET_FIELD(s, value, word, shift, mask) \
@@ -72,8 +103,14 @@
 #define GET(s, field) GET_FIELD(s, field)
 #define SET(s, field, value) SET_FIELD(s, value, field)
 
-short server[VOTERS];
+#define NONCE_AT(log, index) \
+  (LENGTH(log) < index -> 0 : GET(s, LOGGED_NONCE(((log) >> (2 * index - 2)) & 3, index)))
+#define LAST_NONCE(log) \
+  (NONCE_AT(log, 3) -> NONCE_AT(log, 3) : (NONCE_AT(log, 2) -> NONCE_AT(log, 2) : NONCE_AT(log, 1)))
+
+int server[VOTERS];
 int known[VOTERS];
+int logged[VOTERS];
 
 /* Candidacies are numbered from 1. */
 byte candidacyCount;
@@ -83,12 +120,12 @@ byte initialLength[CANDIDACIES + 1];
 byte commitIndex[CANDIDACIES + 1];
 bit running[CANDIDACIES + 1];
 bit elected[CANDIDACIES + 1];
-bit electedByAll[CANDIDACIES + 1];
-byte lossCount, rebootCount;
+bit needsEveryVoter[CANDIDACIES + 1];
+byte lossCount, rebootCount, moveCount, returnCount;
 
 /* The choices of one step. */
-byte s, c, term, length;
-hidden int i, j, k, owner, count, allCount, temporary;
+byte s, c, term, length, option;
+hidden int i, j, k, owner, count, temporary, otherLog, otherNonce;
 
 inline markVerified(target) {
   SET(target, UNVERIFIED, 0);
@@ -97,8 +134,9 @@ inline markVerified(target) {
 }
 
 inline forgetNonce(target) {
+  SET(target, NONCE, 0);
   for (k : 1 .. CANDIDACIES) {
-    SET(target, NONCE_PRECEDES(k), 0);
+    SET(target, NONCE_ACCEPTED(k), 0);
     SET(target, BARRIER(k), 0)
   };
   skip
@@ -117,59 +155,133 @@ inline adoptTerm(newTerm) {
   fi
 }
 
+#define INITIAL_LOG(c) PREFIX(candidacyLog[c], initialLength[c])
+
+inline checkFenceBeforeGrant() {
+#ifndef NO_VOTE_FENCE
+  otherLog = INITIAL_LOG(c);
+  otherNonce = LAST_NONCE(otherLog);
+  otherLog = GET(s, LOG);
+  if
+  :: otherNonce != 0 && otherNonce != LAST_NONCE(otherLog) -> SET(s, UNVERIFIED, 1)
+  :: else
+  fi;
+#endif
+  skip
+}
+
+/* It fences only if both the check of each entry and that of a store copy's manifest would. */
+inline checkFenceBeforeAppend() {
+#ifndef NO_APPEND_FENCE
+  otherLog = PREFIX(candidacyLog[c], length);
+  otherNonce = LAST_NONCE(otherLog);
+  count = length;
+  do
+  :: PREFIX(otherLog, count) != PREFIX(GET(s, LOG), count) -> count--
+  :: else -> break
+  od;
+  temporary = PREFIX(otherLog, count);
+  otherLog = GET(s, LOG);
+  if
+  :: otherNonce != LAST_NONCE(temporary) && otherNonce != LAST_NONCE(otherLog) ->
+       SET(s, UNVERIFIED, 1)
+  :: else
+  fi;
+#endif
+  skip
+}
+
 inline grantVote() {
   SET(s, VOTED, 1);
 #ifdef UNBOUND_NONCE
-  SET(s, NONCE_PRECEDES(c), GET(s, UNVERIFIED));
+  SET(s, NONCE_ACCEPTED(c), needsEveryVoter[c] && GET(s, UNVERIFIED));
+#endif
+#ifndef KEPT_VERIFICATION
+  if
+  :: needsEveryVoter[c] && !GET(s, UNVERIFIED) && GET(s, OWN_CANDIDACY) != c ->
+       SET(s, UNVERIFIED, 1);
+#ifdef UNBOUND_ASSIGNMENT
+       SET(s, NONCE_ACCEPTED(c), 1)
+#else
+       SET(s, NONCE_ACCEPTED(c), GET(s, PROCESS_PRECEDES(c)))
+#endif
+  :: else
+  fi;
 #endif
   if
-  :: !GET(s, UNVERIFIED) -> SET(s, VOTE(c), VERIFIED_VOTE)
-  :: GET(s, NONCE_PRECEDES(c)) -> SET(s, VOTE(c), UNVERIFIED_VOTE)
+  :: !GET(s, UNVERIFIED) || GET(s, NONCE_ACCEPTED(c)) -> SET(s, VOTE(c), 1)
   :: else
   fi
 }
 
+/* The pre-vote's result, which may be stale, is the option. */
 inline startCandidacy() {
   adoptTerm(term);
   candidacyCount++;
   c = candidacyCount;
   SET(s, OWN_CANDIDACY, c);
   running[c] = 1;
+  needsEveryVoter[c] = option;
   candidacyTerm[c] = term;
   candidacyLog[c] = GET(s, LOG);
   initialLength[c] = LENGTH(candidacyLog[c]);
-  for (i : 0 .. VOTERS - 1) { SET(i, NONCE_PRECEDES(c), GET(i, UNVERIFIED)) };
+  for (i : 0 .. VOTERS - 1) {
+    SET(i, PROCESS_PRECEDES(c), option);
+    SET(i, NONCE_ACCEPTED(c), option && GET(i, UNVERIFIED))
+  };
   grantVote()
 }
 
 inline countVotes() {
   count = 0;
-  allCount = 0;
   for (i : 0 .. VOTERS - 1) {
-    count = count + (GET(i, VOTE(c)) == VERIFIED_VOTE);
-    allCount = allCount + (GET(i, VOTE(c)) != 0);
+    count = count + GET(i, VOTE(c));
     owner = (GET(i, OWN_CANDIDACY) == c -> i : owner)
   };
   if
-  :: allCount == VOTERS -> electedByAll[c] = 1; elected[c] = 1; markVerified(owner)
-#ifdef UNVERIFIED_CANDIDATE
-  :: allCount < VOTERS && count >= MAJORITY -> elected[c] = 1; markVerified(owner)
-#else
-  :: allCount < VOTERS && count >= MAJORITY && !GET(owner, UNVERIFIED) -> elected[c] = 1
-#endif
+  :: count == VOTERS && needsEveryVoter[c] -> elected[c] = 1; markVerified(owner)
+  :: count >= MAJORITY && !needsEveryVoter[c] -> elected[c] = 1; SET(owner, UNVERIFIED, 0)
   :: else
   fi
 }
 
-/* The new entry is also the barrier for every nonce that exists by now. */
+inline logNonce(target) {
+  if
+  :: GET(target, HAS_MOVED) ->
+       if
+       :: GET(target, NONCE) == 0 ->
+            temporary = GET(target, NONCE_COUNT) + 1;
+            assert(temporary <= 7);
+            SET(target, NONCE_COUNT, temporary);
+            SET(target, NONCE, temporary)
+       :: else
+       fi;
+       temporary = GET(target, NONCE);
+       SET(target, LOGGED_NONCE(c, length), temporary)
+  :: else
+  fi
+}
+
+/*
+ * The first entry after an election by every voter names all of its nonces, the leader's included.
+ * Otherwise an entry names every nonce that exists by now, or, with the option, none that the fence
+ * could use.
+ */
 inline appendEntry() {
   length = LENGTH(candidacyLog[c]) + 1;
   candidacyLog[c] = candidacyLog[c] | (c << (2 * length - 2));
   SET(s, LOG, candidacyLog[c]);
   SET(s, ACKNOWLEDGED(c), length);
+  if
+  :: needsEveryVoter[c] && length == initialLength[c] + 1 -> logNonce(s); SET(s, NONCE, 0)
+  :: else
+  fi;
   for (i : 0 .. VOTERS - 1) {
     if
-    :: GET(i, UNVERIFIED) && GET(i, BARRIER(c)) == 0 -> SET(i, BARRIER(c), length)
+    :: GET(i, UNVERIFIED) && GET(i, BARRIER(c)) == 0 &&
+         (GET(i, NONCE_ACCEPTED(c)) || !option || !GET(i, HAS_MOVED)) ->
+         SET(i, BARRIER(c), length);
+         logNonce(i)
     :: else
     fi
   };
@@ -186,12 +298,13 @@ inline acceptEntries() {
   adoptTerm(candidacyTerm[c]);
   if
   :: PREFIX(GET(s, LOG), length) != PREFIX(candidacyLog[c], length) ->
+       checkFenceBeforeAppend();
        SET(s, LOG, PREFIX(candidacyLog[c], length))
   :: else
   fi;
   if
-  :: (GET(s, BARRIER(c)) > 0 && GET(s, BARRIER(c)) <= BARRIER_LIMIT) ||
-       (electedByAll[c] && GET(s, NONCE_PRECEDES(c)) && length > initialLength[c]) ->
+  :: GET(s, BARRIER(c)) > 0 &&
+       GET(s, BARRIER(c)) <= (GET(s, NONCE_ACCEPTED(c)) -> length : BARRIER_LIMIT) ->
        markVerified(s)
   :: else
   fi;
@@ -206,9 +319,14 @@ inline acceptEntries() {
   fi
 }
 
-inline restartServer() {
+inline endProcess() {
   stepDown();
-  forgetNonce(s);
+  for (k : 1 .. CANDIDACIES) { SET(s, PROCESS_PRECEDES(k), 0) };
+  forgetNonce(s)
+}
+
+inline restartServer() {
+  endProcess();
 #ifndef NO_RULE
   SET(s, UNVERIFIED, 1)
 #else
@@ -216,14 +334,52 @@ inline restartServer() {
 #endif
 }
 
+/* With the option, the server continues on another machine. */
+inline leaveDisk() {
+  if
+  :: option ->
+       moveCount++;
+       temporary = GET(s, DISK);
+       SET(s, OLD_DISK, temporary);
+       SET(s, HAS_OLD_DISK, 1);
+       SET(s, HAS_MOVED, 1)
+  :: else
+  fi
+}
+
+inline countOtherLosses() {
+  count = 0;
+  for (i : 0 .. VOTERS - 1) { count = count + (i != s && GET(i, HAS_LOST_DATA)) };
+  skip
+}
+
+/* The marker proves the old disk, so the server starts verified. The two disks swap roles. */
+inline returnToOldDisk() {
+  countOtherLosses();
+  if
+  :: count + 1 < MAJORITY ->
+       returnCount++;
+       endProcess();
+       temporary = GET(s, OLD_DISK);
+       k = !GET(s, UNVERIFIED) && returnCount < RETURNS;
+       j = (k -> GET(s, DISK) : 0);
+       SET(s, HAS_OLD_DISK, k);
+       SET(s, OLD_DISK, j);
+       SET(s, DISK, temporary);
+       SET(s, UNVERIFIED, 0);
+       SET(s, HAS_LOST_DATA, 1)
+  :: else
+  fi
+}
+
 /* The disk holds any prefix of any earlier log, no vote, and the lowest term that fits. */
 inline loseData() {
   term = LAST_TERM(PREFIX(candidacyLog[c], length));
-  count = 0;
-  for (i : 0 .. VOTERS - 1) { count = count + (i != s && GET(i, HAS_LOST_DATA)) };
+  countOtherLosses();
   if
   :: count + 1 < MAJORITY && term <= GET(s, TERM) ->
        lossCount++;
+       leaveDisk();
        restartServer();
        SET(s, HAS_LOST_DATA, 1);
        SET(s, TERM, term);
@@ -246,16 +402,22 @@ inline checkSafety() {
 /* Clears what can no longer matter, and sorts the servers. */
 inline normalizeState() {
   for (k : 1 .. candidacyCount) {
-    count = 0;
-    for (i : 0 .. VOTERS - 1) { count = count + GET(i, NONCE_PRECEDES(k)) };
-    electedByAll[k] = electedByAll[k] && count > 0;
+    if
+    :: !running[k] || LENGTH(candidacyLog[k]) > initialLength[k] -> needsEveryVoter[k] = 0
+    :: else
+    fi;
     for (i : 0 .. VOTERS - 1) {
       if
       :: !running[k] && !elected[k] -> SET(i, KNOWLEDGE(k), 0)
       :: else
       fi;
       if
-      :: !running[k] || electedByAll[k] || (elected[k] && count == 0) -> SET(i, VOTE(k), 0)
+      :: !running[k] || elected[k] || GET(i, VOTE(k)) || GET(i, TERM) > candidacyTerm[k] ||
+           (GET(i, TERM) == candidacyTerm[k] && GET(i, VOTED)) -> SET(i, PROCESS_PRECEDES(k), 0)
+      :: else
+      fi;
+      if
+      :: !running[k] || elected[k] -> SET(i, VOTE(k), 0)
       :: else
       fi;
       if
@@ -271,10 +433,11 @@ inline normalizeState() {
   for (i : 1 .. VOTERS - 1) {
     j = i;
     do
-    :: j > 0 && (server[j - 1] > server[j] ||
-                 (server[j - 1] == server[j] && known[j - 1] > known[j])) ->
+    :: j > 0 && (server[j - 1] != server[j] -> server[j - 1] > server[j] :
+                 (known[j - 1] != known[j] -> known[j - 1] > known[j] : logged[j - 1] > logged[j])) ->
          temporary = server[j]; server[j] = server[j - 1]; server[j - 1] = temporary;
          temporary = known[j]; known[j] = known[j - 1]; known[j - 1] = temporary;
+         temporary = logged[j]; logged[j] = logged[j - 1]; logged[j - 1] = temporary;
          j--
     :: else -> break
     od
@@ -293,7 +456,15 @@ inline choose(variable, first, last) {
 
 #define MAY_VOTE \
   running[c] && (GET(s, TERM) < candidacyTerm[c] || (GET(s, TERM) == candidacyTerm[c] && !GET(s, VOTED))) \
-  && RANK(GET(s, LOG)) <= RANK(PREFIX(candidacyLog[c], initialLength[c]))
+  && RANK(GET(s, LOG)) <= RANK(INITIAL_LOG(c))
+/* A vote that is not counted changes only the voter, and assigns it no nonce. */
+#define IS_COUNTED (!elected[c] && !GET(s, VOTE(c)))
+#define MAY_MOVE (moveCount < MOVES && !GET(s, UNVERIFIED))
+#ifdef UNVERIFIED_CANDIDATE
+#define MUST_ASK_EVERY_VOTER 0
+#else
+#define MUST_ASK_EVERY_VOTER GET(s, UNVERIFIED)
+#endif
 
 active proctype cluster() {
   do
@@ -302,26 +473,35 @@ active proctype cluster() {
        if
        :: candidacyCount < CANDIDACIES && GET(s, TERM) < TERMS ->
             choose(term, GET(s, TERM) + 1, TERMS);
+            choose(option, MUST_ASK_EVERY_VOTER, (lossCount + rebootCount > 0));
             d_step { startCandidacy() }
        :: elected[GET(s, OWN_CANDIDACY)] && LENGTH(GET(s, LOG)) < ENTRIES ->
+            choose(option, 0, (moveCount > 0));
             d_step { c = GET(s, OWN_CANDIDACY); appendEntry() }
        :: candidacyCount > 0 ->
             choose(c, 1, candidacyCount);
             if
-            :: MAY_VOTE -> d_step { adoptTerm(candidacyTerm[c]); grantVote(); countVotes() }
+            :: MAY_VOTE && IS_COUNTED ->
+                 d_step { adoptTerm(candidacyTerm[c]); checkFenceBeforeGrant(); grantVote(); countVotes() }
+            :: MAY_VOTE && !IS_COUNTED ->
+                 d_step { adoptTerm(candidacyTerm[c]); checkFenceBeforeGrant(); SET(s, VOTED, 1) }
             :: elected[c] && GET(s, OWN_CANDIDACY) != c && GET(s, TERM) <= candidacyTerm[c] ->
                  choose(length, 0, LENGTH(candidacyLog[c]));
                  d_step { acceptEntries() }
             :: lossCount < LOSSES ->
                  choose(length, 0, LENGTH(candidacyLog[c]));
+                 choose(option, 0, MAY_MOVE);
                  d_step { loseData() }
             :: else -> goto next
             fi
-       :: rebootCount < REBOOTS -> d_step { rebootCount++; restartServer() }
+       :: rebootCount < REBOOTS ->
+            choose(option, 0, MAY_MOVE);
+            d_step { rebootCount++; leaveDisk(); restartServer() }
+       :: returnCount < RETURNS && GET(s, HAS_OLD_DISK) -> d_step { returnToOldDisk() }
        :: else -> goto next
        fi;
        d_step { checkSafety(); normalizeState() };
-next:  s = 0; c = 0; term = 0; length = 0
+next:  s = 0; c = 0; term = 0; length = 0; option = 0
      }
   od
 }
