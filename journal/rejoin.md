@@ -59,26 +59,46 @@ candidacy keeps its request and its log, and a server may act on them at any lat
 symmetry reduction, so a server's state names no other server and the servers are sorted after each
 step.
 
-Every search has logs of up to two entries. A loss is a restart with any older disk; a reboot is one
-with an intact but unproven disk.
+A loss is a restart with any older disk; a reboot is one with an intact but unproven disk. A move is a
+loss or reboot that leaves the disk and its marker on the old machine, to which the server may return once
+for each move. Entries is the longest log.
 
-| Voters | Candidacies | Terms | Losses | Reboots | Rule | Result |
-|---|---|---|---|---|---|---|
-| 3 | 3 | 3 | 2 | 1 | Whole | Safe, 10.9 million states, 2 min |
-| 5 | 3 | 2 | 1 | 0 | Whole | Safe, 3.9 million states, 1 min |
-| 5 | 2 | 2 | 2 | 0 | Whole | Safe, 14.4 million states |
-| 3 | 3 | 3 | 2 | 1 | None | Violated after 1,292 states |
-| 3 | 3 | 3 | 2 | 1 | Barrier need not commit | Violated after 21,575 states |
-| 3 | 3 | 3 | 2 | 1 | Any nonce | Violated after 121,968 states |
-| 5 | 3 | 2 | 1 | 0 | None | Violated after 46,538 states |
-| 5 | 3 | 2 | 1 | 0 | Unverified candidate | Violated after 166,585 states |
+| Voters | Candidacies | Terms | Entries | Losses | Reboots | Moves | Rule | Result |
+|---|---|---|---|---|---|---|---|---|
+| 3 | 3 | 3 | 2 | 2 | 1 | 0 | Whole | Safe, 11.0 million states |
+| 5 | 3 | 2 | 2 | 1 | 0 | 0 | Whole | Safe, 5.5 million |
+| 3 | 3 | 3 | 2 | 0 | 1 | 1 | Whole | Safe, 1.2 million |
+| 3 | 3 | 3 | 1 | 0 | 2 | 2 | Whole | Safe, 2.6 million |
+| 5 | 2 | 2 | 2 | 1 | 0 | 1 | Whole | Safe, 1.9 million |
+| 3 | 3 | 3 | 2 | 2 | 1 | 0 | None | Violated after 10,352 states |
+| 3 | 3 | 3 | 2 | 2 | 1 | 0 | Barrier need not commit | Violated after 22,216 |
+| 3 | 3 | 3 | 2 | 2 | 1 | 0 | Any nonce | Violated after 1,612,046 |
+| 5 | 3 | 2 | 2 | 1 | 0 | 0 | None | Violated after 85,823 |
+| 5 | 3 | 2 | 2 | 1 | 0 | 0 | Unverified candidate | Violated after 204,065 |
+| 3 | 3 | 3 | 2 | 0 | 1 | 1 | No fence | Violated after 56,977 |
+| 3 | 3 | 3 | 2 | 0 | 1 | 1 | No fence before a vote | Violated after 60,177 |
+| 3 | 3 | 3 | 2 | 0 | 1 | 1 | No fence before an append | Violated after 56,937 |
+| 3 | 3 | 3 | 2 | 0 | 1 | 1 | Voters stay verified in an election by every voter | Violated after 322,573 |
+| 3 | 3 | 3 | 1 | 0 | 2 | 2 | Any process takes the assigned nonce | Violated after 611,074 |
+
+The script runs those in 6.5 minutes on a busy 8-core VM, as long as it took without the fence. To keep that time, the
+first of the following searches left it. Give their bounds as arguments, such as `-DMOVES=2 -DLOSSES=0 -DREBOOTS=2`.
+
+| Voters | Candidacies | Terms | Entries | Losses | Reboots | Moves | Rule | Result |
+|---|---|---|---|---|---|---|---|---|
+| 5 | 2 | 2 | 2 | 2 | 0 | 0 | Whole | Safe, 13.9 million states, 4 min |
+| 3 | 3 | 3 | 2 | 1 | 1 | 1 | Whole | Safe, 32.2 million, 5 min |
+| 3 | 3 | 3 | 3 | 0 | 1 | 1, two returns | Whole | Safe, 8.8 million, 1 min |
+| 3 | 3 | 3 | 2 | 0 | 2 | 2 | Whole | Safe, 24.5 million, 3 min |
+| 3 | 3 | 3 | 1 | 1 | 1 | 2 | Whole | Safe, 5.8 million, 1 min |
+| 5 | 2 | 2 | 2 | 1 | 0 | 1 | No fence | Violated after 1,226,382 |
 
 The first version did not finish for five voters in 11 minutes. It kept votes and acknowledgments that
 could no longer matter; clearing them was enough for the bounds above. Five voters with both three
 candidacies and two losses were not searched to the end.
 
-Not modelled: membership changes, the marker, store copies and the leader's entries that are not yet
-durable. The bounds are small.
+Not modelled: membership changes, the marker's counters, `trust-disk`, mixed versions, store copies and the
+leader's entries that are not yet durable. The bounds are small.
 
 ## Tests of the real log
 
@@ -181,5 +201,47 @@ Three things were wrong in the first design:
 
 An election by every voter that fails midway now leaves them all unverified, so the next one needs them all too. An
 unverified candidate could defer to a verified majority instead, but that deadlocks when only its own log holds a promotion.
-The other cost is 12 bytes per member in a segment header and 16 in a vote request. Version 0.1.0 ignores both, so the
-fence works for rejoins under an upgraded primary. The Spin model does not include markers, and so not the fence.
+The other cost is 12 bytes per member in a segment header, 24 in a vote request and 8 in its reply. Version 0.1.0
+ignores them, so the fence works for rejoins of an upgraded server under an upgraded primary.
+
+### The assigned nonce reopened rule 2
+
+With the fence in the model, one move was safe and two were not:
+
+1. C and then A start elections by every voter, for terms 2 and 3. A has voted for C before its own. B, on its new
+   machine, votes for A.
+2. B returns to its old disk, which is verified and knows neither term. It receives C's delayed request and takes the
+   assigned nonce. C wins term 2, verifies B, and they commit.
+3. C returns to its old disk, receives A's delayed request, and takes that nonce. A wins term 3 without the commit.
+
+Only one server has lost data at a time, and B still holds the commit. An unverified voter's nonce shows that its
+process preceded the candidacy; an assigned nonce showed nothing. So each process now has a random ID, which its
+pre-vote reply carries and the request echoes. A verified voter with another ID takes a nonce of its own, and its vote
+does not count. The case needs two candidacies that outlast those restarts, so in practice paused candidates. It was
+not reproduced on the real log; `RejoinGateTest` covers the rule.
+
+The search's first violation with two moves was the model's own: it counted a returned server as repaired once a
+majority had elected it, and so allowed two old disks of three at once. A returned server counts as lost until it has
+rejoined, although it starts verified.
+
+### Upgrading from a version without nonces
+
+Three servers with TLS went from commit 644f968 to this rule under checked load from old clients. The runs had a primary
+of each version, a restart and a reboot of all three in the mixed state, empty disks under either primary, and an added
+and a removed read replica. A single server was upgraded too. No checker found a violation, the replicas agreed, old
+clients reopened their caches, and a backup begun by the old version was continued and restored.
+
+One fault appeared. An old server that rejoined under an upgraded primary dropped the barrier's nonce from its segment
+headers. After its own upgrade, the first vote request fenced its current disk. That request followed a crash of the
+primary, so the cluster waited for the crashed server.
+
+| Option | Verdict |
+|---|---|
+| No fence for a log without its own nonce | Leaves every upgraded disk unfenced until its first rejoin |
+| The first start on an old log counts as a reboot | Repairs nothing under an old primary |
+| The leader repeats a follower's nonce on each connection | The leader may have dropped it too |
+| Barriers omit the nonces of old servers | Chosen: those are odd, so new ones are even |
+
+A rarer form remains, and was reproduced: an upgraded server rejoins under an upgraded primary, and then copies the store
+from an old one, whose manifest has no nonces. Making each voter the primary once triggers that fence while all are up,
+so the upgrade procedure ends with that step.

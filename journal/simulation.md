@@ -96,3 +96,12 @@ The simulation now skips such copies; no check changed, and a model that had not
 The same million seeds then passed, with 136 fewer of 33 million commits. The case does show what the horizon rests
 on: the store may reclaim ahead of the checkpoint, so a log that loses applied entries, as a damaged last record or
 a forced recovery can, may also lose the horizon that they set.
+
+## Epochs within a term
+
+The primary starts an epoch after each membership change, and the simulated membership was fixed. The fault
+`CHANGE_MEMBERSHIP` now logs a membership entry that keeps the voters; no check changed. Seeds 0 to 499,999 passed, with
+1.26 million such epochs, counted on each server that applied one.
+
+One fault was planted: the primary starts the epoch while a large commit is half logged. It was reported in 3 of
+30,000 seeds, first at seed 18103, so the 1,000 seeds of the build do not guard that condition.
