@@ -91,6 +91,7 @@ first of the following searches left it. Give their bounds as arguments, such as
 | 3 | 3 | 3 | 3 | 0 | 1 | 1, two returns | Whole | Safe, 8.8 million, 1 min |
 | 3 | 3 | 3 | 2 | 0 | 2 | 2 | Whole | Safe, 24.5 million, 3 min |
 | 3 | 3 | 3 | 1 | 1 | 1 | 2 | Whole | Safe, 5.8 million, 1 min |
+| 5 | 2 | 2 | 2 | 0 | 2 | 2 | Whole | Safe, 47.9 million, 9 min |
 | 5 | 2 | 2 | 2 | 1 | 0 | 1 | No fence | Violated after 1,226,382 |
 
 The first version did not finish for five voters in 11 minutes. It kept votes and acknowledgments that
