@@ -95,6 +95,23 @@ With every process on one machine, 4,000 clients were overloaded at 0.25x, altho
 clients, grow with the client count and not with the load. Two read replicas on the same cores made it
 worse on all three machines tried.
 
+### On separate machines
+
+At d914049, one or three of the four client machines had a render p99 of seconds at 1x (3.3 and 7.4 s overall), and
+nothing had been sampled. Three runs at bd2dea6 sampled every machine's CPU by thread, memory and GC pauses. The tails
+did not recur, so their cause stays unknown. Means over the 30 s at 1x, as ranges over the machines:
+
+| Servers | Render p99 by client machine, ms | Tunnel's busiest thread: clients, servers | Server's busiest event loop | Clients' steal |
+|---|---|---|---|---|
+| 3 | 555 to 792 | 71 to 73%, 75 to 78% | 84 to 89% | 5 to 10% |
+| 5 | 350 to 606 | 78 to 91%, 68 to 74% | 72 to 83% | 0 to 11% |
+| 5, two event loops | 451 to 904 | 83 to 95%, 60 to 76% | 34 to 52% | 0 to 10% |
+
+The first guess was the single event loop that a 4-core server gets. A second one gained nothing. Memory and GC are
+excluded for these runs: no major faults, and at most 150 ms of pauses in a period. That leaves the tunnel, which carried
+100,000 to 150,000 segments a second on each client machine. With so little headroom, a machine that loses CPU time
+to its host would queue for seconds. That fits the earlier runs, but was not tested.
+
 ## On paper
 
 None of this section was run.
