@@ -147,3 +147,12 @@ published runs.
 - Running transactions on their client's event loop, which would save both hand-offs. Application code
   could then delay invalidations.
 - Writing each byte once, with the log as the store's segment, and a push of hot objects by the server.
+
+## Against the baseline, twice
+
+The first comparison, at commit d914049, had one pair on each of three workloads. Renders gained, but the edit p99 was
+over 20% worse in five of 12 steps, and the catalog committed 7 to 14% less at scale 3. That led to the work on the
+commit path. In the second, at bd2dea6, the catalog gains at scale 3 in all three pairs, and edits gain at the highest
+scale in four pairs of five. At low scales they still do not, and seven of 20 steps are over 20% worse. Four of those are one
+run on a busier host. Three single steps had slow commits with normal renders (38, 41 and 122 ms), as one of the
+baseline's had (982 ms). They look like the disk's write budget after the population, but we did not record the disk then.
