@@ -8,7 +8,8 @@ someone who had written none of the product and had not read those checkers. It 
 client API. The code is `dev.tidemark.benchmark.promises`, and `docs/torture.md` lists its steps.
 
 Runs 1 to 9 had only its own 32 clients. Runs 10 to 17 add the publisher's 400 clients
-[at peak load](#at-peak-load), and the last three of them ran on the final code.
+[at peak load](#at-peak-load). Runs 18 to 27 followed the [changes to the log and the backup](#after-the-changes-to-the-log-and-the-backup),
+and the last three of them ran on the final code.
 
 ## Method
 
@@ -67,7 +68,7 @@ reclamation ran.
 Not checked here:
 
 - The customer's object count and cache size, and its three load scenarios (`docs/scenarios.md`).
-  No run of this checker was above 2x.
+  Above 2x this checker ran only on one saturated machine.
 - That a disconnected client refuses to commit. It has no connection to commit on, and P7 covers
   what it reports.
 - Five voters, `member remove`, `replace`, `drain`, `recover` and `trust-disk`, the rollback of a
@@ -149,7 +150,7 @@ transactions, and still add about 300 to 400 commits a second.
 | 16 | `d914049` | One machine | 1x | 44 million, 487,645 | 125,594 | 148 | 0 |
 | 17 | `d914049` | Separate | 2x | 86 million, 1,006,437 | 318,266 | 25 | 0 |
 
-`docs/performance.md` lists the faults of runs 15 to 17. Each scale is at or beyond what its machines
+Each scale is at or beyond what its machines
 sustain: about 95% of the offered loads and commits complete, and most re-indexes time out.
 
 What went wrong on the way:
@@ -187,6 +188,71 @@ A review of the hot-path commits `d969f7a` to `d914049` against I1 to I6 found n
 found that spare segment files were deleted slowly even on a nearly full disk, and that a fan-out in
 slices of 4 clients delays large fleets: with 4,000 clients the visibility p99 of 5 s periods rose from
 33 to 44 ms to 48 to 74 ms, in one run each on different machines. `28c8c93` addresses both.
+
+## After the changes to the log and the backup
+
+Commits `be8ad38` to `248186b` added the disk fence, sector stamps, epochs within a term, per-object reservation
+queues and the backup's sequential scan. Someone who wrote none of them read each one and repeated the check.
+`docs/performance.md` has the faults and the times.
+
+| Run | Commit | Layout | Scale | Loads and commits of the 400 | Commits of the 32 | Crossed replies | Result |
+|---|---|---|---|---|---|---|---|
+| 18 | `667874a` | Separate | 2x | 117 million, 1,437,638 | 329,630 | | Exit 8, see below |
+| 19 | `9d68605` | Separate, one server | 2x | 35 million, 400,392 | 41,193 | 20 | Held |
+| 20 | `bd2dea6` | Separate | 2x | 123 million, 1,487,089 | 295,965 | 43 | Held |
+| 21 | `bd2dea6` | Separate, one server | 1x | 29 million, 337,553 | 53,202 | 23 | Held |
+| 22 | `bd2dea6` | One machine | 1x | 42 million, 507,068 | 139,542 | 90 | Held |
+| 23 | `bd2dea6` | One machine | 1x | 42 million, 503,644 | 144,316 | 83 | Held |
+| 24 | `bd2dea6` | One machine, 32 cores | 5x | 87 million, 882,174 | 81,141 | | Held |
+| 25 | `248186b` | Separate | 2x | 44 million, 523,125 | 72,227 | 7 | Held |
+| 26 | `248186b` | One machine | 1x | 43 million, 511,743 | 147,143 | 103 | Held |
+| 27 | `248186b` | One machine, 32 cores | 5x | 106 million, 1,106,736 | 88,081 | | Held |
+
+- **Run 18 filled the primary's disk,** a fault that this checker does not know. It reported the 4,088 `DISK_FULL`
+  refusals of those 6 s as unexpected exceptions, and every other rule held. The checker is unchanged. Run 20 fills
+  the disk after the recorders have ended, so only the benchmark's checker judges that fault.
+- **The single server** lost power twelve times in runs 19 and 21, once during its start, and twice with its marker kept.
+  It never refused its log. The machines' power loss keeps direct writes and tears no block, so torn records are
+  covered only by `LastRecordTest`.
+- **The backup's lag** passed 280 s in run 18, before the sequential scan, and was about 1 s between the faults of run 20.
+  In run 21 repeated outages put it more than `history.retention` behind, and it wrote one increment with only two ends.
+- **The largest commits** restore byte for byte, from exact and inexact increments: one of a million objects, and one with
+  two objects of 64 MiB.
+- **`torture --voters 1` failed** in two of three runs at `667874a`, because the marker refused a restored snapshot.
+  `74980ab` fixed that ([torn-writes.md](torn-writes.md)), and all later runs passed.
+- **The reading missed two faults** of the fence, which an upgrade test and the model then found
+  ([rejoin.md](rejoin.md)). It found none itself.
+
+### Clients return slowly after a full outage
+
+Earlier runs measured only the time until the first commit. Probe clients now show the last one: it waits about twice
+as long with three servers, and three to four times as long with a nearly saturated single one.
+
+| Guess | Test | Result |
+|---|---|---|
+| TLS handshakes queue beyond the clients' timeout, and are repeated | 450 and 1,200 idle clients, all servers killed | Wrong by itself: all served within 1 and 2.5 s of the first. A longer timeout after a failed round was therefore not tried |
+| Handshakes wait behind the fan-out | Run 20, with `1deba8f`, against run 18 | 19 s against 20 s |
+| The single server's one event loop is the limit | Three loops | 16 to 21 s against 22 to 26 s |
+
+What remains is the backlog of up to 50,000 transactions that the first clients bring to a server whose code is not yet
+compiled. That was not isolated further, and nothing limits the returned clients in favor of the waiting ones.
+
+### Two replaced tests
+
+| Test | Comparison with its predecessor |
+|---|---|
+| `SlowLeaderTest` | Weaker in two ways: it always blocked a follower too, and it compared only the number of applied values. `30e0cf9` restores both |
+| `CacheEvictionTest` | As strict: the same assertions on 200 seeds instead of a random one, after a fix of the eviction. Its commit message says 2,000 |
+
+### As a new user
+
+At `bd2dea6`, from the README and `docs/`: three machines with TLS, the README's program, `member add` and `replace`, and
+a restore. All worked as written. The jars were copied without the archive, and no systemd unit was used.
+
+- The removed server's disk starts, shows as `removed` and serves nobody.
+- A server rejoined on an empty disk and committed with one other. Its old disk and marker then started beside the
+  third, which lacked that commit. The old disk was fenced, and the two elected nobody until the other returned.
+- A server logs a backup's copy as that of a member with a random ID, such as `Member -484083159`. This was left.
 
 ## Soak
 
