@@ -2,6 +2,7 @@ package dev.tidemark.benchmark.catalog;
 
 import dev.tidemark.benchmark.command.ClusterOptions;
 import dev.tidemark.benchmark.command.Drivers;
+import dev.tidemark.benchmark.command.LoadOptions;
 import dev.tidemark.benchmark.command.Options;
 import dev.tidemark.benchmark.command.PinningOption;
 import dev.tidemark.benchmark.command.WorkDirectory;
@@ -12,7 +13,6 @@ import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.server.command.OutputOptions;
 import dev.tidemark.testkit.LocalCluster;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -20,7 +20,6 @@ import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** {@code tidemark bench catalog}. */
@@ -36,41 +35,7 @@ public final class CatalogCommand implements Callable<Integer> {
 
   @Spec private CommandSpec spec;
 
-  @Option(
-      names = "--scale",
-      split = ",",
-      defaultValue = "1",
-      paramLabel = "MULTIPLE",
-      description = "Multiples of the load, run in order. Default: 1.")
-  private List<Double> scales;
-
-  @Option(
-      names = "--clients",
-      defaultValue = "400",
-      paramLabel = "COUNT",
-      description = "Clients. Default: 400.")
-  private int clientCount;
-
-  @Option(
-      names = "--duration",
-      defaultValue = "60s",
-      converter = Options.SecondsConverter.class,
-      description = "Measured time for each scale. Default: 60s.")
-  private Duration duration;
-
-  @Option(
-      names = "--warm-up",
-      defaultValue = "20s",
-      converter = Options.SecondsConverter.class,
-      paramLabel = "DURATION",
-      description = "Unmeasured load that rises to the first scale. Default: 20s.")
-  private Duration warmUp;
-
-  @Option(
-      names = "--seed",
-      defaultValue = "1",
-      description = "Seed of the articles and arrivals. Default: 1.")
-  private long seed;
+  @Mixin private final LoadOptions load = new LoadOptions();
 
   @Mixin private CatalogOptions catalog;
   @Mixin private ClusterOptions clusterOptions;
@@ -79,12 +44,7 @@ public final class CatalogCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Options.require(
-        scales.stream().allMatch(scale -> scale > 0 && scale <= 1000),
-        "--scale must be above 0 and at most 1000");
-    Options.require(
-        clientCount >= 1 && clientCount <= 100_000, "--clients must be from 1 to 100000");
-    Options.require(duration.isPositive(), "--duration must be above 0");
+    load.validateOptions();
     catalog.validateOptions();
     clusterOptions.validateOptions();
     Consumer<String> log = Options.createLog(spec);
@@ -96,13 +56,16 @@ public final class CatalogCommand implements Callable<Integer> {
               catalog.createWorkload(
                   _ -> TidemarkClient.builder().servers(cluster.getServers()),
                   work.resolve("caches"),
-                  clientCount,
-                  seed,
+                  load.getClientCount(),
+                  load.getSeed(),
                   log);
           pinning) {
         pinning.startPinning();
         List<StepReport> steps =
-            offerLoad(new LoadGenerator(driver, workload, clientCount, MAX_IN_FLIGHT, seed), log);
+            offerLoad(
+                new LoadGenerator(
+                    driver, workload, load.getClientCount(), MAX_IN_FLIGHT, load.getSeed()),
+                log);
         log.accept("checking the catalog");
         report = new CatalogReport(steps, workload.verifyCatalog());
       }
@@ -116,17 +79,20 @@ public final class CatalogCommand implements Callable<Integer> {
 
   private List<StepReport> offerLoad(LoadGenerator generator, Consumer<String> log)
       throws InterruptedException {
-    if (warmUp.isPositive()) {
+    if (load.getWarmUp().isPositive()) {
       for (double share : new double[] {0.1, 0.25, 0.5, 1}) {
         generator.run(
-            share * scales.getFirst(), warmUp.dividedBy(4), line -> log.accept("warm-up " + line));
+            share * load.getScales().getFirst(),
+            load.getWarmUp().dividedBy(4),
+            line -> log.accept("warm-up " + line));
       }
     }
     List<StepReport> steps = new ArrayList<>();
-    for (double scale : scales) {
+    for (double scale : load.getScales()) {
       steps.add(
           StepReport.of(
-              generator.run(scale, duration, line -> log.accept("scale " + scale + " " + line))));
+              generator.run(
+                  scale, load.getDuration(), line -> log.accept("scale " + scale + " " + line))));
     }
     return steps;
   }

@@ -47,50 +47,16 @@ public final class Benchmark {
   private static final int DEFAULT_OBJECT_COUNT = 2_000_000;
   private static final int MAX_IN_FLIGHT = 50_000;
 
-  @Option(
-      names = "--scale",
-      split = ",",
-      defaultValue = "1",
-      paramLabel = "MULTIPLE",
-      description = "Multiples of the load, run in order until one exceeds a limit. Default: 1.")
-  private List<Double> scales;
+  @Mixin private final LoadOptions load = new LoadOptions();
 
   @Option(names = "--keep-going", description = "Run every scale, also after a limit was exceeded.")
   private boolean keepGoing;
-
-  @Option(
-      names = "--clients",
-      defaultValue = "400",
-      paramLabel = "COUNT",
-      description = "Clients of all parts together. Default: 400.")
-  private int clientCount;
 
   @Option(
       names = "--objects",
       paramLabel = "COUNT",
       description = "Objects to populate. Default: 2000000, or those already in the database.")
   private @Nullable Integer objectCount;
-
-  @Option(
-      names = "--duration",
-      defaultValue = "60s",
-      converter = Options.SecondsConverter.class,
-      description = "Measured time for each scale. Default: 60s.")
-  private Duration duration;
-
-  @Option(
-      names = "--warm-up",
-      defaultValue = "20s",
-      converter = Options.SecondsConverter.class,
-      paramLabel = "DURATION",
-      description = "Unmeasured load before the first scale, for the JIT compilers. Default: 20s.")
-  private Duration warmUp;
-
-  @Option(
-      names = "--seed",
-      defaultValue = "1",
-      description = "Seed of the rankings and arrivals. Default: 1.")
-  private long seed;
 
   @Option(
       names = "--read-skew",
@@ -150,19 +116,14 @@ public final class Benchmark {
 
   /** Ends the command with a usage error if an option is out of range. */
   public void validateOptions() {
-    Options.require(
-        scales.stream().allMatch(scale -> scale > 0 && scale <= 1000),
-        "--scale must be above 0 and at most 1000");
+    load.validateOptions();
     Options.require(
         partCount >= 1 && partIndex >= 0 && partIndex < partCount,
         "--part-index must be from 0 to --part-count minus 1");
-    Options.require(
-        clientCount >= partCount && clientCount <= 100_000,
-        "--clients must be from --part-count to 100000");
+    Options.require(load.getClientCount() >= partCount, "--clients must be at least --part-count");
     Options.require(
         objectCount == null || objectCount >= Dataset.MIN_OBJECTS,
         "--objects must be at least " + Dataset.MIN_OBJECTS);
-    Options.require(duration.isPositive(), "--duration must be above 0");
     Options.require(readSkew >= 0 && readSkew <= 3, "--read-skew must be from 0 to 3");
     Options.require(writeSkew >= 0 && writeSkew <= 1.5, "--write-skew must be from 0 to 1.5");
     Options.require(
@@ -222,27 +183,30 @@ public final class Benchmark {
     long databaseBytes = dataset.computeTotalBytes();
     long capacityBytes =
         cacheBytes != null ? cacheBytes : Fleet.getDefaultCacheBytes(databaseBytes);
-    int firstIndex = (int) ((long) clientCount * partIndex / partCount);
-    int size = (int) (clientCount * (partIndex + 1L) / partCount) - firstIndex;
+    int firstIndex = (int) ((long) load.getClientCount() * partIndex / partCount);
+    int size = (int) (load.getClientCount() * (partIndex + 1L) / partCount) - firstIndex;
     log.accept(
         "connecting %d clients with caches of %s to a database of %s"
             .formatted(size, Units.formatBytes(capacityBytes), Units.formatBytes(databaseBytes)));
-    Workload workload = new VandelWorkload(dataset, seed, readSkew, writeSkew);
+    Workload workload = new VandelWorkload(dataset, load.getSeed(), readSkew, writeSkew);
     List<Measurement> measurements = new ArrayList<>();
     try (Fleet fleet =
             new Fleet(driver, recorder, dataset, "client", firstIndex, size, capacityBytes);
         pinning) {
-      fleet.warmCaches(workload, seed, log);
+      fleet.warmCaches(workload, load.getSeed(), log);
       pinning.startPinning();
       awaitStartTime(log);
       LoadGenerator generator =
-          new LoadGenerator(driver, fleet, workload, clientCount, MAX_IN_FLIGHT, seed);
-      if (warmUp.isPositive()) {
-        generator.run(scales.getFirst(), warmUp, line -> log.accept("warm-up " + line));
+          new LoadGenerator(
+              driver, fleet, workload, load.getClientCount(), MAX_IN_FLIGHT, load.getSeed());
+      if (load.getWarmUp().isPositive()) {
+        generator.run(
+            load.getScales().getFirst(), load.getWarmUp(), line -> log.accept("warm-up " + line));
       }
-      for (double scale : scales) {
+      for (double scale : load.getScales()) {
         Measurement measurement =
-            generator.run(scale, duration, line -> log.accept("scale " + scale + " " + line));
+            generator.run(
+                scale, load.getDuration(), line -> log.accept("scale " + scale + " " + line));
         measurements.add(measurement);
         if (!keepGoing && !isPartial() && !StepReport.of(measurement).withinLimits()) {
           break;
