@@ -286,3 +286,11 @@ The other servers grew alike. The workload creates about 455 objects a second, s
 - **Disk.** The log is flat. The change log grows by 50 bytes a commit, as documented. The store grows
   by about 740 bytes for each created object, although 19 other objects are written for each, and its
   history was 95 MiB at minute 41.
+
+## A failover run that ended unchecked
+
+`bench failover --scale 3 --objects 1000000` at bd2dea6 ran on a host so busy that the render p99 was 0.5 s before any
+fault. The emptied standby had copied 5.0 of 6.2 GB, at about 45 MB/s, when the scenario's wait of 2 minutes ended, so
+the checker never ran. We suspected a regression, and ran d914049 and bd2dea6 once each with the same command and limits.
+Their standbys served after 101 and 91 s, with no violation. So the copy had not become slower, but it has little
+margin under that wait when the servers lack CPU time.
