@@ -18,6 +18,7 @@ import java.util.stream.Stream;
   @JsonSubTypes.Type(Event.Sent.class),
   @JsonSubTypes.Type(Event.Outcome.class),
   @JsonSubTypes.Type(Event.Conflict.class),
+  @JsonSubTypes.Type(Event.DiskFull.class),
   @JsonSubTypes.Type(Event.Invalidation.class),
   @JsonSubTypes.Type(Event.Failure.class),
   @JsonSubTypes.Type(Event.Statistics.class)
@@ -84,10 +85,13 @@ sealed interface Event {
   /** A {@code ConflictException}, and the client's watermark after it. */
   record Conflict(long attemptId, List<Long> oids, long watermarkTid) implements Event {}
 
+  /** A commit refused with {@code DISK_FULL}. From any other call, that is a {@link Failure}. */
+  record DiskFull(long attemptId, long micros) implements Event {}
+
   /** A commit as reported by a listener or the change log, directly after {@code previousTid}. */
   record Invalidation(long previousTid, long tid, List<Long> oids) implements Event {}
 
-  /** An exception other than a conflict. */
+  /** An exception other than a {@link Conflict} or {@link DiskFull}. */
   record Failure(String type, long micros, String message) implements Event {}
 
   /** A client's counters, since its previous such event; {@code openingEntryCount} in its first. */

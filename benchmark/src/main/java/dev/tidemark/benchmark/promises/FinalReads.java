@@ -26,11 +26,15 @@ final class FinalReads {
 
   private FinalReads() {}
 
-  /** Resolves each attempt without an outcome, and asks again for a sample of the others. */
+  /**
+   * Resolves each attempt without an outcome, and asks again for each one that was refused with
+   * {@code DISK_FULL} and for a sample of the others.
+   */
   static void resolveOutcomes(TidemarkClient client, Path directory, RecordFile record)
       throws InterruptedException, ExecutionException {
     Map<Long, List<CommitId>> commitIds = new ConcurrentHashMap<>();
     Set<Long> answeredIds = ConcurrentHashMap.newKeySet();
+    Set<Long> refusedIds = ConcurrentHashMap.newKeySet();
     RecordFile.readEvents(
         directory,
         event -> {
@@ -39,6 +43,7 @@ final class FinalReads {
             case Event.Sent sent ->
                 Objects.requireNonNull(commitIds.get(sent.attemptId())).add(sent.commitId());
             case Event.Outcome outcome -> answeredIds.add(outcome.attemptId());
+            case Event.DiskFull refusal -> refusedIds.add(refusal.attemptId());
             default -> {}
           }
         });
@@ -48,7 +53,9 @@ final class FinalReads {
       List<Future<?>> queries = new ArrayList<>();
       commitIds.forEach(
           (attemptId, ids) -> {
-            if (!answeredIds.contains(attemptId) || attemptId % sampleModulus == 0) {
+            if (!answeredIds.contains(attemptId)
+                || refusedIds.contains(attemptId)
+                || attemptId % sampleModulus == 0) {
               queries.add(executor.submit(() -> resolveAttempt(client, attemptId, ids, record)));
             }
           });

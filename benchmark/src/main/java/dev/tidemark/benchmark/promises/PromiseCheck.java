@@ -1,5 +1,7 @@
 package dev.tidemark.benchmark.promises;
 
+import dev.tidemark.benchmark.promises.PromiseChecker.Faults;
+import dev.tidemark.benchmark.promises.PromiseChecker.Period;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.TidemarkClientBuilder;
 import dev.tidemark.client.UnavailableException;
@@ -119,17 +121,26 @@ public final class PromiseCheck {
               names = "--outage",
               paramLabel = "START=END",
               description = "Seconds since 1970 in which no client could reach a majority.")
-          @Nullable Map<Double, Double> outageSeconds) {
-    List<PromiseChecker.Outage> outages = new ArrayList<>();
-    if (outageSeconds != null) {
-      outageSeconds.forEach(
-          (start, end) ->
-              outages.add(new PromiseChecker.Outage((long) (start * 1e6), (long) (end * 1e6))));
-    }
+          @Nullable Map<Double, Double> outageSeconds,
+      @Option(
+              names = "--full-disk",
+              paramLabel = "START=END",
+              description = "Seconds since 1970 between which a voter's disk was full.")
+          @Nullable Map<Double, Double> fullDiskSeconds) {
+    Faults faults = new Faults(convertPeriods(outageSeconds), convertPeriods(fullDiskSeconds));
     PromiseChecker checker =
-        new PromiseChecker(consumer -> RecordFile.readEvents(recordDirectory, consumer), outages);
+        new PromiseChecker(consumer -> RecordFile.readEvents(recordDirectory, consumer), faults);
     System.out.println(checker.formatReport());
     return checker.getViolatedRules().isEmpty() ? 0 : 8;
+  }
+
+  private static List<Period> convertPeriods(@Nullable Map<Double, Double> endSecondsByStart) {
+    List<Period> periods = new ArrayList<>();
+    if (endSecondsByStart != null) {
+      endSecondsByStart.forEach(
+          (start, end) -> periods.add(new Period((long) (start * 1e6), (long) (end * 1e6))));
+    }
+    return periods;
   }
 
   private static void runThreads(

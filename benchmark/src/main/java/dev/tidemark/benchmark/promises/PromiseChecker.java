@@ -3,6 +3,7 @@ package dev.tidemark.benchmark.promises;
 import dev.tidemark.benchmark.promises.Event.Attempt;
 import dev.tidemark.benchmark.promises.Event.Begin;
 import dev.tidemark.benchmark.promises.Event.Conflict;
+import dev.tidemark.benchmark.promises.Event.DiskFull;
 import dev.tidemark.benchmark.promises.Event.Failure;
 import dev.tidemark.benchmark.promises.Event.Invalidation;
 import dev.tidemark.benchmark.promises.Event.Outcome;
@@ -32,6 +33,10 @@ import java.util.function.Consumer;
  */
 final class PromiseChecker {
   private static final long LEASE_MICROS = 3_000_000;
+
+  /** docs/operations.md: once a full disk has space, commits resume within a second. */
+  private static final long DISK_RECOVERY_MICROS = 1_000_000;
+
   private static final long MIN_REPORTED_GAP_MICROS = 250_000;
   private static final int MAX_EXAMPLE_COUNT = 3;
   private static final Set<String> EXPECTED_EXCEPTIONS =
@@ -55,11 +60,21 @@ final class PromiseChecker {
     INVALIDATIONS_MATCH_COMMITS,
     RESTORE_IS_EXACT,
     CACHE_IS_KEPT,
+    REFUSED_ONLY_WHILE_DISK_IS_FULL,
+    FULL_DISK_REFUSES_COMMITS,
+    COMMITS_RESUME_AFTER_FULL_DISK,
     ONLY_EXPECTED_EXCEPTIONS
   }
 
-  /** A period in which no client of the record could reach a majority of the servers. */
-  record Outage(long startMicros, long endMicros) {}
+  record Period(long startMicros, long endMicros) {}
+
+  /**
+   * The faults that change what a client may receive.
+   *
+   * @param outages throughout each, no client of the record could reach a majority of the servers
+   * @param fullDisks each starts before a voter's disk was filled, and ends once it had space again
+   */
+  record Faults(List<Period> outages, List<Period> fullDisks) {}
 
   private final Map<Long, Attempt> attempts = new ConcurrentHashMap<>();
   private final Map<Long, Outcome> outcomes = new ConcurrentHashMap<>();
@@ -69,15 +84,17 @@ final class PromiseChecker {
   private final Map<Rule, LongAdder> checkCounts = new ConcurrentHashMap<>();
   private final Map<Rule, AtomicLong> violationCounts = new ConcurrentHashMap<>();
   private final Queue<String> examples = new ConcurrentLinkedQueue<>();
-  private final List<Outage> outages;
+  private final Set<Period> fullDisksWithRefusal = ConcurrentHashMap.newKeySet();
+  private final Faults faults;
   private final SavedCommits commits;
 
   /** Runs the check. {@code record} passes all events to its argument, and is called twice. */
-  PromiseChecker(Consumer<Consumer<Event>> record, List<Outage> outages) {
-    this.outages = outages;
+  PromiseChecker(Consumer<Consumer<Event>> record, Faults faults) {
+    this.faults = faults;
     record.accept(this::collectEvent);
     commits = new SavedCommits(attempts, outcomes.values());
     record.accept(this::checkEvent);
+    faults.fullDisks().forEach(this::checkFullDisk);
   }
 
   Set<Rule> getViolatedRules() {
@@ -127,6 +144,7 @@ final class PromiseChecker {
       case Sent _ -> addCount("Commit IDs", 1);
       case Outcome outcome -> checkOutcome(outcome);
       case Conflict conflict -> checkConflict(conflict);
+      case DiskFull refusal -> checkRefusal(refusal);
       case Invalidation invalidation -> checkInvalidation(invalidation);
       case Failure failure -> {
         addCount(failure.type(), 1);
@@ -161,7 +179,7 @@ final class PromiseChecker {
     long leaseStartMicros = reads.readMicros() - LEASE_MICROS;
     boolean current = reads.watermarkTid() >= commits.getHighestTidBefore(leaseStartMicros);
     boolean duringOutage =
-        outages.stream()
+        faults.outages().stream()
             .anyMatch(
                 outage ->
                     leaseStartMicros > outage.startMicros()
@@ -257,6 +275,31 @@ final class PromiseChecker {
             .anyMatch(oid -> hasChanged(oid, snapshotTid, conflict.watermarkTid())),
         conflict,
         snapshotTid);
+  }
+
+  /** The attempt counts as unsaved, so the other rules report any read or invalidation of it. */
+  private void checkRefusal(DiskFull refusal) {
+    long commitMicros = Objects.requireNonNull(attempts.get(refusal.attemptId())).commitMicros();
+    // The server decided at some time between commitMicros and refusal.micros().
+    List<Period> overlappingPeriods =
+        faults.fullDisks().stream()
+            .filter(period -> refusal.micros() >= period.startMicros())
+            .filter(period -> commitMicros <= period.endMicros() + DISK_RECOVERY_MICROS)
+            .toList();
+    fullDisksWithRefusal.addAll(overlappingPeriods);
+    checkRule(
+        Rule.REFUSED_ONLY_WHILE_DISK_IS_FULL, !overlappingPeriods.isEmpty(), refusal, commitMicros);
+    Outcome outcome = outcomes.get(refusal.attemptId());
+    checkRule(Rule.P7_ONE_TRUE_OUTCOME, outcome != null && outcome.tid() == Event.NONE, refusal);
+  }
+
+  private void checkFullDisk(Period period) {
+    checkRule(Rule.FULL_DISK_REFUSES_COMMITS, fullDisksWithRefusal.contains(period), period);
+    checkRule(
+        Rule.COMMITS_RESUME_AFTER_FULL_DISK,
+        commits.getAttemptsByTid().values().stream()
+            .anyMatch(attempt -> attempt.commitMicros() > period.endMicros()),
+        period);
   }
 
   /** Another workload's commit must avoid the recorded objects, and all its reports must agree. */

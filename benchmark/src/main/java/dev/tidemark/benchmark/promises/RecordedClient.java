@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs random transactions on one client and records them. Several threads may share it. */
 final class RecordedClient {
+  private static final long FAILURE_DELAY_NANOS = 10_000_000;
+
   private final TidemarkClient client;
   private final RecordFile record;
   private final Accounts accounts;
@@ -114,7 +116,7 @@ final class RecordedClient {
       body.run();
     } catch (RuntimeException e) {
       record.append(RecordedWrites.describeFailure(e));
-      LockSupport.parkNanos(10_000_000);
+      LockSupport.parkNanos(FAILURE_DELAY_NANOS);
     }
   }
 
@@ -195,10 +197,15 @@ final class RecordedClient {
                 });
           });
     } catch (TidemarkException e) {
+      RecordedWrites writes = pendingWrites.get();
+      if (writes == null) {
+        throw e;
+      }
+      writes.recordCommitFailure(e);
       if (!(e instanceof CommitOutcomeUnknownException)) {
         recordUnsaved.run();
       }
-      throw e;
+      LockSupport.parkNanos(FAILURE_DELAY_NANOS);
     }
   }
 

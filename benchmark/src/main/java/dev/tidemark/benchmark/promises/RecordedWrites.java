@@ -2,9 +2,11 @@ package dev.tidemark.benchmark.promises;
 
 import dev.tidemark.client.CommitOutcomeUnknownException;
 import dev.tidemark.client.ConflictException;
+import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.Transaction;
+import dev.tidemark.protocol.ErrorCode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -79,10 +81,18 @@ final class RecordedWrites {
       tid = client.resolveCommit(e.getCommitId()).orElse(Event.NONE);
       answeringCall = "resolveCommit";
     } catch (TidemarkException e) {
-      record.append(describeFailure(e));
+      recordCommitFailure(e);
     }
     recordOutcome(tid, answeringCall);
     return tid;
+  }
+
+  /** Records an exception from this attempt's commit. */
+  void recordCommitFailure(TidemarkException failure) {
+    record.append(
+        failure instanceof RefusedException refusal && refusal.getCode() == ErrorCode.DISK_FULL
+            ? new Event.DiskFull(attempt.attemptId(), RecordFile.getTimeMicros())
+            : describeFailure(failure));
   }
 
   static Event.Failure describeFailure(RuntimeException failure) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.benchmark.promises.Event.Attempt;
 import dev.tidemark.benchmark.promises.Event.Begin;
 import dev.tidemark.benchmark.promises.Event.Conflict;
+import dev.tidemark.benchmark.promises.Event.DiskFull;
 import dev.tidemark.benchmark.promises.Event.Failure;
 import dev.tidemark.benchmark.promises.Event.Invalidation;
 import dev.tidemark.benchmark.promises.Event.Outcome;
@@ -12,7 +13,8 @@ import dev.tidemark.benchmark.promises.Event.Reads;
 import dev.tidemark.benchmark.promises.Event.Source;
 import dev.tidemark.benchmark.promises.Event.Statistics;
 import dev.tidemark.benchmark.promises.Event.Version;
-import dev.tidemark.benchmark.promises.PromiseChecker.Outage;
+import dev.tidemark.benchmark.promises.PromiseChecker.Faults;
+import dev.tidemark.benchmark.promises.PromiseChecker.Period;
 import dev.tidemark.benchmark.promises.PromiseChecker.Rule;
 import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.testkit.EmbeddedServer;
@@ -28,14 +30,18 @@ import picocli.CommandLine;
 
 class PromiseCheckerTest {
   private static final long SECOND = 1_000_000;
+  private static final String SHORT_LOAD_STEP =
+      "load --clients 2 --duration PT2S --think-time PT0.02S";
   private static final long OPEN = ObjectVersion.OPEN;
   private static final List<Long> EMPTY = List.of();
   private static final Version OLD = new Version(1, 10, 20, 100, 0);
   private static final Version NEW = new Version(1, 20, OPEN, 200, 0);
+  private static final Period FULL_DISK = new Period(30 * SECOND, 40 * SECOND);
 
   /**
    * Object 1 is created at TID 10 and second 1, and changed at TID 20 and second 2. Another
-   * workload commits at TIDs 21 and 22.
+   * workload commits at TIDs 21 and 22. Attempts 500 and 600 are refused at the two limits of
+   * {@link #FULL_DISK}, and attempt 700 is saved after it.
    */
   private static final List<Event> VALID_EVENTS =
       List.of(
@@ -49,6 +55,14 @@ class PromiseCheckerTest {
           new Invalidation(10, 20, List.of(1L)),
           new Invalidation(20, 21, List.of(7L)),
           new Invalidation(21, 22, List.of(7L, 8L)),
+          createAttempt(500, 29 * SECOND),
+          new DiskFull(500, 30 * SECOND),
+          new Outcome(500, Event.NONE, 30 * SECOND, "commit"),
+          createAttempt(600, 41 * SECOND),
+          new DiskFull(600, 42 * SECOND),
+          new Outcome(600, Event.NONE, 42 * SECOND, "commit"),
+          new Attempt(700, 85 * SECOND, 22, List.of(3L), List.of(3L), EMPTY, EMPTY),
+          new Outcome(700, 40, 95 * SECOND, "commit"),
           createReads(Source.BEGIN, 4, 10, 10, OLD),
           createReads(Source.BEGIN, 52, 20, 20, NEW),
           createReads(Source.FINAL, 70, 0, 20, NEW),
@@ -63,8 +77,40 @@ class PromiseCheckerTest {
   @EnumSource
   void findsPlantedViolation(Rule rule) {
     for (List<Event> events : createViolations(rule)) {
-      assertThat(findViolatedRules(events)).as("%s", events).containsExactly(rule);
+      assertThat(findViolatedRules(events, listFullDisks(rule)))
+          .as("%s", events)
+          .containsExactly(rule);
     }
+  }
+
+  @Test
+  void findsRefusedCommitInHistory() {
+    Version refusedVersion = new Version(1, 20, OPEN, 500, 0);
+    assertThat(findViolatedRules(List.of(createReads(Source.BEGIN, 35, 0, 20, refusedVersion))))
+        .containsExactly(Rule.P2_READ_MATCHES_SNAPSHOT);
+    assertThat(findViolatedRules(List.of(createReads(Source.FINAL, 70, 0, 20, refusedVersion))))
+        .containsExactly(Rule.P1_SAVED_COMMIT_SURVIVES);
+    assertThat(findViolatedRules(List.of(new Invalidation(22, 23, List.of(1L)))))
+        .containsExactly(Rule.INVALIDATIONS_MATCH_COMMITS);
+    assertThat(findViolatedRules(List.of(new Outcome(500, 23, 99 * SECOND, "resolveCommit"))))
+        .containsExactly(Rule.P7_ONE_TRUE_OUTCOME);
+    // The client was killed before it recorded the outcome.
+    assertThat(
+            findViolatedRules(
+                List.of(
+                    createAttempt(400, 35 * SECOND),
+                    new DiskFull(400, 35 * SECOND),
+                    new Outcome(400, 23, 99 * SECOND, "resolveCommit"))))
+        .containsExactly(Rule.P7_ONE_TRUE_OUTCOME);
+  }
+
+  @Test
+  void checksReadsWhileDiskIsFull() {
+    assertThat(findViolatedRules(List.of(createReads(Source.BEGIN, 35, 0, 10, OLD))))
+        .containsExactly(Rule.P6_SNAPSHOT_WITHIN_LEASE);
+    assertThat(
+            findViolatedRules(List.of(new Failure("RefusedException", 35 * SECOND, "DISK_FULL"))))
+        .containsExactly(Rule.ONLY_EXPECTED_EXCEPTIONS);
   }
 
   @Test
@@ -84,6 +130,24 @@ class PromiseCheckerTest {
         assertThat(runStep(server, directory, step)).as(step).isZero();
       }
       assertThat(runStep(server, directory, "check --outage 0=9e9")).isEqualTo(8);
+      assertThat(runStep(server, directory, "check --full-disk 0=1")).isEqualTo(8);
+    }
+  }
+
+  @Test
+  void acceptsRefusalsOfRealServerOnlyInDeclaredPeriod(@TempDir Path directory) {
+    try (EmbeddedServer server = EmbeddedServer.start()) {
+      assertThat(runStep(server, directory, "create")).isZero();
+      long startMicros = RecordFile.getTimeMicros();
+      server.setDiskFull(true);
+      assertThat(runStep(server, directory, SHORT_LOAD_STEP)).isZero();
+      server.setDiskFull(false);
+      String period = startMicros / 1e6 + "=" + RecordFile.getTimeMicros() / 1e6;
+      for (String step :
+          List.of(SHORT_LOAD_STEP, "resolve", "read", "check --full-disk " + period)) {
+        assertThat(runStep(server, directory, step)).as(step).isZero();
+      }
+      assertThat(runStep(server, directory, "check")).isEqualTo(8);
     }
   }
 
@@ -140,8 +204,33 @@ class PromiseCheckerTest {
       case RESTORE_IS_EXACT -> listEach(createReads(Source.RESTORED, 80, 0, 15, NEW));
       case CACHE_IS_KEPT ->
           listEach(new Statistics(0, 0, 0, 0, 0, 1, 0), new Statistics(0, 0, 0, 0, 0, 0, 1));
+      case REFUSED_ONLY_WHILE_DISK_IS_FULL ->
+          List.of(createRefusal(30 * SECOND - 1), createRefusal(41 * SECOND + 1));
+      case FULL_DISK_REFUSES_COMMITS -> List.of(List.of());
+      case COMMITS_RESUME_AFTER_FULL_DISK -> List.of(createRefusal(87 * SECOND));
       case ONLY_EXPECTED_EXCEPTIONS -> listEach(new Failure("HistoryDivergedException", 0, ""));
     };
+  }
+
+  /** Returns the periods to declare for the planted violations of {@code rule}. */
+  private static List<Period> listFullDisks(Rule rule) {
+    return switch (rule) {
+      case FULL_DISK_REFUSES_COMMITS -> List.of(FULL_DISK, new Period(10 * SECOND, 20 * SECOND));
+      case COMMITS_RESUME_AFTER_FULL_DISK ->
+          List.of(FULL_DISK, new Period(86 * SECOND, 88 * SECOND));
+      default -> List.of(FULL_DISK);
+    };
+  }
+
+  private static Attempt createAttempt(long attemptId, long commitMicros) {
+    return new Attempt(attemptId, commitMicros, 20, List.of(1L), EMPTY, EMPTY, EMPTY);
+  }
+
+  private static List<Event> createRefusal(long micros) {
+    return List.of(
+        createAttempt(400, micros),
+        new DiskFull(400, micros),
+        new Outcome(400, Event.NONE, micros, "commit"));
   }
 
   private static List<List<Event>> listEach(Event... events) {
@@ -168,10 +257,14 @@ class PromiseCheckerTest {
   }
 
   private static Set<Rule> findViolatedRules(List<Event> plantedEvents) {
+    return findViolatedRules(plantedEvents, List.of(FULL_DISK));
+  }
+
+  private static Set<Rule> findViolatedRules(List<Event> plantedEvents, List<Period> fullDisks) {
     return new PromiseChecker(
             consumer ->
                 Stream.concat(VALID_EVENTS.stream(), plantedEvents.stream()).forEach(consumer),
-            List.of(new Outage(50 * SECOND, 60 * SECOND)))
+            new Faults(List.of(new Period(50 * SECOND, 60 * SECOND)), fullDisks))
         .getViolatedRules();
   }
 }
