@@ -15,7 +15,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
@@ -39,8 +38,7 @@ final class LoadMeter {
   private final List<Duration> startServerCpuTimes;
   private final Duration startCpuTime = getOwnCpuTime();
   private final long startNanos;
-  private final AtomicLong lastCommitNanos;
-  private final AtomicLong longestCommitGapNanos = new AtomicLong();
+  private final CommitGapMeter commitGaps;
   private long intervalStartNanos;
   private long intervalStartLoads;
   private long intervalStartCommits;
@@ -59,7 +57,7 @@ final class LoadMeter {
     startServerCpuTimes = driver.getServerCpuTimes();
     startNanos = System.nanoTime();
     intervalStartNanos = startNanos;
-    lastCommitNanos = new AtomicLong(startNanos);
+    commitGaps = new CommitGapMeter(startNanos);
   }
 
   void recordLatency(Series series, long nanos) {
@@ -75,7 +73,7 @@ final class LoadMeter {
       getCounter(Counter.COMMITS).increment();
       getCounter(Counter.WRITTEN_OBJECTS).add(result.writeCount());
       getCounter(Counter.RETRIED_COMMITS).add(result.attemptCount() - 1);
-      noteCommitTime(endNanos);
+      commitGaps.recordCommit(endNanos);
     }
     if (type == TransactionType.REINDEX) {
       recordValue(Series.REINDEX_ATTEMPTS, result.attemptCount());
@@ -118,7 +116,7 @@ final class LoadMeter {
 
   /** Returns the result of a period whose last transaction ended at {@code endNanos}. */
   Measurement finish(double scale, long endNanos) {
-    noteCommitTime(endNanos);
+    commitGaps.recordCommit(endNanos);
     double cpuPeriodNanos = (double) (System.nanoTime() - startNanos);
     List<Duration> serverCpuTimes = driver.getServerCpuTimes();
     List<Double> serverCores = new ArrayList<>();
@@ -144,16 +142,9 @@ final class LoadMeter {
         histograms,
         counts,
         new TreeMap<>(failures),
-        longestCommitGapNanos.get() / 1e6,
+        commitGaps.takeLongestGapNanos() / 1e6,
         clientCores,
         serverCores);
-  }
-
-  private void noteCommitTime(long nanos) {
-    long gapNanos = nanos - lastCommitNanos.getAndAccumulate(nanos, Math::max);
-    if (gapNanos > longestCommitGapNanos.get()) {
-      longestCommitGapNanos.accumulateAndGet(gapNanos, Math::max);
-    }
   }
 
   private void recordValue(Series series, long value) {

@@ -2,6 +2,7 @@ package dev.tidemark.benchmark.torture;
 
 import dev.tidemark.benchmark.command.ClusterOptions;
 import dev.tidemark.benchmark.command.WorkDirectory;
+import dev.tidemark.benchmark.load.CommitGapMeter;
 import dev.tidemark.benchmark.micro.HardwareFloors;
 import dev.tidemark.benchmark.torture.ProxyNetwork.Direction;
 import dev.tidemark.client.TidemarkClient;
@@ -14,7 +15,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
@@ -58,8 +58,7 @@ public final class FailoverBenchmark implements Callable<Integer> {
   @Option(names = "--object-bytes", description = "The size of each commit. Default: 2048.")
   private int objectBytes = 2048;
 
-  private final AtomicLong lastCommitNanos = new AtomicLong(System.nanoTime());
-  private final LongAccumulator clusterGapNanos = new LongAccumulator(Math::max, 0);
+  private final CommitGapMeter clusterGaps = new CommitGapMeter(System.nanoTime());
   private final LongAccumulator writerGapNanos = new LongAccumulator(Math::max, 0);
   private final LongAdder commitCount = new LongAdder();
   private final LongAdder failureCount = new LongAdder();
@@ -125,7 +124,7 @@ public final class FailoverBenchmark implements Callable<Integer> {
     for (int trial = 0; trial < trialCount; trial++) {
       Thread.sleep(SETTLE_DURATION);
       int primary = cluster.findPrimary().orElseThrow();
-      clusterGapNanos.reset();
+      clusterGaps.takeLongestGapNanos();
       writerGapNanos.reset();
       commitCount.reset();
       Thread.sleep(1_000);
@@ -138,7 +137,7 @@ public final class FailoverBenchmark implements Callable<Integer> {
               + " serving again after %d ms%n",
           scenario,
           commitsPerSecond,
-          clusterGapNanos.get() / 1_000_000,
+          clusterGaps.takeLongestGapNanos() / 1_000_000,
           writerGapNanos.get() / 1_000_000,
           failureCount.sumThenReset(),
           primary,
@@ -206,7 +205,7 @@ public final class FailoverBenchmark implements Callable<Integer> {
         }
         long nowNanos = System.nanoTime();
         commitCount.increment();
-        clusterGapNanos.accumulate(nowNanos - lastCommitNanos.getAndSet(nowNanos));
+        clusterGaps.recordCommit(nowNanos);
         writerGapNanos.accumulate(nowNanos - previousNanos);
         previousNanos = nowNanos;
       }
