@@ -37,6 +37,9 @@ final class PromiseChecker {
   /** docs/operations.md: once a full disk has space, commits resume within a second. */
   private static final long DISK_RECOVERY_MICROS = 1_000_000;
 
+  /** That second, and 2 s for the commit itself under load. */
+  private static final long RESUME_TIMEOUT_MICROS = DISK_RECOVERY_MICROS + 2_000_000;
+
   private static final long MIN_REPORTED_GAP_MICROS = 250_000;
   private static final int MAX_EXAMPLE_COUNT = 3;
   private static final Set<String> EXPECTED_EXCEPTIONS =
@@ -62,6 +65,7 @@ final class PromiseChecker {
     CACHE_IS_KEPT,
     REFUSED_ONLY_WHILE_DISK_IS_FULL,
     FULL_DISK_REFUSES_COMMITS,
+    READS_CONTINUE_ON_FULL_DISK,
     COMMITS_RESUME_AFTER_FULL_DISK,
     ONLY_EXPECTED_EXCEPTIONS
   }
@@ -85,6 +89,8 @@ final class PromiseChecker {
   private final Map<Rule, AtomicLong> violationCounts = new ConcurrentHashMap<>();
   private final Queue<String> examples = new ConcurrentLinkedQueue<>();
   private final Set<Period> fullDisksWithRefusal = ConcurrentHashMap.newKeySet();
+  private final Set<Period> fullDisksWithRead = ConcurrentHashMap.newKeySet();
+  private final Set<Period> fullDisksWithLaterCommit = ConcurrentHashMap.newKeySet();
   private final Faults faults;
   private final SavedCommits commits;
 
@@ -175,6 +181,7 @@ final class PromiseChecker {
       return;
     }
     checkSnapshot(begin);
+    noteReadOnFullDisk(reads);
     // A read is allowed if the lease was valid at any time during the call.
     long leaseStartMicros = reads.readMicros() - LEASE_MICROS;
     boolean current = reads.watermarkTid() >= commits.getHighestTidBefore(leaseStartMicros);
@@ -237,6 +244,7 @@ final class PromiseChecker {
     }
     long tid = outcome.tid();
     addCount("Saved commits", 1);
+    noteCommitAfterFullDisk(attempt, outcome);
     checkRule(
         Rule.TIDS_INCREASE,
         attempt.equals(commits.getAttemptsByTid().get(tid))
@@ -295,11 +303,30 @@ final class PromiseChecker {
 
   private void checkFullDisk(Period period) {
     checkRule(Rule.FULL_DISK_REFUSES_COMMITS, fullDisksWithRefusal.contains(period), period);
+    checkRule(Rule.READS_CONTINUE_ON_FULL_DISK, fullDisksWithRead.contains(period), period);
     checkRule(
-        Rule.COMMITS_RESUME_AFTER_FULL_DISK,
-        commits.getAttemptsByTid().values().stream()
-            .anyMatch(attempt -> attempt.commitMicros() > period.endMicros()),
-        period);
+        Rule.COMMITS_RESUME_AFTER_FULL_DISK, fullDisksWithLaterCommit.contains(period), period);
+  }
+
+  /** Only {@code beginLatest} shows that the servers answer; other reads may be cache hits. */
+  private void noteReadOnFullDisk(Reads reads) {
+    for (Period period : faults.fullDisks()) {
+      long earliestMicros = Math.max(period.startMicros(), period.endMicros() - LEASE_MICROS);
+      if (reads.begin().source() == Source.LATEST
+          && reads.begin().beginMicros() >= earliestMicros
+          && reads.returnMicros() <= period.endMicros()) {
+        fullDisksWithRead.add(period);
+      }
+    }
+  }
+
+  private void noteCommitAfterFullDisk(Attempt attempt, Outcome outcome) {
+    for (Period period : faults.fullDisks()) {
+      if (attempt.commitMicros() > period.endMicros()
+          && outcome.micros() <= period.endMicros() + RESUME_TIMEOUT_MICROS) {
+        fullDisksWithLaterCommit.add(period);
+      }
+    }
   }
 
   /** Another workload's commit must avoid the recorded objects, and all its reports must agree. */

@@ -19,8 +19,12 @@ import dev.tidemark.benchmark.promises.PromiseChecker.Rule;
 import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.testkit.EmbeddedServer;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,18 +34,18 @@ import picocli.CommandLine;
 
 class PromiseCheckerTest {
   private static final long SECOND = 1_000_000;
-  private static final String SHORT_LOAD_STEP =
-      "load --clients 2 --duration PT2S --think-time PT0.02S";
   private static final long OPEN = ObjectVersion.OPEN;
   private static final List<Long> EMPTY = List.of();
   private static final Version OLD = new Version(1, 10, 20, 100, 0);
   private static final Version NEW = new Version(1, 20, OPEN, 200, 0);
-  private static final Period FULL_DISK = new Period(30 * SECOND, 40 * SECOND);
+  private static final Period FULL_DISK = new Period(130 * SECOND, 140 * SECOND);
+  private static final Attempt RESUMED_ATTEMPT =
+      new Attempt(700, 141 * SECOND, 20, List.of(2L), EMPTY, EMPTY, EMPTY);
+  private static final Outcome RESUMED_OUTCOME = new Outcome(700, 40, 143 * SECOND, "commit");
 
   /**
    * Object 1 is created at TID 10 and second 1, and changed at TID 20 and second 2. Another
-   * workload commits at TIDs 21 and 22. Attempts 500 and 600 are refused at the two limits of
-   * {@link #FULL_DISK}, and attempt 700 is saved after it.
+   * workload commits at TIDs 21 and 22.
    */
   private static final List<Event> VALID_EVENTS =
       List.of(
@@ -55,21 +59,30 @@ class PromiseCheckerTest {
           new Invalidation(10, 20, List.of(1L)),
           new Invalidation(20, 21, List.of(7L)),
           new Invalidation(21, 22, List.of(7L, 8L)),
-          createAttempt(500, 29 * SECOND),
-          new DiskFull(500, 30 * SECOND),
-          new Outcome(500, Event.NONE, 30 * SECOND, "commit"),
-          createAttempt(600, 41 * SECOND),
-          new DiskFull(600, 42 * SECOND),
-          new Outcome(600, Event.NONE, 42 * SECOND, "commit"),
-          new Attempt(700, 85 * SECOND, 22, List.of(3L), List.of(3L), EMPTY, EMPTY),
-          new Outcome(700, 40, 95 * SECOND, "commit"),
           createReads(Source.BEGIN, 4, 10, 10, OLD),
           createReads(Source.BEGIN, 52, 20, 20, NEW),
           createReads(Source.FINAL, 70, 0, 20, NEW),
           createReads(Source.RESTORED, 80, 0, 15, OLD));
 
+  /** Two refusals, a saved commit and a read, each at a time limit of {@link #FULL_DISK}. */
+  private static final List<Event> FULL_DISK_EVENTS =
+      List.of(
+          createAttempt(500, 129 * SECOND),
+          new DiskFull(500, 130 * SECOND),
+          new Outcome(500, Event.NONE, 130 * SECOND, "commit"),
+          createAttempt(600, 141 * SECOND),
+          new DiskFull(600, 142 * SECOND),
+          new Outcome(600, Event.NONE, 142 * SECOND, "commit"),
+          RESUMED_ATTEMPT,
+          RESUMED_OUTCOME,
+          createReads(Source.LATEST, 137, 0, 20, NEW));
+
+  private static final Set<Rule> FULL_DISK_RULES =
+      EnumSet.range(Rule.REFUSED_ONLY_WHILE_DISK_IS_FULL, Rule.COMMITS_RESUME_AFTER_FULL_DISK);
+
   @Test
   void acceptsValidRecord() {
+    assertThat(findViolatedRulesOnFullDisk(List.of())).isEmpty();
     assertThat(findViolatedRules(List.of())).isEmpty();
   }
 
@@ -77,7 +90,9 @@ class PromiseCheckerTest {
   @EnumSource
   void findsPlantedViolation(Rule rule) {
     for (List<Event> events : createViolations(rule)) {
-      assertThat(findViolatedRules(events, listFullDisks(rule)))
+      assertThat(
+              findViolatedRules(
+                  events, FULL_DISK_RULES.contains(rule) ? List.of(FULL_DISK) : List.of()))
           .as("%s", events)
           .containsExactly(rule);
     }
@@ -86,30 +101,37 @@ class PromiseCheckerTest {
   @Test
   void findsRefusedCommitInHistory() {
     Version refusedVersion = new Version(1, 20, OPEN, 500, 0);
-    assertThat(findViolatedRules(List.of(createReads(Source.BEGIN, 35, 0, 20, refusedVersion))))
+    assertThat(
+            findViolatedRulesOnFullDisk(
+                List.of(createReads(Source.BEGIN, 135, 0, 20, refusedVersion))))
         .containsExactly(Rule.P2_READ_MATCHES_SNAPSHOT);
-    assertThat(findViolatedRules(List.of(createReads(Source.FINAL, 70, 0, 20, refusedVersion))))
+    assertThat(
+            findViolatedRulesOnFullDisk(
+                List.of(createReads(Source.FINAL, 70, 0, 20, refusedVersion))))
         .containsExactly(Rule.P1_SAVED_COMMIT_SURVIVES);
-    assertThat(findViolatedRules(List.of(new Invalidation(22, 23, List.of(1L)))))
+    assertThat(findViolatedRulesOnFullDisk(List.of(new Invalidation(22, 23, List.of(1L)))))
         .containsExactly(Rule.INVALIDATIONS_MATCH_COMMITS);
-    assertThat(findViolatedRules(List.of(new Outcome(500, 23, 99 * SECOND, "resolveCommit"))))
+    assertThat(
+            findViolatedRulesOnFullDisk(
+                List.of(new Outcome(500, 23, 199 * SECOND, "resolveCommit"))))
         .containsExactly(Rule.P7_ONE_TRUE_OUTCOME);
     // The client was killed before it recorded the outcome.
     assertThat(
-            findViolatedRules(
+            findViolatedRulesOnFullDisk(
                 List.of(
-                    createAttempt(400, 35 * SECOND),
-                    new DiskFull(400, 35 * SECOND),
-                    new Outcome(400, 23, 99 * SECOND, "resolveCommit"))))
+                    createAttempt(400, 135 * SECOND),
+                    new DiskFull(400, 135 * SECOND),
+                    new Outcome(400, 23, 199 * SECOND, "resolveCommit"))))
         .containsExactly(Rule.P7_ONE_TRUE_OUTCOME);
   }
 
   @Test
   void checksReadsWhileDiskIsFull() {
-    assertThat(findViolatedRules(List.of(createReads(Source.BEGIN, 35, 0, 10, OLD))))
+    assertThat(findViolatedRulesOnFullDisk(List.of(createReads(Source.BEGIN, 135, 0, 10, OLD))))
         .containsExactly(Rule.P6_SNAPSHOT_WITHIN_LEASE);
     assertThat(
-            findViolatedRules(List.of(new Failure("RefusedException", 35 * SECOND, "DISK_FULL"))))
+            findViolatedRulesOnFullDisk(
+                List.of(new Failure("RefusedException", 135 * SECOND, "DISK_FULL"))))
         .containsExactly(Rule.ONLY_EXPECTED_EXCEPTIONS);
   }
 
@@ -135,16 +157,20 @@ class PromiseCheckerTest {
   }
 
   @Test
-  void acceptsRefusalsOfRealServerOnlyInDeclaredPeriod(@TempDir Path directory) {
+  void acceptsRefusalsOfRealServerOnlyInDeclaredPeriod(@TempDir Path directory)
+      throws InterruptedException {
     try (EmbeddedServer server = EmbeddedServer.start()) {
       assertThat(runStep(server, directory, "create")).isZero();
       long startMicros = RecordFile.getTimeMicros();
       server.setDiskFull(true);
-      assertThat(runStep(server, directory, SHORT_LOAD_STEP)).isZero();
+      String loadStep = "load --clients 2 --duration PT9S --think-time PT0.02S";
+      CompletableFuture<Integer> loadExitCode =
+          CompletableFuture.supplyAsync(() -> runStep(server, directory, loadStep));
+      Thread.sleep(Duration.ofSeconds(5));
       server.setDiskFull(false);
       String period = startMicros / 1e6 + "=" + RecordFile.getTimeMicros() / 1e6;
-      for (String step :
-          List.of(SHORT_LOAD_STEP, "resolve", "read", "check --full-disk " + period)) {
+      assertThat(loadExitCode.join()).isZero();
+      for (String step : List.of("resolve", "read", "check --full-disk " + period)) {
         assertThat(runStep(server, directory, step)).as(step).isZero();
       }
       assertThat(runStep(server, directory, "check")).isEqualTo(8);
@@ -205,21 +231,39 @@ class PromiseCheckerTest {
       case CACHE_IS_KEPT ->
           listEach(new Statistics(0, 0, 0, 0, 0, 1, 0), new Statistics(0, 0, 0, 0, 0, 0, 1));
       case REFUSED_ONLY_WHILE_DISK_IS_FULL ->
-          List.of(createRefusal(30 * SECOND - 1), createRefusal(41 * SECOND + 1));
-      case FULL_DISK_REFUSES_COMMITS -> List.of(List.of());
-      case COMMITS_RESUME_AFTER_FULL_DISK -> List.of(createRefusal(87 * SECOND));
+          List.of(
+              addFullDiskEvents(createRefusal(130 * SECOND - 1)),
+              addFullDiskEvents(createRefusal(141 * SECOND + 1)));
+      case FULL_DISK_REFUSES_COMMITS -> List.of(replaceFullDiskEvents(DiskFull.class::isInstance));
+      case READS_CONTINUE_ON_FULL_DISK ->
+          Stream.of(
+                  createReads(Source.BEGIN, 137, 0, 20, NEW),
+                  createReads(Source.LATEST, 136, 0, 20, NEW),
+                  createReads(Source.LATEST, 141, 0, 20, NEW))
+              .map(reads -> replaceFullDiskEvents(Reads.class::isInstance, reads))
+              .toList();
+      case COMMITS_RESUME_AFTER_FULL_DISK ->
+          List.of(
+              replaceFullDiskEvents(
+                  RESUMED_OUTCOME::equals, new Outcome(700, 40, 143 * SECOND + 1, "commit")),
+              replaceFullDiskEvents(
+                  RESUMED_OUTCOME::equals, new Outcome(700, Event.NONE, 142 * SECOND, "commit")),
+              replaceFullDiskEvents(RESUMED_ATTEMPT::equals, createAttempt(700, 140 * SECOND)));
       case ONLY_EXPECTED_EXCEPTIONS -> listEach(new Failure("HistoryDivergedException", 0, ""));
     };
   }
 
-  /** Returns the periods to declare for the planted violations of {@code rule}. */
-  private static List<Period> listFullDisks(Rule rule) {
-    return switch (rule) {
-      case FULL_DISK_REFUSES_COMMITS -> List.of(FULL_DISK, new Period(10 * SECOND, 20 * SECOND));
-      case COMMITS_RESUME_AFTER_FULL_DISK ->
-          List.of(FULL_DISK, new Period(86 * SECOND, 88 * SECOND));
-      default -> List.of(FULL_DISK);
-    };
+  private static List<Event> addFullDiskEvents(List<Event> events) {
+    return Stream.concat(FULL_DISK_EVENTS.stream(), events.stream()).toList();
+  }
+
+  private static List<Event> replaceFullDiskEvents(Predicate<Event> isReplaced, Event... events) {
+    return Stream.concat(FULL_DISK_EVENTS.stream().filter(isReplaced.negate()), Stream.of(events))
+        .toList();
+  }
+
+  private static Set<Rule> findViolatedRulesOnFullDisk(List<Event> plantedEvents) {
+    return findViolatedRules(addFullDiskEvents(plantedEvents), List.of(FULL_DISK));
   }
 
   private static Attempt createAttempt(long attemptId, long commitMicros) {
@@ -257,7 +301,7 @@ class PromiseCheckerTest {
   }
 
   private static Set<Rule> findViolatedRules(List<Event> plantedEvents) {
-    return findViolatedRules(plantedEvents, List.of(FULL_DISK));
+    return findViolatedRules(plantedEvents, List.of());
   }
 
   private static Set<Rule> findViolatedRules(List<Event> plantedEvents, List<Period> fullDisks) {
