@@ -161,12 +161,49 @@ had to be excluded:
   case, and a hello from over 500 terms ago is ignored.
 - The ID is not authenticated, so only clients that may write count. They could destroy the data anyway.
 
-**What cannot be closed.** Take two worlds. In one, A is a single server and reboots. In the other, the cluster grew
+**What no server can close.** Take two executions. In one, A is a single server and reboots. In the other, the cluster grew
 and A was rolled back as a whole. Until a message arrives from a process that saw the growth, A's disk, memory and
-input are the same in both, so it acts the same in both, and in the first it must serve. The loss is therefore confined
-to commits of clients without a cache from the grown cluster, made before any member or any writer with such a cache
-has reached A. The same holds for a machine that A left while it was the only voter, whose marker also spares it the
-2 s. Only an operator's confirmation after every start of a single server, or an external service, would close it.
+input are the same in both, so it acts the same in both, and in the first it must serve. The same holds for a machine
+that A left while it was the only voter, whose marker also spares it the 2 s.
+
+### The address list as a witness
+
+That argument was first taken to mean that new clients must lose their commits. It is right about the server, but a new
+client differs between the two executions: in the second, it is configured with A, B and C. The table above had
+rejected that evidence for its false alarms, which a narrower rule avoids.
+
+| Option | Verdict |
+|---|---|
+| Always refuse a sole member when other addresses are configured | Breaks working programs that list a dead address |
+| Ask the other addresses for a later membership | They are down, or they would have dialled A |
+| Wait longer the older the log's last write is | Only moves the bound, and delays a single server that was switched off for long |
+| Send the list in the hello | Changes the protocol, and lets one mistyped list stop a server |
+| Refuse only a server that has the membership of `init` and has restarted without proof | Chosen |
+
+The server saves that fact in its `state` file, since its next start has a valid marker, and sets one bit of its epoch
+IDs. A client that gets a verdict other than `RESUME` sees the current epoch's ID, so the protocol is unchanged. It accepts
+the server once every configured address has answered with that ID, which covers aliases, proxies and a single address
+without a further connection. A shrunk, recovered or restored cluster has another membership index, so stale lists keep
+working there. Clients with a cache of the server's history are exempt, so an application returns unattended after a
+power loss whatever its list holds. Without the check, the new client in `MembershipTest` is served by the rolled-back founder.
+
+The cost: after a single server's first reboot, a client without a cache is refused while one of its addresses is dead.
+
+The server still takes commits from a client that has only A's address, a cache from no later than the image, or an
+older version. It takes them from any new client if the image is from before A's first start, or after a restore or membership
+change. Only an operator's confirmation after every start of a single server, or an external service, would close those.
+
+### Reading the commits of a diverged server
+
+The error said only to move the data aside. `trust-disk` is the wrong way to open it: the log may name read replicas that
+are now voters of the real cluster, and the server would dial them. `member recover` replaces the membership with the
+configuration's own address, so the server dials nobody. A test with real processes then found three gaps:
+
+- `recover` refused a directory without a checkpoint, which an image from before the first start leaves if the
+  server is stopped within 5 s. It now accepts a diverged log.
+- No command listed commits. `tidemark changes` does.
+- With `[[members]]` copied from the added server, which has `voter = false` there, the emptied founder reported a damaged
+  log and advised `recover`. The message now names the other cause.
 
 ## An old disk with a valid marker
 
@@ -246,3 +283,4 @@ primary, so the cluster waited for the crashed server.
 A rarer form remains, and was reproduced: an upgraded server rejoins under an upgraded primary, and then copies the store
 from an old one, whose manifest has no nonces. Making each voter the primary once triggers that fence while all are up,
 so the upgrade procedure ends with that step.
+A fix would have to merge nonces across a manifest, which the model does not cover. A false fence costs only time, so it stays.

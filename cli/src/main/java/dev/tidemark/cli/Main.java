@@ -9,6 +9,7 @@ import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.UnavailableException;
 import dev.tidemark.operations.backup.BackupCommand;
 import dev.tidemark.operations.backup.RestoreCommand;
+import dev.tidemark.operations.inspect.ChangesCommand;
 import dev.tidemark.operations.inspect.InspectCommand;
 import dev.tidemark.operations.inspect.VerifyCommand;
 import dev.tidemark.operations.member.MemberCommand;
@@ -43,6 +44,7 @@ public final class Main {
           StatusCommand.class,
           MemberCommand.class,
           InspectCommand.class,
+          ChangesCommand.class,
           VerifyCommand.class,
           BackupCommand.class,
           RestoreCommand.class,

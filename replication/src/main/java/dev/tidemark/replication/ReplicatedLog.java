@@ -48,6 +48,14 @@ public interface ReplicatedLog extends AutoCloseable {
     return false;
   }
 
+  /**
+   * Returns whether this log has never had another member, and has restarted without proof that its
+   * disk is current. It may then be a copy from before the cluster grew.
+   */
+  default boolean isUnprovenFounder() {
+    return false;
+  }
+
   /** On the leader, changes the membership by one added, removed or promoted member. */
   CompletableFuture<Void> changeMembers(List<Member> members);
 

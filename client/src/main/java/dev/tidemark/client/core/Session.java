@@ -25,6 +25,7 @@ import dev.tidemark.protocol.Message.Verdict;
 import dev.tidemark.protocol.Message.Welcome;
 import dev.tidemark.protocol.transport.Connector;
 import dev.tidemark.protocol.transport.Scheduler;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -72,6 +73,7 @@ final class Session {
   private final Connector connector;
   private final ServerSelector servers;
   private final Rebalancer rebalancer;
+  private final FounderCheck founderCheck;
   private final CacheMaintenance maintenance = new CacheMaintenance(this);
   private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
@@ -103,6 +105,7 @@ final class Session {
     this.heartbeat = new Heartbeat(options.lease(), scheduler.getNanos());
     this.servers = new ServerSelector(options, random);
     this.rebalancer = new Rebalancer(this, servers, connector);
+    this.founderCheck = new FounderCheck(options.servers());
     this.clientId = random.nextLong();
     this.wallOffsetNanos = scheduler.getWallOffsetNanos();
   }
@@ -251,7 +254,10 @@ final class Session {
       case Serving(Link link) -> "the lease from " + link.address + " has expired";
       case CatchingUp(Link link) -> "catching up with " + link.address;
       case Verifying _, Disconnected _ ->
-          "not connected to any of " + options.servers() + "; last failure: " + lastFailure;
+          "not connected to any of "
+              + options.servers()
+              + "; last failure: "
+              + Objects.requireNonNullElse(founderCheck.getLastRefusal(), lastFailure);
       case Stopped _ -> "the client has stopped";
     };
   }
@@ -331,6 +337,10 @@ final class Session {
   }
 
   private void acceptWelcome(Link link, Welcome welcome) {
+    if (!founderCheck.acceptWelcome(link.address, welcome)) {
+      disconnect(link, "it may have been rolled back");
+      return;
+    }
     HistoryPosition own = watermark.getPosition();
     if (welcome.verdict() == Verdict.RESUME) {
       if (!welcome.position().equals(own)) {

@@ -3,6 +3,7 @@ package dev.tidemark.operations.member;
 import dev.tidemark.protocol.transport.ControlClient;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.LogSettings;
+import dev.tidemark.replication.microraft.MicroRaftLog;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
@@ -63,7 +64,10 @@ abstract class OfflineCommand implements Callable<Integer> {
       checkPeers(config);
       ReplicatedState checkpoint =
           directory.getState().readCheckpoint(config.get(Settings.DATABASE_ID));
-      if (checkpoint.getLastTid() == 0 || !Files.isDirectory(directory.getLogDirectory())) {
+      LogSettings log = config.createLogSettings(directory.getLogDirectory(), false, null);
+      // A founder may diverge before its first checkpoint, and its log then holds every commit.
+      if (!Files.isDirectory(directory.getLogDirectory())
+          || (checkpoint.getLastTid() == 0 && !MicroRaftLog.isDiverged(log))) {
         throw new CommandException(
             ExitCode.USAGE,
             directory.getPath()
@@ -75,12 +79,7 @@ abstract class OfflineCommand implements Callable<Integer> {
             "%s%nThis server's checkpoint is at TID %d, and its log may hold more. Nothing was changed; to proceed, add --accept-data-loss."
                 .formatted(describeRisk(), checkpoint.getLastTid()));
       }
-      String message =
-          execute(
-              config,
-              directory,
-              config.createLogSettings(directory.getLogDirectory(), false, null),
-              checkpoint.getPosition());
+      String message = execute(config, directory, log, checkpoint.getPosition());
       output.printResult(new Result(message), () -> message);
       return ExitCode.SUCCESS.getCode();
     }

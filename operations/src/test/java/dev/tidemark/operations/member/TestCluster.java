@@ -35,9 +35,13 @@ final class TestCluster {
 
   /** Runs {@code tidemark member}, checks its exit code and returns its output. */
   static String runMember(ExitCode expected, Object... arguments) {
+    return runCommand(new MemberCommand(), expected, arguments);
+  }
+
+  static String runCommand(Object command, ExitCode expected, Object... arguments) {
     StringWriter output = new StringWriter();
     int exitCode =
-        Commands.createCommandLine(new MemberCommand())
+        Commands.createCommandLine(command)
             .setOut(new PrintWriter(output))
             .setErr(new PrintWriter(output))
             .execute(Arrays.stream(arguments).map(Object::toString).toArray(String[]::new));

@@ -6,8 +6,10 @@ import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.ReplicatedLog;
+import dev.tidemark.replication.microraft.store.CommitPoint;
 import dev.tidemark.replication.microraft.store.DurableLog;
 import dev.tidemark.replication.microraft.store.MembershipRecord;
+import dev.tidemark.replication.microraft.store.StateFile.DiskStatus;
 import io.microraft.RaftEndpoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -101,6 +103,13 @@ public final class MicroRaftLog implements ReplicatedLog {
     }
     try (DurableLog log = openOffline(settings)) {
       log.forceMembers(checkpoint, members);
+    }
+  }
+
+  /** Returns whether a stopped server has led alone on a log from before its cluster grew. */
+  public static boolean isDiverged(LogSettings settings) throws IOException {
+    try (DurableLog log = openOffline(settings)) {
+      return log.getStateFile().getDiskStatus() == DiskStatus.DIVERGED;
     }
   }
 
@@ -303,6 +312,14 @@ public final class MicroRaftLog implements ReplicatedLog {
   public long getMembersIndex() {
     Parts started = parts;
     return started == null ? 0 : started.driver().getMembersIndex();
+  }
+
+  @Override
+  public boolean isUnprovenFounder() {
+    Parts started = parts;
+    return started != null
+        && getMembersIndex() == CommitPoint.FOUNDING_INDEX
+        && started.log().getStateFile().isSelfVerified();
   }
 
   @Override

@@ -215,7 +215,8 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
     if (contradicts && append.term() >= state.term()) {
       throw new IOException(
           ("The entries committed through index %d contradict the log of the primary, %s. Move"
-                  + " this server's data aside and start it empty")
+                  + " this server's data aside and start it empty. To read the commits that only it"
+                  + " holds, see 'Recovering diverged commits' in docs/operations.md")
               .formatted(point.index(), sender));
     }
   }

@@ -18,7 +18,8 @@ import org.slf4j.LoggerFactory;
  * elsewhere: the disk marker, the {@link MembershipRecord}, or the hello of another member or a
  * client. A sole voter that cannot prove its disk therefore listens for the others before it
  * verifies itself. With evidence it rejoins like any unverified server, or stops for good if it has
- * already led.
+ * already led. Without evidence it leads, and records that it had no proof, for which clients with
+ * other configured addresses refuse it.
  *
  * <p>It belongs to the Raft thread. journal/rejoin.md has the alternatives.
  */
@@ -52,7 +53,8 @@ final class SoleVoterGuard {
       markOutdated("the record beside its configuration names a later membership");
     } else if (settings.bootstrap() && settings.listenAddress().getAddress().isLoopbackAddress()) {
       // A new database that no other machine can reach, as in tests, starts without a delay.
-      endListening(getTerm());
+      listening = false;
+      context.getGate().verifySoleVoter();
     } else {
       Stream.concat(
               settings.initialMembers().stream(), log.getTail().getCommitPoint().members().stream())
@@ -98,6 +100,10 @@ final class SoleVoterGuard {
       markOutdated("another member has started term " + getTerm());
     } else if (listening) {
       listening = false;
+      // The clients of a new database may already list the servers that will join it.
+      if (!settings.bootstrap()) {
+        log.getStateFile().saveSelfVerified(true);
+      }
       context.getGate().verifySoleVoter();
     }
   }

@@ -113,7 +113,10 @@ final class CommitCoordinator implements PrimaryEndpoint {
     epochMembersIndex = context.environment().log().getMembersIndex();
     proposer.proposeEpoch(
         new EpochOrigin(term, epochMembersIndex)
-            .createEpochId(state, context.environment().random()),
+            .createEpochId(
+                state,
+                context.environment().log().isUnprovenFounder(),
+                context.environment().random()),
         state.getRestoredTid(),
         completion);
   }

@@ -1,5 +1,6 @@
 package dev.tidemark.server.state;
 
+import dev.tidemark.protocol.HistoryPosition;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * its cluster has grown since (journal/rejoin.md).
  *
  * <pre>
- * bits: historyTag:24 membersIndex:40  term:24 random:40
+ * bits: historyTag:24 membersIndex:40  unprovenFounder:1 term:23 random:40
  * </pre>
  *
  * The tag sets these IDs apart from wholly random ones, and from those of other databases and
@@ -19,19 +20,25 @@ import org.jspecify.annotations.Nullable;
 public record EpochOrigin(long term, long membersIndex) {
   private static final int LOW_BITS = 40;
   private static final long LOW_MASK = (1L << LOW_BITS) - 1;
+  private static final long TERM_MASK = (1L << 23) - 1;
 
   /** Returns a new epoch ID for the history of {@code state}. */
-  public UUID createEpochId(ReplicatedState state, RandomGenerator random) {
+  public UUID createEpochId(
+      ReplicatedState state, boolean unprovenFounder, RandomGenerator random) {
     return new UUID(
-        computeHistoryTag(state) | (membersIndex & LOW_MASK),
-        term << LOW_BITS | (random.nextLong() & LOW_MASK));
+        computeHistoryTag(state) | (membersIndex & HistoryPosition.MEMBERS_INDEX_MASK),
+        (unprovenFounder ? HistoryPosition.UNPROVEN_FOUNDER_BIT : 0)
+            | (term & TERM_MASK) << LOW_BITS
+            | (random.nextLong() & LOW_MASK));
   }
 
   /** Returns null unless {@link #createEpochId} made the ID for the history of {@code state}. */
   public static @Nullable EpochOrigin findOrigin(UUID epochId, ReplicatedState state) {
     long high = epochId.getMostSignificantBits();
     return (high & ~LOW_MASK) == computeHistoryTag(state)
-        ? new EpochOrigin(epochId.getLeastSignificantBits() >>> LOW_BITS, high & LOW_MASK)
+        ? new EpochOrigin(
+            (epochId.getLeastSignificantBits() >>> LOW_BITS) & TERM_MASK,
+            high & HistoryPosition.MEMBERS_INDEX_MASK)
         : null;
   }
 

@@ -149,7 +149,8 @@ public final class DurableLog implements AutoCloseable {
       throw new IOException(
           ("The log in %s is missing or damaged after index %d (the checkpoint is at index %d),"
                   + " and there is no other voter to repair it. Restore a backup, or run"
-                  + " 'tidemark member recover' to continue without the later commits")
+                  + " 'tidemark member recover' to continue without the later commits. If the cluster"
+                  + " has other voters, list them as [[members]] with voter = true instead")
               .formatted(settings.directory(), lastIndex, checkpoint.index()));
     }
   }
@@ -234,6 +235,7 @@ public final class DurableLog implements AutoCloseable {
         || stateFile.getDiskStatus() == DiskStatus.DIVERGED) {
       stateFile.saveVote(stateFile.getTerm() + FORCED_TERM_INCREMENT, StateFile.NO_VOTE);
     }
+    stateFile.saveSelfVerified(false);
     stateFile.saveDiskStatus(DiskStatus.TRUSTED, stateFile.getIncarnation());
   }
 
@@ -275,8 +277,11 @@ public final class DurableLog implements AutoCloseable {
   private IOException createDivergedException() {
     return new IOException(
         ("This server has run as the only voter on the log in %s, but a member or client knows a later"
-                + " membership. Move its data aside, list the current [[members]] in its"
-                + " configuration, and start it empty")
+                + " membership. Its data directory may hold commits that the cluster lacks: move it"
+                + " aside and keep it. Then list the current [[members]] in its configuration, and"
+                + " start it empty. To read those commits, run 'tidemark member recover' and"
+                + " 'tidemark server' on the moved directory with a separate configuration; see"
+                + " 'Recovering diverged commits' in docs/operations.md")
             .formatted(settings.directory()));
   }
 

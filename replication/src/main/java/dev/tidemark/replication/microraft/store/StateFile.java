@@ -45,6 +45,7 @@ public final class StateFile implements AutoCloseable {
   private int term;
   private int votedFor = NO_VOTE;
   private DiskStatus diskStatus = DiskStatus.JOINING;
+  private volatile boolean selfVerified;
 
   StateFile(LogSettings settings, DiskMarker marker) throws IOException {
     this.settings = settings;
@@ -88,6 +89,7 @@ public final class StateFile implements AutoCloseable {
       term = body.readInt();
       votedFor = body.readInt();
       diskStatus = DISK_STATUSES.get(body.readByte());
+      selfVerified = body.isReadable() && body.readBoolean(); // Earlier versions omit it.
     }
   }
 
@@ -101,6 +103,21 @@ public final class StateFile implements AutoCloseable {
 
   public synchronized DiskStatus getDiskStatus() {
     return diskStatus;
+  }
+
+  /**
+   * Returns whether this server has verified itself as the only voter, without proof of its disk,
+   * since an operator last trusted that disk. Does not wait for a write.
+   */
+  public boolean isSelfVerified() {
+    return selfVerified;
+  }
+
+  public synchronized void saveSelfVerified(boolean newSelfVerified) throws IOException {
+    if (selfVerified != newSelfVerified) {
+      selfVerified = newSelfVerified;
+      writeBlock();
+    }
   }
 
   synchronized long getWriteCounter() {
@@ -151,7 +168,8 @@ public final class StateFile implements AutoCloseable {
                 .writeLong(segmentSequence)
                 .writeInt(term)
                 .writeInt(votedFor)
-                .writeByte(DISK_STATUSES.indexOf(diskStatus)));
+                .writeByte(DISK_STATUSES.indexOf(diskStatus))
+                .writeBoolean(selfVerified));
     marker.recordStateWrite(writeCounter);
   }
 
