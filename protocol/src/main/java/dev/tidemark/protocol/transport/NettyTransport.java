@@ -14,6 +14,8 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -67,6 +69,9 @@ public final class NettyTransport implements Connector, AutoCloseable {
       new WriteBufferWaterMark(128 << 10, 256 << 10);
   private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
   private static final int ACCEPT_BACKLOG = 4096;
+
+  /** Bounds the TLS handshakes that a request of an established connection waits for. */
+  private static final int MAX_ACCEPTS_PER_ITERATION = 64;
 
   /**
    * Platform threads, so that a reconnection never queues behind the application's virtual ones.
@@ -201,6 +206,7 @@ public final class NettyTransport implements Connector, AutoCloseable {
             .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+            .option(ChannelOption.RECVBUF_ALLOCATOR, createAcceptAllocator())
             .childHandler(
                 new ChannelInitializer<SocketChannel>() {
                   @Override
@@ -248,6 +254,17 @@ public final class NettyTransport implements Connector, AutoCloseable {
         .noneMatch(scheduler -> ((EventLoopScheduler) scheduler).loop().inEventLoop())) {
       terminated.awaitUninterruptibly(5, TimeUnit.SECONDS);
     }
+  }
+
+  /**
+   * By default Netty's epoll transport accepts one connection in each iteration of its loop. Under
+   * the backlog of an outage that is about 30 a second, so clients time out in the accept queue
+   * (journal/scheduling.md).
+   */
+  private static RecvByteBufAllocator createAcceptAllocator() {
+    return new ServerChannelRecvByteBufAllocator()
+        .respectMaybeMoreData(false)
+        .maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION);
   }
 
   private void acceptChannel(

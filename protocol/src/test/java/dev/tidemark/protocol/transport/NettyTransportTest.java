@@ -12,10 +12,14 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,6 +98,47 @@ class NettyTransportTest {
         .atMost(TIMEOUT)
         .ignoreException(ControlException.class)
         .untilAsserted(useNewConnection::run);
+  }
+
+  @Test
+  void waitingConnectionsAreAcceptedInFewLoopIterations() throws IOException {
+    int connectionCount = 100;
+    List<Socket> sockets = new ArrayList<>();
+    try (NettyTransport busy = new NettyTransport("busy", 1)) {
+      AtomicInteger acceptedCount = new AtomicInteger();
+      Function<Connection, ConnectionHandler> acceptor =
+          connection -> {
+            acceptedCount.incrementAndGet();
+            return new EchoHandler(connection);
+          };
+      int port = busy.listen("127.0.0.1:0", acceptor).getPort();
+      Scheduler scheduler = busy.getNextScheduler();
+      CompletableFuture<Void> allConnected = new CompletableFuture<>();
+      AtomicInteger iterationCount = new AtomicInteger();
+      scheduler.execute(
+          new Runnable() {
+            @Override
+            public void run() {
+              allConnected.join();
+              if (acceptedCount.get() < connectionCount) {
+                iterationCount.incrementAndGet();
+                scheduler.executeAfterInput(this);
+              }
+            }
+          });
+      while (sockets.size() < connectionCount) {
+        sockets.add(new Socket(InetAddress.getLoopbackAddress(), port));
+        sockets.getLast().getOutputStream().write(HexFormat.of().parseHex("54444d4b0001"));
+      }
+      allConnected.complete(null);
+
+      await().atMost(TIMEOUT).until(() -> acceptedCount.get() == connectionCount);
+      assertThat(iterationCount).hasValueLessThan(connectionCount / 5);
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
   }
 
   @Test
