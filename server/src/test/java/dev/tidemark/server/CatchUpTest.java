@@ -14,9 +14,12 @@ import dev.tidemark.protocol.Write;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a client that is behind may cost the others. */
 class CatchUpTest {
@@ -82,6 +85,35 @@ class CatchUpTest {
     assertThat(writer.received)
         .extracting(reply -> ((Loaded) reply).versions().getFirst().oid())
         .containsExactly(1L, 2L, 1L, 1L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 25, 35", "2, 3, 5", "100, 3, 3"})
+  void sliceOfABatchGrowsWithItsWaitUpToALimit(
+      int waitMillis, int minReplyCount, int maxReplyCount) {
+    long tid = writer.commit(write(1, Write.CREATE));
+    writer.setWritable(false);
+    writer.submit(new Load(tid, LongStream.generate(() -> 1).limit(300).toArray()));
+    writer.received.clear();
+    server.scheduler.clockReadNanos = 5_000;
+    occupyLoop(Duration.ofMillis(waitMillis), 50);
+
+    writer.setWritable(true);
+    server.scheduler.runFor(Duration.ofSeconds(1));
+
+    List<Loaded> replies = writer.received.stream().map(Loaded.class::cast).toList();
+    assertThat(replies).flatMap(Loaded::versions).hasSize(300);
+    assertThat(replies.size()).isBetween(minReplyCount, maxReplyCount);
+  }
+
+  private void occupyLoop(Duration turnDuration, int turnCount) {
+    if (turnCount > 0) {
+      server.scheduler.executeAfterInput(
+          () -> {
+            server.scheduler.consumeTime(turnDuration);
+            occupyLoop(turnDuration, turnCount - 1);
+          });
+    }
   }
 
   @Test

@@ -14,9 +14,18 @@ final class ManualScheduler implements Scheduler {
   private long nowNanos;
   private long taskCount;
 
+  /** The time that each reading of the clock takes, which stands for the work between two. */
+  long clockReadNanos;
+
   @Override
   public long getNanos() {
+    nowNanos += clockReadNanos;
     return nowNanos;
+  }
+
+  /** Lets the running task take {@code duration}. */
+  void consumeTime(Duration duration) {
+    nowNanos += duration.toNanos();
   }
 
   @Override
@@ -33,9 +42,9 @@ final class ManualScheduler implements Scheduler {
     long endNanos = nowNanos + duration.toNanos();
     while (!tasks.isEmpty() && tasks.peek().dueNanos() <= endNanos) {
       Task task = tasks.remove();
-      nowNanos = task.dueNanos();
+      nowNanos = Math.max(nowNanos, task.dueNanos());
       task.action().run();
     }
-    nowNanos = endNanos;
+    nowNanos = Math.max(nowNanos, endNanos);
   }
 }

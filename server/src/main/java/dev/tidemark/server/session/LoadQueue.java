@@ -8,6 +8,7 @@ import dev.tidemark.protocol.Message.Loaded;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.transport.Connection;
+import dev.tidemark.protocol.transport.Scheduler;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ObjectStore;
 import java.io.UncheckedIOException;
@@ -35,7 +36,15 @@ final class LoadQueue {
   private static final int MAX_QUEUED_OIDS = 4 * Limits.MAX_REQUEST_OIDS;
 
   /** How long one connection's loads may keep the loop from its other connections. */
-  private static final long TIME_SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(60);
+  private static final long MIN_SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(60);
+
+  /**
+   * A slice grows with the time that it waited for its turn. An overloaded loop would otherwise
+   * starve the batch of a transaction for whose reservation others wait (journal/reservations.md).
+   */
+  private static final int WAIT_TO_SLICE_RATIO = 4;
+
+  private static final long MAX_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private static final class Request {
     final long id;
@@ -66,6 +75,7 @@ final class LoadQueue {
   private int queuedOidCount;
   private int diskReadCount;
   private boolean sliceScheduled;
+  private long nextSliceNanos = MIN_SLICE_NANOS;
 
   LoadQueue(Connection connection, SessionContext context, Runnable onProgress) {
     this.connection = connection;
@@ -114,7 +124,8 @@ final class LoadQueue {
   void advance() {
     memory.releaseIfSent();
     startLargeReads();
-    long deadlineNanos = connection.getScheduler().getNanos() + TIME_SLICE_NANOS;
+    long deadlineNanos = connection.getScheduler().getNanos() + nextSliceNanos;
+    nextSliceNanos = MIN_SLICE_NANOS;
     while (!requests.isEmpty() && diskReadCount < MAX_DISK_READS && connection.isWritable()) {
       if (hasPassed(deadlineNanos)) {
         scheduleNextSlice();
@@ -143,13 +154,16 @@ final class LoadQueue {
   private void scheduleNextSlice() {
     if (!sliceScheduled) {
       sliceScheduled = true;
-      connection
-          .getScheduler()
-          .executeAfterInput(
-              () -> {
-                sliceScheduled = false;
-                onProgress.run();
-              });
+      Scheduler scheduler = connection.getScheduler();
+      long scheduledNanos = scheduler.getNanos();
+      scheduler.executeAfterInput(
+          () -> {
+            sliceScheduled = false;
+            long waitedNanos = scheduler.getNanos() - scheduledNanos;
+            nextSliceNanos =
+                Math.clamp(waitedNanos / WAIT_TO_SLICE_RATIO, MIN_SLICE_NANOS, MAX_SLICE_NANOS);
+            onProgress.run();
+          });
     }
   }
 
