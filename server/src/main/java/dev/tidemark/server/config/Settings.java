@@ -32,7 +32,7 @@ public final class Settings {
       register(
           Setting.createInteger(
               "network.event_loops",
-              Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 16),
+              computeEventLoopCount(Runtime.getRuntime().availableProcessors()),
               1,
               256));
   public static final Setting<Integer> MAX_CONNECTIONS =
@@ -111,6 +111,11 @@ public final class Settings {
 
   public static List<Setting<?>> getAll() {
     return List.copyOf(ALL);
+  }
+
+  /** The loops do most of a server's work, so a small machine gives them half of its cores. */
+  static int computeEventLoopCount(int coreCount) {
+    return Math.clamp(coreCount / 4, Math.clamp(coreCount / 2, 1, 4), 16);
   }
 
   private static <T> Setting<T> register(Setting<T> setting) {

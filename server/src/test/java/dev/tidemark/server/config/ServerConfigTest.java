@@ -128,4 +128,10 @@ class ServerConfigTest {
     return ServerConfig.read(
         Files.writeString(directory.resolve(ServerConfig.FILE_NAME), text), overrides);
   }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "2, 1", "4, 2", "8, 4", "16, 4", "32, 8", "128, 16"})
+  void defaultEventLoopCountFollowsTheCores(int coreCount, int expectedCount) {
+    assertThat(Settings.computeEventLoopCount(coreCount)).isEqualTo(expectedCount);
+  }
 }
