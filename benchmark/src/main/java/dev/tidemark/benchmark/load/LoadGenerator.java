@@ -166,7 +166,7 @@ public final class LoadGenerator {
           probe.noteCommit(slot, result.tid(), endNanos);
         }
       } catch (DriverClient.NotSavedException | DriverClient.OutcomeUnknownException e) {
-        meter.recordFailure(String.valueOf(e.getMessage()));
+        meter.recordFailure(type + ": " + e.getMessage());
       } catch (RuntimeException | Error e) {
         meter.recordFailure(Measurement.UNEXPECTED_FAILURE + e);
       } finally {
