@@ -110,7 +110,7 @@ charged the next version's size.
 - A commit is applied as a whole, so the others wait for the largest one (see the table).
 - A server with less than about 1.1 GiB of heap refuses the largest commit, and the client reports only
   that it was not saved.
-- A sole voter's old disk leads alone if every witness is missing ([rejoin.md](rejoin.md#a-disk-from-before-the-cluster-grew)).
+- A sole voter's old disk leads alone if every witness is missing, and serves the clients that know no other server ([rejoin.md](rejoin.md#a-disk-from-before-the-cluster-grew)).
 - A last log record that has lost a whole sector passes for a torn write after a reboot ([torn-writes.md](torn-writes.md)).
 - An open transaction may read its snapshot for one tick (100 ms) after a suspend. A pause of a virtual
   machine that stops both clocks cannot be detected.
