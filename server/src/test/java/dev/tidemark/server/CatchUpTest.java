@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Message.AllocateOids;
+import dev.tidemark.protocol.Message.Invalidations;
 import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.Message.Loaded;
 import dev.tidemark.protocol.Message.Ping;
@@ -29,7 +30,7 @@ class CatchUpTest {
 
   @BeforeEach
   void allocateOids() {
-    writer.call(new AllocateOids(10, 0));
+    writer.call(new AllocateOids(1000, 0));
   }
 
   @Test
@@ -88,7 +89,7 @@ class CatchUpTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 25, 35", "2, 3, 5", "100, 3, 3"})
+  @CsvSource({"0, 25, 35", "1, 4, 5", "100, 3, 3"})
   void sliceOfABatchGrowsWithItsWaitUpToALimit(
       int waitMillis, int minReplyCount, int maxReplyCount) {
     long tid = writer.commit(write(1, Write.CREATE));
@@ -104,6 +105,40 @@ class CatchUpTest {
     List<Loaded> replies = writer.received.stream().map(Loaded.class::cast).toList();
     assertThat(replies).flatMap(Loaded::versions).hasSize(300);
     assertThat(replies.size()).isBetween(minReplyCount, maxReplyCount);
+  }
+
+  @Test
+  void batchesDoNotLengthenEachOthersSlices() {
+    long tid = writer.commit(write(1, Write.CREATE));
+    List<ScriptedServer.Client> readers = Stream.generate(server::connect).limit(20).toList();
+    Load batch = new Load(tid, LongStream.generate(() -> 1).limit(300).toArray());
+    server.scheduler.clockReadNanos = 5_000;
+
+    readers.forEach(reader -> reader.deliver(batch));
+    server.scheduler.runFor(Duration.ofSeconds(1));
+
+    assertThat(readers.stream().flatMap(reader -> reader.received.stream()))
+        .filteredOn(Loaded.class::isInstance)
+        .extracting(reply -> ((Loaded) reply).versions().size())
+        .hasSizeGreaterThan(20 * 15)
+        .allMatch(versionCount -> versionCount < 20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 45, 51", "25, 15, 25", "100, 9, 11"})
+  void slowFanOutsAreSpacedUpToALimit(int clockReadMicros, int minCount, int maxCount) {
+    Stream.generate(server::connect).limit(100).forEach(client -> client.received.clear());
+    server.scheduler.clockReadNanos = clockReadMicros * 1000L;
+    long endNanos = server.scheduler.getNanos() + Duration.ofSeconds(1).toNanos();
+
+    for (long oid = 1; server.scheduler.getNanos() < endNanos; oid++) {
+      writer.submit(writer.createCommit(write(oid, Write.CREATE)));
+      server.scheduler.runFor(Duration.ofMillis(5));
+    }
+
+    assertThat(lagging.received)
+        .filteredOn(Invalidations.class::isInstance)
+        .hasSizeBetween(minCount, maxCount);
   }
 
   private void occupyLoop(Duration turnDuration, int turnCount) {

@@ -127,10 +127,14 @@ final class ScriptedServer {
     }
 
     long submit(Message request) {
-      handler.onMessage(++lastRequestId, request);
-      handler.onReadComplete();
+      deliver(request);
       runDueTasks();
       return lastRequestId;
+    }
+
+    void deliver(Message request) {
+      handler.onMessage(++lastRequestId, request);
+      handler.onReadComplete();
     }
 
     Message call(Message request) {

@@ -64,7 +64,7 @@ final class ClientSession extends Session {
   private long waitingSinceNanos;
 
   ClientSession(Connection connection, SessionContext context, SessionGroup group, Hello hello) {
-    super(connection, context, MAX_OPEN_REQUESTS);
+    super(connection, context, group.loadSlicer, MAX_OPEN_REQUESTS);
     this.group = group;
     this.hello = hello;
     this.helloRound = context.barriers().request(true);

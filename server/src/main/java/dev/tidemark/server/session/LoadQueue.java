@@ -8,7 +8,6 @@ import dev.tidemark.protocol.Message.Loaded;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.transport.Connection;
-import dev.tidemark.protocol.transport.Scheduler;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ObjectStore;
 import java.io.UncheckedIOException;
@@ -16,7 +15,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,17 +32,6 @@ final class LoadQueue {
   private static final int REPLY_BYTES = 32 << 10;
   private static final int MAX_DISK_READS = 16;
   private static final int MAX_QUEUED_OIDS = 4 * Limits.MAX_REQUEST_OIDS;
-
-  /** How long one connection's loads may keep the loop from its other connections. */
-  private static final long MIN_SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(60);
-
-  /**
-   * A slice grows with the time that it waited for its turn. An overloaded loop would otherwise
-   * starve the batch of a transaction for whose reservation others wait (journal/reservations.md).
-   */
-  private static final int WAIT_TO_SLICE_RATIO = 4;
-
-  private static final long MAX_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private static final class Request {
     final long id;
@@ -68,6 +55,7 @@ final class LoadQueue {
   private final Connection connection;
   private final SessionContext context;
   private final ObjectStore store;
+  private final LoadSlicer slicer;
   private final Runnable onProgress;
   private final Queue<Request> requests = new ArrayDeque<>();
   private final Queue<LargeRead> readsAwaitingMemory = new ArrayDeque<>();
@@ -75,12 +63,13 @@ final class LoadQueue {
   private int queuedOidCount;
   private int diskReadCount;
   private boolean sliceScheduled;
-  private long nextSliceNanos = MIN_SLICE_NANOS;
+  private long nextSliceNanos = LoadSlicer.MIN_SLICE_NANOS;
 
-  LoadQueue(Connection connection, SessionContext context, Runnable onProgress) {
+  LoadQueue(Connection connection, SessionContext context, LoadSlicer slicer, Runnable onProgress) {
     this.connection = connection;
     this.context = context;
     this.store = context.environment().store();
+    this.slicer = slicer;
     this.onProgress = onProgress;
     this.memory = new ReplyMemory(connection, context.replyBudget(), onProgress);
   }
@@ -125,7 +114,7 @@ final class LoadQueue {
     memory.releaseIfSent();
     startLargeReads();
     long deadlineNanos = connection.getScheduler().getNanos() + nextSliceNanos;
-    nextSliceNanos = MIN_SLICE_NANOS;
+    nextSliceNanos = LoadSlicer.MIN_SLICE_NANOS;
     while (!requests.isEmpty() && diskReadCount < MAX_DISK_READS && connection.isWritable()) {
       if (hasPassed(deadlineNanos)) {
         scheduleNextSlice();
@@ -154,14 +143,10 @@ final class LoadQueue {
   private void scheduleNextSlice() {
     if (!sliceScheduled) {
       sliceScheduled = true;
-      Scheduler scheduler = connection.getScheduler();
-      long scheduledNanos = scheduler.getNanos();
-      scheduler.executeAfterInput(
-          () -> {
+      slicer.scheduleSlice(
+          sliceNanos -> {
             sliceScheduled = false;
-            long waitedNanos = scheduler.getNanos() - scheduledNanos;
-            nextSliceNanos =
-                Math.clamp(waitedNanos / WAIT_TO_SLICE_RATIO, MIN_SLICE_NANOS, MAX_SLICE_NANOS);
+            nextSliceNanos = sliceNanos;
             onProgress.run();
           });
     }

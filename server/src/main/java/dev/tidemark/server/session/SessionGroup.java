@@ -29,10 +29,21 @@ public final class SessionGroup {
   private static final long FAN_OUT_DELAY_PER_CLIENT_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
   private static final int MIN_FLUSHES_PER_SLICE = 4;
   private static final int MAX_SLICES_PER_FAN_OUT = 12;
+
+  /**
+   * Fan-outs are spaced by this multiple of their duration, so that they leave most of the loop to
+   * requests however many clients it has (journal/scheduling.md).
+   */
+  private static final int FAN_OUT_SPACING_FACTOR = 6;
+
+  /** Limits that spacing, as a multiple of the configured delay. */
+  private static final int MAX_SPACING_IN_DELAYS = 5;
+
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long HELLO_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   final CatchUpPacer catchUpPacer;
+  final LoadSlicer loadSlicer;
   private final Scheduler scheduler;
   private final SessionContext context;
   private final Set<Handler> handlers = new LinkedHashSet<>();
@@ -46,6 +57,10 @@ public final class SessionGroup {
 
   private boolean fanOutScheduled;
   private long lastFanOutNanos;
+
+  /** The time spent on queued flushes since the last fan-out began. */
+  private long flushDurationNanos;
+
   private boolean closed;
   private volatile long pinnedTid = Long.MAX_VALUE;
   private volatile long neededTid = Long.MAX_VALUE;
@@ -55,6 +70,7 @@ public final class SessionGroup {
     this.scheduler = scheduler;
     this.context = context;
     this.catchUpPacer = new CatchUpPacer(scheduler);
+    this.loadSlicer = new LoadSlicer(scheduler);
     this.lastFanOutNanos = scheduler.getNanos();
     scheduler.schedule(TICK_NANOS, this::tick);
   }
@@ -119,9 +135,11 @@ public final class SessionGroup {
 
   private void flushNextStreams() {
     int maxCount = Math.max(MIN_FLUSHES_PER_SLICE, clients.size() / MAX_SLICES_PER_FAN_OUT);
+    long startNanos = scheduler.getNanos();
     for (int count = 0; count < maxCount && !awaitingFlush.isEmpty(); count++) {
       awaitingFlush.removeFirst().flushStream();
     }
+    flushDurationNanos += scheduler.getNanos() - startNanos;
     if (!awaitingFlush.isEmpty()) {
       scheduler.executeAfterInput(this::flushNextStreams);
     }
@@ -167,6 +185,14 @@ public final class SessionGroup {
   }
 
   private void fanOut() {
+    long maxSpacingNanos = MAX_SPACING_IN_DELAYS * context.settings().maxFanOutDelay().toNanos();
+    long spacingNanos = Math.min(FAN_OUT_SPACING_FACTOR * flushDurationNanos, maxSpacingNanos);
+    long remainingNanos = lastFanOutNanos + spacingNanos - scheduler.getNanos();
+    if (remainingNanos > 0) {
+      scheduler.schedule(remainingNanos, this::fanOut);
+      return;
+    }
+    flushDurationNanos = 0;
     fanOutScheduled = false;
     lastFanOutNanos = scheduler.getNanos();
     long lastTid = context.tail().getLastTid();
@@ -232,7 +258,7 @@ public final class SessionGroup {
       } else if (message instanceof Hello hello) {
         startClientSession(hello);
       } else if (message instanceof ControlHello && !closed) {
-        session = new ControlSession(connection, context);
+        session = new ControlSession(connection, context, loadSlicer);
       } else {
         Session.close(connection, ErrorCode.MALFORMED_FRAME, "The first message must be a hello");
       }
