@@ -259,7 +259,7 @@ public final class NettyTransport implements Connector, AutoCloseable {
   /**
    * By default Netty's epoll transport accepts one connection in each iteration of its loop. Under
    * the backlog of an outage that is about 30 a second, so clients time out in the accept queue
-   * (journal/scheduling.md).
+   * (journal/overload.md).
    */
   private static RecvByteBufAllocator createAcceptAllocator() {
     return new ServerChannelRecvByteBufAllocator()

@@ -8,8 +8,8 @@ import java.util.function.LongConsumer;
  * Gives time slices to the unfinished batch loads of one event loop, which owns it.
  *
  * <p>A slice grows with the time that it waited for its turn. An overloaded loop would otherwise
- * starve the batch of a transaction for whose reservation others wait (journal/reservations.md).
- * The waiting slices share half of that time, so they cannot lengthen each other without bound.
+ * starve the batch of a transaction for whose reservation others wait (journal/overload.md). The
+ * waiting slices share half of that time, so they cannot lengthen each other without bound.
  */
 final class LoadSlicer {
   /** How long one connection's loads may keep a lightly loaded loop from its other connections. */

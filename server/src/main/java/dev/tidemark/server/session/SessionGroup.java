@@ -32,7 +32,7 @@ public final class SessionGroup {
 
   /**
    * Fan-outs are spaced by this multiple of their duration, so that they leave most of the loop to
-   * requests however many clients it has (journal/scheduling.md).
+   * requests however many clients it has (journal/overload.md).
    */
   private static final int FAN_OUT_SPACING_FACTOR = 6;
 
