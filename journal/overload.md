@@ -80,6 +80,10 @@ one's duration, up to five times the configured delay. p99 in ms:
 It helps large fleets. With 200 clients on a loop it gains little or nothing and costs 4 ms of visibility, and one saturated
 loop gained nothing either. A multiple of 8 comes too close to the visibility limit of 50 ms, so it is 6.
 
+The independent reading also found that one pause of 9 ms within a write would then delay the next fan-out beyond that limit.
+Each write now counts for at most 1 ms. In one round with 4,000 clients, render and visibility p99 were 628 and 104 ms without
+spacing, 211 and 102 with it, and 221 and 71 with that bound.
+
 ## What remains
 
 Writers of one object are still served one at a time, each for at least two round trips. Where more arrive than that allows,

@@ -141,6 +141,21 @@ class CatchUpTest {
         .hasSizeBetween(minCount, maxCount);
   }
 
+  @Test
+  void pauseWithinAFlushDoesNotDelayTheNextFanOut() {
+    long tid = writer.commit(write(1, Write.CREATE));
+    server.scheduler.runFor(Duration.ofMillis(2));
+    lagging.onPong = () -> server.scheduler.consumeTime(Duration.ofMillis(20));
+    lagging.submit(new Ping(0, tid, tid, false));
+    server.scheduler.runFor(Duration.ofMillis(70));
+    assertThat(lagging.received).last().isInstanceOf(Pong.class);
+
+    long nextTid = writer.commit(write(1, tid));
+    server.scheduler.runFor(Duration.ofMillis(5));
+
+    assertThat(lagging.watermark).isEqualTo(nextTid);
+  }
+
   private void occupyLoop(Duration turnDuration, int turnCount) {
     if (turnCount > 0) {
       server.scheduler.executeAfterInput(

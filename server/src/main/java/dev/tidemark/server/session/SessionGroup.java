@@ -39,6 +39,9 @@ public final class SessionGroup {
   /** Limits that spacing, as a multiple of the configured delay. */
   private static final int MAX_SPACING_IN_DELAYS = 5;
 
+  /** Keeps one pause of the thread from delaying the next fan-out by a multiple of itself. */
+  private static final long MAX_COUNTED_FLUSH_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long HELLO_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -135,11 +138,11 @@ public final class SessionGroup {
 
   private void flushNextStreams() {
     int maxCount = Math.max(MIN_FLUSHES_PER_SLICE, clients.size() / MAX_SLICES_PER_FAN_OUT);
-    long startNanos = scheduler.getNanos();
     for (int count = 0; count < maxCount && !awaitingFlush.isEmpty(); count++) {
+      long startNanos = scheduler.getNanos();
       awaitingFlush.removeFirst().flushStream();
+      flushDurationNanos += Math.min(scheduler.getNanos() - startNanos, MAX_COUNTED_FLUSH_NANOS);
     }
-    flushDurationNanos += scheduler.getNanos() - startNanos;
     if (!awaitingFlush.isEmpty()) {
       scheduler.executeAfterInput(this::flushNextStreams);
     }
