@@ -38,6 +38,17 @@ idle target, but takes 1.2 more of the 8 cores. It therefore stays behind `-Dtid
 which now reaches the Raft loop too. These figures are for polling that yields; `scheduling.md` explains why
 an explicit value no longer does, and it then needs a core for each loop.
 
+At 4f127bd the p50 was 1.2 to 2.7 ms on nine machines, against 0.88 to 1.2 ms on one quiet machine before. The guess was
+the larger number of event loops on 8 cores. Alternated runs show no such effect: in them, each p50 above 1.4 ms came with
+at least 2% of steal time. The p50 in µs, and the steal time in %:
+
+| Commit | Machine C | Machine D |
+|---|---|---|
+| 5a86486 | 1,280 (2.1), 1,225 (1.6), 3,065 (8.2) | 1,241 (0.7), 1,310 (0.3), 821 (0.6) |
+| 4f127bd | 3,225 (5.9), 1,084 (0.0), 1,257 (0.7) | 1,047 (0.1), 856 (0.2), 1,646 (2.1) |
+
+A third machine had 22% of steal time. It took 6,607 µs at 5a86486, and was abandoned before its first pair ended.
+
 ## Miss and hit
 
 A miss took 180 to 265 µs, 2.1 to 2.7 times a bare round trip, until the event loops polled; since then
@@ -68,12 +79,28 @@ A server killed directly after a bulk load needs 3.2 to 9.1 s, because it replay
 interval of writes at 200 MB/s or more. A checkpoint triggered by bytes would bound that; it was not
 built.
 
+The start seemed to have slowed from 1.1 to 1.3 s at 644f968 to 1.5 to 1.7 s. That was the machine: alternated on one,
+18 starts each took 1.44 to 1.89 s at 644f968 and 1.33 to 1.74 s at 1440409.
+
 ## Backup and store copy
 
 A backup of 2.1 GB took 26.4, 25.6 and 23.4 s, although the throttle allows 10 s. The copy requested
 one chunk of 2 MiB, checked it, wrote it and only then requested the next. With four in flight it takes
 20.3, 21.0 and 21.1 s. That is less gain than expected, and the rest was not profiled: that disk wrote
 new blocks at 208 MB/s in a test with `dd`, and the command also starts a JVM and reads every file again for its checksum.
+
+A backup of 2.2 GB seemed to have slowed from 16 s at 644f968 to 20 s, and then 25 s, each on other machines.
+Each pair of rows alternated on one machine:
+
+| Version | Seconds |
+|---|---|
+| 644f968 | 26.6, 24.9, 23.4 |
+| 1440409 | 24.1, 23.8, 22.7 |
+| 4f127bd | 24.9, 24.9, 25.0 |
+| 4f127bd, `replication.copy_rate=10GiB` | 20.1, 20.5, 22.4 |
+
+So it was no regression. The throttle costs 3 to 5 s although the copy reaches only half its rate. A likely cause,
+not tested: it gives no credit for the time in which the receiver syncs 16 MiB, and only 8 MiB are in flight.
 
 ## Tails
 

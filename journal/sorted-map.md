@@ -44,3 +44,21 @@ averages of about 50 and 140:
 
 Iteration now copies each entry, so part of its loss is real. The change was kept for its effect on the
 heap; the collector pauses have not been measured again.
+
+## Slow runs after heap growth
+
+Among a million keys, `add` with 300 keys per commit seemed to have slowed from 77 µs at 644f968 to 265 µs. The suspect was
+the map of decoded nodes that a transaction has kept since. **Wrong guess:** the time has two modes, and a median
+of three can fall in either. Each pair of rows alternated, the first on one machine and the second on two:
+
+| Version | µs per key |
+|---|---|
+| 644f968 | 122, 66, 108 |
+| 1440409 | 66, 48, 245 |
+| 4f127bd | 254, 71, 76, 293; 42, 79, 279, 72 |
+| 4f127bd, `-Xms8g -Xmx8g -XX:+AlwaysPreTouch` | 57, 86, 64, 57; 48, 67, 58, 54 |
+
+By the GC log, the heap had grown to 4,920 to 5,372 MiB in the three slow runs of 4f127bd, and had at most 4,440 MiB in
+the others. `remove`, which commits nothing, was slow in the same runs. That points to page faults on memory that
+the JVM touches for the first time; they were not counted. The cached whole range behaves alike: 0.27 to 0.98 µs per key
+with the default heap, and 0.10 to 0.18 µs with the pre-touched one. A decoded `get` hardly does: 69 to 195 ns, and 61 to 128 ns.
