@@ -158,3 +158,31 @@ itself varied from 5 to 24 ms, so these runs neither show nor exclude a regressi
 
 The restart with 400 clients of 2 million entries needs 45 GB and was not repeated. Before those changes it took 2.34,
 2.50 and 2.86 s on 32 cores.
+
+## Remeasured at 4f127bd
+
+Every scenario ran again after the changes of [overload.md](overload.md), on other machines than at bd2dea6. No run
+aborted or had a violation. These figures became worse:
+
+| | bd2dea6 | 4f127bd |
+|---|---|---|
+| First single return, 2 million entries | 0.96, 1.88, 2.33 s | 1.86, 2.18, 2.47 s, with 1 to 5% steal |
+| 100 such clients at once, pinned | 36 s | 49 s |
+| `rolling-restart`, edit p99 before the restarts | 8 to 16 ms | 20, 21 and 91 ms |
+| `slow-client --scale 2`, median ratio | 0.68 | 1.28, 0.88, 0.99 |
+| 64 slow clients for 700,000 commits, ratio of the one round | 0.99 | 1.34 |
+
+`slow-client --scale 2` was planned once. That run missed its target on a machine with 15% steal, so two more were
+added, and all three are published.
+
+The rolling restart suggested that the new default of four event loops hurts three servers that share 8 cores.
+`bench --objects 200000 --size-factor 0.02 --duration 20`, seeds 1 to 3, alternately; edit p99 in ms, with the steal in percent:
+
+| `network.event_loops` | Machine A | Machine B |
+|---|---|---|
+| 2 | 78 (2.5), 72 (2.5), 123 (5.5) | 17 (0.4), 47 (5.6), 24 (2.3) |
+| 4 | 121 (2.8), 159 (3.7), 118 (2.8) | 61 (3.9), 41 (4.2), 76 (5.1) |
+
+Four loops were slower in four pairs of six, but in every pair the run with more steal was the slower one. At similar steal,
+machine A suggests a cost of about half. The default assumes a machine for each server; servers that share one are
+probably better off with fewer loops. The other differences were not isolated.

@@ -139,6 +139,45 @@ excluded for these runs: no major faults, and at most 150 ms of pauses in a peri
 100,000 to 150,000 segments a second on each client machine. With so little headroom, a machine that loses CPU time
 to its host would queue for seconds. That fits the earlier runs, but was not tested.
 
+### Which transactions fail
+
+At bd2dea6, 0.03 to 0.15% of the transactions failed at 1x, and the report did not say which. It now names each
+failure's type. Every run since then, with 4-core servers and 8-core client machines; pairs are 0.5x, 1x:
+
+| Commit | Servers, client machines | Render p50, ms | Visibility p50, ms | Hot node commits/s | Failed hot node updates | Re-indexes | Publications |
+|---|---|---|---|---|---|---|---|
+| e4276b6 | 5, 4; a voter with 53% steal | 73, 104 | 10, 9 | 18, 18 | 433, 456 | 0, 49 | 0, 17 |
+| 8c57ebf | The same machines, 52% steal | 50, 75 | 21, 18 | 26, 22 | 120, 300 | 0, 32 or 33 | 0, 8 or 9 |
+| 4f127bd | 9, 10 | 31, 38 | 10, 10 | 35, 27 | 0, 96 | 0, 15 | 0, 2 |
+| 4f127bd | 5, 10 | 31, 46 | 19, 18 | 37, 28 | 0, 70 | 0, 16 | 0, 0 |
+| 4f127bd | 5, 4 | 32, 47 | 20, 19 | 45, 37 | 0, 0 | 0, 0 | 0, 0 |
+| 4f127bd | 3, 4 | 33, 48 | 31, 27 | 44, 36 | 0, 0 | 0, 3 | 0, 0 |
+
+The hot node's rate is its commits over the time until the period's last transaction ended. It is offered 50 a second
+at every scale, and its writers run one at a time, so latency bounds it and more machines cannot help. The
+failed share only tells whether that queue reached the `retryTimeout` of 30 s before the arrivals ended. The two runs
+within the limit therefore do not show a sustainable load.
+
+The guess that ten client machines would relieve the tunnel was wrong. Its thread fell from about 80% to 55% on them, but stayed
+near 70% on the servers, and the render p50 did not move. Those two runs elected another primary, with 3 to 4% of steal
+instead of none and longest commit gaps of 0.5 to 0.7 s instead of under 0.3 s. Each configuration ran once, so the two
+causes are not separated. The first two rows differ by the spacing of fan-outs and the slicing of loads ([overload.md](overload.md)).
+
+### Silence timeouts while caches warm
+
+Each client machine warms 64 caches at once with batches of 500 objects, and many clients then leave their server after
+1.2 s without a message. The suspect was the longer load slices. Three voters with two event loops each and four client
+machines, alternately:
+
+| | Silence timeouts | Warming on the slowest machine, s |
+|---|---|---|
+| 355a2d4, with slices of 60 µs | 1,096, 1,306, 1,042 | 19.7, 21.2, 18.5 |
+| 4f127bd | 944, 1,107, 819 | 18.4, 19.5, 17.5 |
+
+So the slices are not the cause. In the full run with three voters the event loops were at most half busy meanwhile, and the
+two servers that lost clients retransmitted about 1,500 segments a second, against 150 on the one that gained them. That points at
+packet loss in the tunnel. Over loopback, 4,000 clients had no such timeout.
+
 ## On paper
 
 None of this section was run.
