@@ -8,8 +8,8 @@ someone who had written none of the product and had not read those checkers. It 
 client API. The code is `dev.tidemark.benchmark.promises`, and `docs/torture.md` lists its steps.
 
 Runs 1 to 9 had only its own 32 clients. Runs 10 to 17 add the publisher's 400 clients
-[at peak load](#at-peak-load). Runs 18 to 27 followed the [changes to the log and the backup](#after-the-changes-to-the-log-and-the-backup),
-and the last three of them ran on the final code.
+[at peak load](#at-peak-load). Runs 18 to 27 followed the [changes to the log and the backup](#after-the-changes-to-the-log-and-the-backup).
+Runs 28 to 33 ran [on the final code](#on-the-final-code), and record a full disk.
 
 ## Method
 
@@ -72,7 +72,7 @@ Not checked here:
 - That a disconnected client refuses to commit. It has no connection to commit on, and P7 covers
   what it reports.
 - Five voters, `member remove`, `replace`, `drain`, `recover` and `trust-disk`, the rollback of a
-  single server, full disks and damaged records or caches. `torture` and the tests have those.
+  single server, and damaged records or caches. `torture` and the tests have those.
 - Outcomes after 24 hours, catch-up by summary, a cache older than 30 days, clients that run through
   a restore, `restore --to TIME`, and the suspend of a client.
 - The typed layer, the agent and ZODB, size limits, certificate renewal, metrics and configuration.
@@ -208,9 +208,9 @@ queues and the backup's sequential scan. Someone who wrote none of them read eac
 | 26 | `248186b` | One machine | 1x | 43 million, 511,743 | 147,143 | 103 | Held |
 | 27 | `248186b` | One machine, 32 cores | 5x | 106 million, 1,106,736 | 88,081 | | Held |
 
-- **Run 18 filled the primary's disk,** a fault that this checker does not know. It reported the 4,088 `DISK_FULL`
-  refusals of those 6 s as unexpected exceptions, and every other rule held. The checker is unchanged. Run 20 fills
-  the disk after the recorders have ended, so only the benchmark's checker judges that fault.
+- **Run 18 filled the primary's disk,** a fault that this checker did not know. It reported the 4,088 `DISK_FULL`
+  refusals of those 6 s as unexpected exceptions, and every other rule held. Run 20 filled the disk after the recorders
+  had ended. That changed the test to get a pass, and [was undone](#the-full-disk).
 - **The single server** lost power twelve times in runs 19 and 21, once during its start, and twice with its marker kept.
   It never refused its log. The machines' power loss keeps direct writes and tears no block, so torn records are
   covered only by `LastRecordTest`.
@@ -235,7 +235,7 @@ as long with three servers, and three to four times as long with a nearly satura
 | The single server's one event loop is the limit | Three loops | 16 to 21 s against 22 to 26 s |
 
 What remains is the backlog of up to 50,000 transactions that the first clients bring to a server whose code is not yet
-compiled. That was not isolated further, and nothing limits the returned clients in favor of the waiting ones.
+compiled. That guess missed the main cause, which [overload.md](overload.md) found later.
 
 ### Two replaced tests
 
@@ -253,6 +253,65 @@ a restore. All worked as written. The jars were copied without the archive, and 
 - A server rejoined on an empty disk and committed with one other. Its old disk and marker then started beside the
   third, which lacked that commit. The old disk was fenced, and the two elected nobody until the other returned.
 - A server logs a backup's copy as that of a member with a random ID, such as `Member -484083159`. This was left.
+
+## On the final code
+
+### The full disk
+
+| Option | Decision |
+|---|---|
+| Keep the fault outside the record, as in run 20 | No. Nothing then checks that a refused commit stays unsaved |
+| Add `RefusedException` to the expected exceptions | No. A server that refused at any time, or refused reads, would pass |
+| Declare the period, and hold the server to `operations.md` | Chosen. `docs/torture.md` has the rules |
+
+Without `--full-disk` the checker rejects what it did before. A second model, which wrote none of the change, read it
+and found two gaps in the first version: commits could resume arbitrarily late, so a hung primary would pass once the
+next fault replaced it, and nothing required reads to continue. Both are rules now, and `PromiseCheckerTest` plants a
+violation of each.
+
+`bin/check-promises` cannot fill a disk that its servers share with the record, and a file system of their own needs root.
+It links the primary's next checkpoint to `/dev/full` instead, which covers a write that gets ENOSPC. On separate machines
+`fallocate` takes the real disk. There the primary of run 28 released its reserve in time, so no write had to wait.
+
+### Probe clients
+
+The probes of the earlier fault tables were never committed. `ProbeClients` was written again from their description, so
+old and new times do not compare exactly. The new probes have their own machine, and return to a restarted server within
+about 10 s, so that each fault hits a server that has some.
+
+### Results
+
+All ran at `4f127bd`, once each. Two shorter rehearsals at `355a2d4`, one in each layout, had no violation either.
+
+| Run | Layout | Scale | Loads and commits of the 400 | Commits of the 32 | Their refused commits | Crossed replies | Result |
+|---|---|---|---|---|---|---|---|
+| 28 | Separate, every fault | 2x | 130 million, 1,558,644 | 277,073 | 3,766 | 22 | Held |
+| 29 | Separate, power losses | 2x | 84 million, 1,013,403 | 192,807 | | 27 | Held |
+| 30 | Separate, one server | 1x | 47 million, 554,919 | 71,315 | | 84 | Held |
+| 31 | One machine | 1x | 42 million, 503,797 | 160,531 | 4,769 | 73 | Held |
+| 32 | One machine | 1x | 42 million, 486,434 | 141,985 | 4,453 | 104 | Held |
+| 33 | One machine, 32 cores | 5x | 130 million, 1,500,734 | 131,309 | 5,312 | 18 | Held |
+
+The servers' logs confirm that each fault of runs 28 to 30 hit a server in the intended role. The three second losses of run 30
+came 1.5 to 2.5 s after the process had started, before its first log line, so they may have preceded its recovery of the log.
+In that run the backup was on the disk that lost power.
+
+| Seconds | `bd2dea6` or `248186b` | `4f127bd` |
+|---|---|---|
+| Longest call, two or all 8-core servers lose power | 14 to 19 | 8.9 to 13 |
+| Longest call, the single server loses power | 22 to 42 | 10 to 12 |
+| Commit gap, the single server loses power | 5.1 to 6.9 | **7.4 to 8.0** |
+| Commit gap, a 4-core primary is killed | 0.51 | **0.79** |
+| Commit gap, a 4-core primary loses power | 0.52 | **1.1** |
+| Commit gap, `transfer-primary` | 0.12 | **0.10 to 0.30** |
+| Commit gap, an 8-core primary is killed at 3x | 0.40 to 0.59 | **0.47 to 0.85** |
+
+**Bold** is worse. The machines and probes differed and the commits were not run alternately, so the cause is unknown. After
+that power loss a new primary led within 0.6 s, and the second checker's clients had a gap of 0.69 s. The new primary had been
+restarted 27 s earlier. The 8-core primary's power loss in run 29 gave 0.81 s.
+
+Outages still cost the open-loop load many transactions: 171,410 failed in run 28 (2.9%), 192,674 in run 29 and 48,715 in
+run 30. In the first two, most were never started, because the benchmark's limit of running transactions was reached.
 
 ## Soak
 
