@@ -1,6 +1,6 @@
 # Identifiers, isolation and old versions
 
-These choices were made by argument; the alternatives were not built.
+This entry was written afterwards, from the code. The alternatives were judged by argument and not built.
 
 ## Identifiers
 

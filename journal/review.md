@@ -1,6 +1,6 @@
 # Review of the finished system
 
-A review by someone who wrote none of the code: the whole build, a new user's first steps, and the three
+A review by a model that wrote none of the code: the whole build, a new user's first steps, and the three
 paths of [the architecture](../docs/architecture.md).
 
 ## The whole build
@@ -72,3 +72,44 @@ but it is one state machine, and splitting it would spread the transitions over 
 On 2 cores `MembershipTest` failed in 2 of 10 runs: the primary role did not stay where `drain` or
 `transfer-primary` had put it. Both commands now repeat their request, and 16 of 16 runs passed. Why the
 role moves was not established, and no whole build has been run on 2 cores since.
+
+## The final check, at 4f127bd
+
+Another model, which had written none of the code before, repeated the check. It did write the founder check and
+`tidemark changes` below, so those two have had tests but no independent reading.
+
+### The two exceptions to P1
+
+| Exception | Verdict |
+|---|---|
+| A founder that is rolled back as a whole leads alone | The impossibility argument holds for the server, but overlooked a new client's address list. [Narrowed](rejoin.md#the-address-list-as-a-witness), not closed. The commits made there can now be listed and read |
+| A single server drops a last record that has lost a sector | All of its disks have then lost synced data. A second sync for each commit could report the loss, but not undo it. Stated as P1's scope |
+
+### Changes by others
+
+| Change | Finding | Result |
+|---|---|---|
+| The checker's full-disk rules | As strict as before elsewhere. But commits had no deadline to resume, so the next fault's failover could hide a hung primary, and nothing required reads to continue | Both rules added |
+| Longer slices for batch loads | With more than five batches on a loop, the slices lengthened each other to their limit | The waiting slices share one budget |
+| Fan-outs spaced by their duration | One pause of 9 ms within a flush would have delayed the next fan-out beyond the visibility target | A flush counts for at most 1 ms |
+
+All three were found by reading. None affected P1 to P7 or I1 to I6.
+
+### Runs
+
+| Run | Result |
+|---|---|
+| `models/check-rejoin.sh` | 5 safe searches and 10 expected violations, with the state counts in [rejoin.md](rejoin.md#model) |
+| Rolling upgrade from 5a86486: three servers with TLS on one 8-core VM, 8 old clients, a primary of each version in each mixed state | No violation in 80,465 commits and 2.0 million reads. 34 commits were reported as not saved: 33 interrupted, one with an expired vote. The old clients reopened their caches, the replicas agreed, and an old backup was continued and restored. A rehearsal with 18a490f's code had passed too |
+| A bank-transfer application on `bin/package`'s archive from a fresh clone: three 2-core VMs with TLS, a standby killed and replaced | 4,280 transfers acknowledged, the slowest in 98 ms. The database and a restore of its backup both counted 4,280 |
+| A founder rolled back, with TLS on one VM, and then "Recovering diverged commits" | A new client with both addresses was refused. One with only the founder's made 431 commits, and `changes` listed 431. The cluster kept its own 458 transfers |
+
+In the last run, `member recover` told the operator to delete the data of all other servers, which in that procedure
+would destroy the real cluster. The procedure now warns of it.
+
+### Documents
+
+The three paths of the architecture matched the code, apart from three omitted steps and two threads. The failure table in
+`operations.md` repeated measured delays, and now gives the timeouts. The journal lacked the reasons for the topology,
+the fan-out, the identifiers, the isolation level and the horizon; [topology.md](topology.md) and
+[identifiers-and-snapshots.md](identifiers-and-snapshots.md) reconstruct them.

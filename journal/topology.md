@@ -2,8 +2,8 @@
 
 ## Problem
 
-400 clients need far more loads than commits, and every client needs every invalidation in commit order. These choices
-were made by argument before the code was written; the alternatives were not built.
+400 clients need far more loads than commits, and every client needs every invalidation in commit order. This entry
+was written afterwards, from the code. The alternatives were judged by argument and not built.
 
 ## Who owns the data
 
@@ -30,7 +30,7 @@ At 1,200 commits a second, one socket write for each commit and client would be 
 | Every client is a cursor into one change log | Chosen. The same code serves live, slow and returning clients |
 
 Records are encoded once, so a batch is one copy from `ChangeTail`. An event loop waits 0.5 ms for each of its clients between
-two fan-outs, at most `network.max_fan_out_delay`, so a few clients see commits at once and many share writes. Load replies take
+two fan-outs, at most `network.max_fan_out_delay` unless the loop is [saturated](overload.md), so a few clients see commits at once and many share writes. Load replies take
 pending invalidations along, and a commit's reply never waits for the fan-out. The cost is that each client decodes
 every invalidation, which a filter makes cheap ([candidates.md](candidates.md)), and that the writes grow with the
 number of clients ([scale.md](scale.md)).
