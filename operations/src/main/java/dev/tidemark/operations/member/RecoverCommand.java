@@ -41,7 +41,8 @@ final class RecoverCommand extends OfflineCommand {
         List.of(new Member(self.id(), self.clientAddress(), self.peerAddress(), true)));
     return "Server "
         + self.id()
-        + " is now the only member. Delete the data of all other servers, start this one,"
+        + " is now the only member. To read diverged commits, start it and keep all other data."
+        + " If a majority was lost, delete the data of all other servers, start this one,"
         + " and add voters with 'tidemark member add' and 'tidemark member promote'.";
   }
 }
