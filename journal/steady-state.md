@@ -42,6 +42,10 @@ conflicted and 19,008 transactions failed, nearly all by timeout, in minutes 1 t
 the periods with the most steal time, up to 16%. Nothing sheds such a queue of contended writers before their
 timeouts do; that was not addressed.
 
+At `4f127bd` the hour grew as at `bd2dea6`, by 43 MiB against 41. Its disk would have filled before the end, so from minute
+28 a script moved the benchmark's histories to a second volume while they grew. A second hour, started as a fallback, was
+stopped unchecked after 35 minutes when the first had passed. It had no failed transaction when last read, a minute earlier.
+
 ## Restart after a bulk load
 
 Checkpoints were only timed, so a server killed at the end of a fill replayed up to 5 s of writes at full
