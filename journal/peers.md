@@ -123,6 +123,12 @@ within the limits at 4x, sustaining 8x, with peaks of 54,000 to 60,000; PostgreS
 and 3x, with peaks of 28,000 to 31,000 (a ratio of 1.8 to 2.0); Valkey 1x, 1.5x and 1x, with 13,000. So
 the peak ratio is about 2, and not safely above it. Scales below 0.5x were not run.
 
+At bd2dea6 (seeds 4 to 6) Tidemark was within the limits at 1x, 4x and 4x and sustained at least 8x, PostgreSQL
+3x, 4x and 3x, and Valkey 1.5x; the peak ratio was 2.0 to 2.5. The manual's runs are at 4f127bd (seeds 7 to 9, none
+repeated). Two of them pass as sustained at 10x, with a median re-index of 0.56 and 0.67 s, although they completed only
+556,000 and 524,000 of the 800,000 loads offered a second. A step of 10 s is too short for the backlog to reach
+the rule's 1 s, and PostgreSQL's one pass at 4x is alike (0.97 s). So the manual leads with completed loads.
+
 ## Weaknesses
 
 - Steps of 15 or 20 s, and a quarter of the default objects, so conflicts are more frequent than in
