@@ -46,6 +46,17 @@ At `4f127bd` the hour grew as at `bd2dea6`, by 43 MiB against 41. Its disk would
 28 a script moved the benchmark's histories to a second volume while they grew. A second hour, started as a fallback, was
 stopped unchecked after 35 minutes when the first had passed. It had no failed transaction when last read, a minute earlier.
 
+That hour's render p99 was 61 ms, against 23 ms at `bd2dea6`. The suspect was the new default of four event loops, which puts
+twelve on these 8 cores. Alternated short runs with 500,000 objects show no regression, although they could hide a small one.
+The p99 follows the time for which the host withheld the cores:
+
+| Variant | Render p99, ms | Steal time of each run, s |
+|---|---|---|
+| `5a86486`, 50 s, on two machines | 69, 25, 33, 25 | 11, 1, 4, 3 |
+| `4f127bd`, the same | 38, 26, 46, 20 | 2, 2, 5, 1 |
+| `4f127bd` with two loops, 20 s after a short warm-up | 82, 95, 53 | 7, 14, 4 |
+| With four loops, the same | 51, 106, 66 | 3, 13, 5 |
+
 ## Restart after a bulk load
 
 Checkpoints were only timed, so a server killed at the end of a fill replayed up to 5 s of writes at full
