@@ -156,3 +156,27 @@ commit path. In the second, at bd2dea6, the catalog gains at scale 3 in all thre
 scale in four pairs of five. At low scales they still do not, and seven of 20 steps are over 20% worse. Four of those are one
 run on a busier host. Three single steps had slow commits with normal renders (38, 41 and 122 ms), as one of the
 baseline's had (982 ms). They look like the disk's write budget after the population, but we did not record the disk then.
+
+## The final runs
+
+The manual's figures are from 4f127bd, and no run failed or was repeated. At bd2dea6 three servers at scale 4 had a
+render p99 of 2.4 to 2.8 ms and an edit p99 of 8.3 to 9.4 ms, with 5 to 26 s of CPU wait. Seeds 51 to 53 have 2.6 to
+3.3 and 8.6 to 10 ms, with 45 to 59 s.
+
+A rehearsal at scale 4 missed the render limit, so we alternated it with the release. That showed no regression.
+These are all the full-size rehearsals at that scale, in steps of 15 or 20 s:
+
+| Machine | Commit | Render p99, ms | Edit p99, ms | CPU wait, s |
+|---|---|---|---|---|
+| 1 | e4276b6 | 5.8 | 19 | 54 |
+| 2, alternated | 5a86486 | 7.0, 3.5, 6.6 | 436, 8.9, 32 | 87, 40, 100 |
+| 2, alternated | e4276b6 | 3.7, 3.5, 2.7 | 10, 8.9, 7.4 | 23, 32, 58 |
+| 3 | b01520a | 15 | 40 | 460 |
+| 4, memory touched first | b01520a | 2.6, 3.1 | 7.9, 688 | 15, 39 |
+
+A new machine's first run often had much CPU wait, perhaps for the host's page faults. So the manual's runs of seeds 51 to
+54, the peers and the baseline followed one pass over 96 GiB of memory. Its gain was not measured by itself.
+
+The third comparison with the baseline (seeds 21 to 25) has lower render tails in every step. But its first step, at
+scale 1, again had slow commits with normal renders: in three runs of five, and in none of the baseline's. One catalog pair
+of three is worse at scales 2 and 3, with 88 s of CPU wait against 33 s.
