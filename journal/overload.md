@@ -62,6 +62,7 @@ both changes above:
 
 Three servers that share 8 cores with the clients lost nothing from four loops each instead of two: the render p99 at 1x was
 68 and 77 ms against 71. So small machines now use half of their cores. Larger ones keep a quarter, which was not varied.
+Later pairs on shared cores favored two loops in four cases of six ([failure-scenarios.md](failure-scenarios.md)).
 
 ## Spacing the fan-out
 

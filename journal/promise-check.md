@@ -281,7 +281,7 @@ about 10 s, so that each fault hits a server that has some.
 
 ### Results
 
-All ran at `4f127bd`, once each. Two shorter rehearsals at `355a2d4`, one in each layout, had no violation either.
+All ran once, at `4f127bd`; run 34 followed the later change of one message of `member recover`. Two shorter rehearsals at `355a2d4`, one in each layout, had no violation either.
 
 | Run | Layout | Scale | Loads and commits of the 400 | Commits of the 32 | Their refused commits | Crossed replies | Result |
 |---|---|---|---|---|---|---|---|
@@ -291,6 +291,7 @@ All ran at `4f127bd`, once each. Two shorter rehearsals at `355a2d4`, one in eac
 | 31 | One machine | 1x | 42 million, 503,797 | 160,531 | 4,769 | 73 | Held |
 | 32 | One machine | 1x | 42 million, 486,434 | 141,985 | 4,453 | 104 | Held |
 | 33 | One machine, 32 cores | 5x | 130 million, 1,500,734 | 131,309 | 5,312 | 18 | Held |
+| 34 | One machine, 32 cores | 5x | 129 million, 1,527,402 | 137,128 | 4,773 | 13 | Held |
 
 The servers' logs confirm that each fault of runs 28 to 30 hit a server in the intended role. The three second losses of run 30
 came 1.5 to 2.5 s after the process had started, before its first log line, so they may have preceded its recovery of the log.

@@ -136,6 +136,11 @@ published ones. In one the cores waited for 946 s in all, and the render, edit a
 and for each of three servers the live data, 20 s of history, and garbage near its optimum
 (`object-store.md`). Compacting harder saves nothing, because an emptied file must outlast the history.
 
+**The bound depends on the machine.** On a later one, at commit 4f127bd, three servers held scale 5 in two runs of three. The
+third had slow commits and normal renders for its first 30 s, soon after the population; the disk was not recorded. A single
+server, which writes a third as much, held scale 8 there three times, and missed only the render limit at scale 9. The
+previous release did not run on that machine, so these are not gains of the code.
+
 **Unexplained.** Three five-minute runs had one period of 5 s, each about 70 s into the measurement, with
 a render p99 of 23 to 86 ms. The timing suggests an event of ours, not the host's. It did not appear in the
 published runs.
