@@ -185,3 +185,12 @@ A new machine's first run often had much CPU wait, perhaps for the host's page f
 The third comparison with the baseline (seeds 21 to 25) has lower render tails in every step. But its first step, at
 scale 1, again had slow commits with normal renders: in three runs of five, and in none of the baseline's. One catalog pair
 of three is worse at scales 2 and 3, with 88 s of CPU wait against 33 s.
+
+Three more runs with `--scale 1,1,1,1` show that the slow step follows the population, whatever its cause, and is not
+the steady state at scale 1. The disk's write budget is the guess; the disk was again not recorded.
+
+| Seed | Edit p99 of each step, ms | Render p99, ms | CPU wait, s |
+|---|---|---|---|
+| 21 | 75, 4.6, 5.9, 4.5 | 1.5 to 2.1 | 1 |
+| 22 | 47, 4.3, 6.5, 5.4 | 1.5 to 1.9 | 2 |
+| 23 | 120, 89, 109, 116 | 59 to 103 | 1,057 |
