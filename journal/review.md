@@ -105,8 +105,8 @@ All three were found by reading. None affected P1 to P7 or I1 to I6.
 | A founder rolled back, with TLS on one VM, and then "Recovering diverged commits" | A new client with both addresses was refused. One with only the founder's made 431 commits, and `changes` listed 431. The cluster kept its own 458 transfers |
 
 In the last run, `member recover` told the operator to delete the data of all other servers, which in that procedure
-would destroy the real cluster. The message now names both cases (`31d35f6`). It is the only change to the code
-after the final measurements: the two builds differ only in `RecoverCommand.class`.
+would destroy the real cluster. The message now names both cases (`31d35f6`). That text, and a shared
+declaration of the scenarios' `--cache-entries`, are the only changes to the code after the final measurements.
 
 ### Documents
 

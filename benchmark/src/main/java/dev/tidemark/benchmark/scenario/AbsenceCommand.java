@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /**
@@ -53,11 +54,7 @@ public final class AbsenceCommand extends ScenarioCommand {
       description = "OIDs over which they spread. Default: ${DEFAULT-VALUE}.")
   private long oidCount = 300_000_000;
 
-  @Option(
-      names = "--cache-entries",
-      paramLabel = "COUNT",
-      description = "Index entries of each client. Default: ${DEFAULT-VALUE}.")
-  private int entryCount = 2_000_000;
+  @Mixin private final CacheEntriesOption cacheEntries = new CacheEntriesOption();
 
   @Option(
       names = "--expire-exact",
@@ -78,11 +75,9 @@ public final class AbsenceCommand extends ScenarioCommand {
   @Override
   void validateOptions() {
     Options.require(commitCount >= 1, "--commits must be at least 1");
+    cacheEntries.validateRange();
     Options.require(
-        entryCount >= 1 && entryCount <= 100_000_000,
-        "--cache-entries must be from 1 to 100000000");
-    Options.require(
-        oidCount >= entryCount && oidCount <= Limits.MAX_OID / 2,
+        oidCount >= cacheEntries.count && oidCount <= Limits.MAX_OID / 2,
         "--oid-range must be from --cache-entries to 2^39");
   }
 
@@ -103,7 +98,7 @@ public final class AbsenceCommand extends ScenarioCommand {
       firstOid = client.claimOids(client.claimOids(0) + oidCount);
       filledTid = client.getLastTid();
     }
-    LargeCaches caches = new LargeCaches(testbed, entryCount, firstOid, oidCount);
+    LargeCaches caches = new LargeCaches(testbed, cacheEntries.count, firstOid, oidCount);
     caches.createCopies("single", SINGLE_RETURN_COUNT);
     caches.createCopies(ReturningClients.NAME, clientCount);
     commitFillers(testbed, firstOid);
@@ -146,7 +141,7 @@ public final class AbsenceCommand extends ScenarioCommand {
       }
       load.stop();
       try (ReturningClients returning =
-          new ReturningClients(testbed, clientCount, entryCount, returningCpuList)) {
+          new ReturningClients(testbed, clientCount, cacheEntries.count, returningCpuList)) {
         measureMassReturn(testbed, returning, residents, report);
         returning.awaitExit();
       }

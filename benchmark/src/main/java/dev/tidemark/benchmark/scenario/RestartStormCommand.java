@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code tidemark bench restart-storm}. */
@@ -26,11 +27,7 @@ public final class RestartStormCommand extends ScenarioCommand {
   private static final long PADDING_FIRST_OID = 1L << 39;
   private static final int FULL_CACHE_RESERVE_FACTOR = 4;
 
-  @Option(
-      names = "--cache-entries",
-      paramLabel = "COUNT",
-      description = "Index entries of each client. Default: ${DEFAULT-VALUE}.")
-  private int entryCount = 2_000_000;
+  @Mixin private final CacheEntriesOption cacheEntries = new CacheEntriesOption();
 
   @Option(
       names = "--restarts",
@@ -44,16 +41,15 @@ public final class RestartStormCommand extends ScenarioCommand {
 
   @Override
   void validateOptions() {
-    Options.require(
-        entryCount >= 1 && entryCount <= 100_000_000,
-        "--cache-entries must be from 1 to 100000000");
+    cacheEntries.validateRange();
     Options.require(restartCount >= 1, "--restarts must be at least 1");
   }
 
   @Override
   void runScenario(Testbed testbed, ScenarioReport.Builder report)
       throws IOException, InterruptedException {
-    LargeCaches caches = new LargeCaches(testbed, entryCount, PADDING_FIRST_OID, entryCount);
+    LargeCaches caches =
+        new LargeCaches(testbed, cacheEntries.count, PADDING_FIRST_OID, cacheEntries.count);
     caches.createCopies("client", clientCount);
     Dataset dataset = testbed.dataset();
     long[] datasetOids =
@@ -94,7 +90,7 @@ public final class RestartStormCommand extends ScenarioCommand {
           "entries of the smallest cache",
           (double)
               statistics.stream().mapToLong(ClientStatistics::cacheEntryCount).min().orElseThrow(),
-          0.99 * entryCount);
+          0.99 * cacheEntries.count);
       CacheCensus.take(testbed, sampledClient, datasetOids, filledTid)
           .addTo(report, "cache of the whole database");
     }
