@@ -62,7 +62,7 @@ final class StatusCommand implements Callable<Integer> {
   private String formatStatus(ClusterStatus status) {
     List<String> sections = new ArrayList<>();
     sections.add(
-        "%s; last transaction %d (%s)"
+        "%s; last transaction %s (%s)"
             .formatted(
                 status.healthy() ? "Healthy" : "Degraded",
                 status.lastTid(),

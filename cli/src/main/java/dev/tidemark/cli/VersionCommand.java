@@ -21,7 +21,7 @@ final class VersionCommand implements Runnable {
     output.printResult(
         result,
         () ->
-            "Tidemark %s (protocol %d, Java %s)"
+            "Tidemark %s (protocol %s, Java %s)"
                 .formatted(result.version(), result.protocolVersion(), result.javaVersion()));
   }
 }

@@ -252,7 +252,7 @@ public final class TidemarkClientBuilder {
   private static Duration checkRange(String setting, Duration value, Duration minimum) {
     if (value.compareTo(minimum) < 0 || value.compareTo(MAX_DURATION) > 0) {
       throw new IllegalArgumentException(
-          "%s is %s; it must be from %d ms to %d days"
+          "%s is %s; it must be from %s ms to %s days"
               .formatted(setting, value, minimum.toMillis(), MAX_DURATION.toDays()));
     }
     return value;

@@ -138,7 +138,7 @@ final class ContainerCodecs {
   private static void checkDistinct(int distinctCount, int storedCount) {
     if (distinctCount != storedCount) {
       throw new SchemaException(
-          "%d stored keys decode to %d distinct values; they differ in a field that this code version lacks"
+          "%s stored keys decode to %s distinct values; they differ in a field that this code version lacks"
               .formatted(storedCount, distinctCount));
     }
   }

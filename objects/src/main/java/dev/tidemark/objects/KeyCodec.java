@@ -112,7 +112,7 @@ record KeyCodec(
   byte[] encodePrefix(Object[] values) {
     if (values.length > components.size()) {
       throw new IllegalArgumentException(
-          "The prefix has %d components, but %s has %d"
+          "The prefix has %s components, but %s has %s"
               .formatted(values.length, type.getName(), components.size()));
     }
     KeyWriter output = new KeyWriter();

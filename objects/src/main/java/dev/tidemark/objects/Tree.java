@@ -121,12 +121,12 @@ record Tree(long rootOid, int maxNodeBytes) {
   void checkEntry(TreeEntry entry) {
     if (entry.key().length > maxNodeBytes / 8) {
       throw new IllegalArgumentException(
-          "The key has %d bytes; the limit is %d, an eighth of maxNodeBytes"
+          "The key has %s bytes; the limit is %s, an eighth of maxNodeBytes"
               .formatted(entry.key().length, maxNodeBytes / 8));
     }
     if (entry.getSizeBytes() > maxNodeBytes / 4) {
       throw new IllegalArgumentException(
-          "The entry has %d bytes; the limit is %d, a quarter of maxNodeBytes. Store the value as an object and put its Ref"
+          "The entry has %s bytes; the limit is %s, a quarter of maxNodeBytes. Store the value as an object and put its Ref"
               .formatted(entry.getSizeBytes(), maxNodeBytes / 4));
     }
   }
@@ -207,7 +207,7 @@ record Tree(long rootOid, int maxNodeBytes) {
   private static void checkNodeBytes(int maxNodeBytes) {
     if (maxNodeBytes < MIN_NODE_BYTES || maxNodeBytes > MAX_NODE_BYTES) {
       throw new IllegalArgumentException(
-          "maxNodeBytes must be in [%d, %d], but is %d"
+          "maxNodeBytes must be in [%s, %s], but is %s"
               .formatted(MIN_NODE_BYTES, MAX_NODE_BYTES, maxNodeBytes));
     }
   }

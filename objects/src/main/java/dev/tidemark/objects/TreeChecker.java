@@ -84,7 +84,7 @@ final class TreeChecker {
 
   private TidemarkException createException(long oid, String violation) {
     return new TidemarkException(
-        "Node %d of tree %d is invalid at snapshot %d: %s"
+        "Node %s of tree %s is invalid at snapshot %s: %s"
             .formatted(oid, tree.rootOid(), snapshot.getSnapshotTid(), violation));
   }
 }

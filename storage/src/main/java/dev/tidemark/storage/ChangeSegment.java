@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,7 @@ final class ChangeSegment {
   private @Nullable List<Header> headers;
 
   ChangeSegment(Path directory, long afterTid) {
-    path = directory.resolve("%016x%s".formatted(afterTid, SUFFIX));
+    path = directory.resolve(String.format(Locale.ROOT, "%016x%s", afterTid, SUFFIX));
     this.afterTid = afterTid;
   }
 

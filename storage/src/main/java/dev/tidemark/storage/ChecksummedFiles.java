@@ -39,7 +39,7 @@ public final class ChecksummedFiles {
     int storedFormat = buffer.getInt();
     if (storedFormat != format) {
       throw new IOException(
-          "File %s has format %d; this version reads format %d"
+          "File %s has format %s; this version reads format %s"
               .formatted(file, storedFormat, format));
     }
     return buffer.slice();

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -88,9 +89,14 @@ record SummaryFiles(Path directory) implements SummaryStorage {
 
   private Path getPath(SummaryRange range) {
     return directory.resolve(
-        "%x-%016x-%016x-%x%s"
-            .formatted(
-                range.tier(), range.afterTid(), range.lastTid(), range.recordBytes(), SUFFIX));
+        String.format(
+            Locale.ROOT,
+            "%x-%016x-%016x-%x%s",
+            range.tier(),
+            range.afterTid(),
+            range.lastTid(),
+            range.recordBytes(),
+            SUFFIX));
   }
 
   private static SummaryRange parseName(String name) {

@@ -55,7 +55,7 @@ final class CatalogOutcomes {
       int savedCount = Objects.requireNonNullElse(remaining.remove(article.slug()), 0);
       if (article.revision() + 1 != savedCount) {
         recordViolation(
-            "%s holds %d writes, but %d were acknowledged"
+            "%s holds %s writes, but %s were acknowledged"
                 .formatted(article.slug(), article.revision() + 1, savedCount));
       }
     }

@@ -2,6 +2,7 @@ package dev.tidemark.benchmark.catalog;
 
 import dev.tidemark.benchmark.report.StepReport;
 import java.util.List;
+import java.util.Locale;
 
 /** The figures of each multiple of the {@code catalog} workload, and the verdict on all. */
 public record CatalogReport(List<StepReport> steps, CatalogVerdict check) {
@@ -14,11 +15,12 @@ public record CatalogReport(List<StepReport> steps, CatalogVerdict check) {
       text.append(step.formatFigures())
           .append(step.formatLimits())
           .append(
-              "  %-8s re-index attempts: %d (limit %d)\n\n"
-                  .formatted(
-                      attemptCount <= MAX_REINDEX_ATTEMPTS ? "held" : "EXCEEDED",
-                      attemptCount,
-                      MAX_REINDEX_ATTEMPTS));
+              String.format(
+                  Locale.ROOT,
+                  "  %-8s re-index attempts: %d (limit %d)\n\n",
+                  attemptCount <= MAX_REINDEX_ATTEMPTS ? "held" : "EXCEEDED",
+                  attemptCount,
+                  MAX_REINDEX_ATTEMPTS));
     }
     return text.append("Checker: ").append(check.formatVerdict()).toString();
   }

@@ -217,7 +217,7 @@ public final class CatalogWorkload implements LoadTarget, FaultableClients, Auto
                             .allMatch(found -> found.isIndexedUnder(word));
                 if (!consistent) {
                   outcomes.recordViolation(
-                      "client %d: the page of %s with the word %s contradicts an index at snapshot %d"
+                      "client %s: the page of %s with the word %s contradicts an index at snapshot %s"
                           .formatted(slot, slug, word, snapshot.getSnapshotTid()));
                 }
                 return new Result(0, 1, snapshot.getReadCount(), 0);

@@ -171,7 +171,7 @@ public final class Benchmark {
     Options.require(
         (objectCount == null || objectCount == dataset.getObjectCount())
             && (sizeFactor == null || sizeFactor == dataset.getSizeFactor()),
-        "The database was populated with --objects %d --size-factor %s; repeat those or use an empty one"
+        "The database was populated with --objects %s --size-factor %s; repeat those or use an empty one"
             .formatted(dataset.getObjectCount(), dataset.getSizeFactor()));
     log.accept("reusing the database's " + dataset.getObjectCount() + " objects");
     return dataset;
@@ -186,7 +186,7 @@ public final class Benchmark {
     int firstIndex = (int) ((long) load.getClientCount() * partIndex / partCount);
     int size = (int) (load.getClientCount() * (partIndex + 1L) / partCount) - firstIndex;
     log.accept(
-        "connecting %d clients with caches of %s to a database of %s"
+        "connecting %s clients with caches of %s to a database of %s"
             .formatted(size, Units.formatBytes(capacityBytes), Units.formatBytes(databaseBytes)));
     Workload workload = new VandelWorkload(dataset, load.getSeed(), readSkew, writeSkew);
     List<Measurement> measurements = new ArrayList<>();

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
@@ -63,7 +64,7 @@ public final class Verification {
       throws IOException {
     Progress progress = new Progress("reading back objects", oidCount, log);
     // A new name gives each client an empty cache.
-    String namePrefix = "read-back-%08x".formatted(new Random().nextInt());
+    String namePrefix = String.format(Locale.ROOT, "read-back-%08x", new Random().nextInt());
     try (HistoryRecorder recorder = new HistoryRecorder(recordDirectory, false);
         Fleet fleet =
             new Fleet(

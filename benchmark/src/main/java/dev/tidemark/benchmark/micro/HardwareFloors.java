@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Locale;
 import org.HdrHistogram.Histogram;
 
 /** Measures the loopback round trip and the fsync that bound a miss and a commit from below. */
@@ -65,11 +66,12 @@ public final class HardwareFloors {
 
   /** Formats the percentiles of a histogram of nanoseconds. */
   public static String formatPercentiles(Histogram nanos) {
-    return "p50 %.1f us, p99 %.1f us, p99.9 %.1f us"
-        .formatted(
-            nanos.getValueAtPercentile(50) / 1e3,
-            nanos.getValueAtPercentile(99) / 1e3,
-            nanos.getValueAtPercentile(99.9) / 1e3);
+    return String.format(
+        Locale.ROOT,
+        "p50 %.1f us, p99 %.1f us, p99.9 %.1f us",
+        nanos.getValueAtPercentile(50) / 1e3,
+        nanos.getValueAtPercentile(99) / 1e3,
+        nanos.getValueAtPercentile(99.9) / 1e3);
   }
 
   /** Repeats {@code operation} in a closed loop, and returns its times after the warm-up. */

@@ -6,6 +6,7 @@ import dev.tidemark.storage.segment.SegmentObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
@@ -86,11 +87,12 @@ public final class ObjectStoreBenchmark {
         StoreWorkload.loadAndCheck(store, workload.sampleUniformOid(), store.getLastTid());
       }
       report =
-          "idle uniform load: %.2f us, %.2f read calls, %.0f bytes from disk"
-              .formatted(
-                  IDLE_LOAD_NANOS / count / 1e3,
-                  (ProcessCounters.readCounter("io", "syscr") - readCalls) / count,
-                  (ProcessCounters.readCounter("io", "read_bytes") - readBytes) / count);
+          String.format(
+              Locale.ROOT,
+              "idle uniform load: %.2f us, %.2f read calls, %.0f bytes from disk",
+              IDLE_LOAD_NANOS / count / 1e3,
+              (ProcessCounters.readCounter("io", "syscr") - readCalls) / count,
+              (ProcessCounters.readCounter("io", "read_bytes") - readBytes) / count);
     }
     System.out.println(report);
   }

@@ -15,6 +15,7 @@ import dev.tidemark.benchmark.promises.Event.Version;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -116,9 +117,11 @@ final class PromiseChecker {
         .forEach(
             (startMicros, lengthMicros) ->
                 report.append(
-                    " %s=%.2f"
-                        .formatted(
-                            Instant.ofEpochSecond(startMicros / 1_000_000), lengthMicros / 1e6)));
+                    String.format(
+                        Locale.ROOT,
+                        " %s=%.2f",
+                        Instant.ofEpochSecond(startMicros / 1_000_000),
+                        lengthMicros / 1e6)));
     for (Rule rule : Rule.values()) {
       report.append(
           "\n%-36s %12s checks %8s violations"

@@ -51,7 +51,7 @@ public final class CatalogTortureCommand implements Callable<Integer> {
       List<String> problems,
       boolean passed) {
     String formatText() {
-      return "%sFaults: %s%nChecker: %s%n%sSeed %d %s"
+      return "%sFaults: %s%nChecker: %s%n%sSeed %s %s"
           .formatted(
               load.formatFigures(),
               faultCounts,

@@ -17,12 +17,12 @@ public record CacheLimits(long capacityBytes, int maxEntryCount, long memoryByte
   public CacheLimits {
     if (capacityBytes < MIN_CAPACITY_BYTES || memoryBytes < MIN_CAPACITY_BYTES / 4) {
       throw new IllegalArgumentException(
-          "Cache capacityBytes is %d and memoryBytes is %d; the minimums are %d and %d"
+          "Cache capacityBytes is %s and memoryBytes is %s; the minimums are %s and %s"
               .formatted(capacityBytes, memoryBytes, MIN_CAPACITY_BYTES, MIN_CAPACITY_BYTES / 4));
     }
     if (maxEntryCount < 1 || maxEntryCount > MAX_ENTRY_COUNT) {
       throw new IllegalArgumentException(
-          "Cache maxEntryCount is %d; it must be from 1 to %d"
+          "Cache maxEntryCount is %s; it must be from 1 to %s"
               .formatted(maxEntryCount, MAX_ENTRY_COUNT));
     }
   }

@@ -110,11 +110,11 @@ final class LoadRequest implements Link.ReplyHandler {
     if (received.startTid() > snapshotTid || received.endTid() <= snapshotTid) {
       throw new ProtocolViolation(
           String.format(
-              "version [%d, %d) of object %d does not cover snapshot %d",
+              "version [%s, %s) of object %s does not cover snapshot %s",
               received.startTid(), received.endTid(), fill.oid, snapshotTid));
     }
     if (envelope != null && !Envelope.isIntact(envelope)) {
-      throw new ProtocolViolation(String.format("object %d failed its checksum", fill.oid));
+      throw new ProtocolViolation(String.format("object %s failed its checksum", fill.oid));
     }
     long invalidationTid = fill.findEndTid(received.startTid());
     if (invalidationTid < received.endTid()) {
@@ -154,7 +154,7 @@ final class LoadRequest implements Link.ReplyHandler {
         return load;
       }
     }
-    throw new ProtocolViolation(String.format("object %d was not requested", oid));
+    throw new ProtocolViolation(String.format("object %s was not requested", oid));
   }
 
   /** Unregisters the unanswered fills, and returns the operations that waited for them. */

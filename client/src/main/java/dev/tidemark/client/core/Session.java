@@ -287,7 +287,7 @@ final class Session {
       } else if (message instanceof PrimaryReply reply
           && reply.requiredTid() > watermark.getTid()) {
         throw new ProtocolViolation(
-            String.format("a reply overtook the invalidation of %d", reply.requiredTid()));
+            String.format("a reply overtook the invalidation of %s", reply.requiredTid()));
       } else {
         link.deliverReply(requestId, message);
       }

@@ -76,7 +76,7 @@ final class Watermark {
       applier.applyDecoded();
     } catch (BufferUnderflowException | IllegalArgumentException e) {
       throw new ProtocolViolation(
-          String.format("malformed invalidations after TID %d: %s", tid, e));
+          String.format("malformed invalidations after TID %s: %s", tid, e));
     }
     epochId = applier.lastEpochId;
     tid = batch.lastTid();
@@ -125,7 +125,7 @@ final class Watermark {
     if (previousTid != tid || lastTid < previousTid) {
       throw new ProtocolViolation(
           String.format(
-              "invalidations (%d, %d] do not follow the watermark %d", previousTid, lastTid, tid));
+              "invalidations (%s, %s] do not follow the watermark %s", previousTid, lastTid, tid));
     }
   }
 

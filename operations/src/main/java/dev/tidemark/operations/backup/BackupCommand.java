@@ -51,7 +51,7 @@ public final class BackupCommand implements Callable<Integer> {
       long lastTid = manifest.position().tid();
       Result result = new Result(manifest.firstTid(), lastTid, Tids.toInstant(lastTid).toString());
       output.printResult(
-          result, () -> "Backed up through TID %d (%s).".formatted(lastTid, result.lastTime()));
+          result, () -> "Backed up through TID %s (%s).".formatted(lastTid, result.lastTime()));
       while (follow) {
         Thread.sleep(FOLLOW_INTERVAL);
         updateIfAvailable(writer);

@@ -208,7 +208,7 @@ final class BackupWriter {
     }
     throw new CommandException(
         ExitCode.FAILURE,
-        "The servers no longer hold the changes after TID %d; start a backup in a new directory"
+        "The servers no longer hold the changes after TID %s; start a backup in a new directory"
             .formatted(start.tid()));
   }
 

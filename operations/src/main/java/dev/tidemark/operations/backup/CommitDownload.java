@@ -88,7 +88,7 @@ final class CommitDownload {
     if (!Envelope.isIntact(stored)) {
       throw new ControlException(
           ErrorCode.DAMAGED_RECORD,
-          "Object %d of TID %d fails its checksum".formatted(item.oid(), item.tid()));
+          "Object %s of TID %s fails its checksum".formatted(item.oid(), item.tid()));
     }
     byte[] envelope = Compression.expand(stored);
     return new ArchivedObject(

@@ -88,7 +88,7 @@ public final class RestoreCommand implements Callable<Integer> {
           output.printResult(
               new Result(targetTid),
               () ->
-                  "Restored through TID %d (%s). Start it with: tidemark cluster start --directory %s"
+                  "Restored through TID %s (%s). Start it with: tidemark cluster start --directory %s"
                       .formatted(targetTid, Tids.toInstant(targetTid), directory));
         } finally {
           FileTrees.deleteTree(staging);

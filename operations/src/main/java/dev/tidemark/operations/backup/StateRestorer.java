@@ -165,7 +165,7 @@ final class StateRestorer {
   }
 
   private static String formatRange(long firstTid, long lastTid) {
-    return "TIDs %d to %d (%s to %s)"
+    return "TIDs %s to %s (%s to %s)"
         .formatted(firstTid, lastTid, Tids.toInstant(firstTid), Tids.toInstant(lastTid));
   }
 }

@@ -67,7 +67,7 @@ public final class ChangesCommand implements Callable<Integer> {
     output.printResult(
         commit,
         () ->
-            "TID %d (%s): OIDs %s"
+            "TID %s (%s): OIDs %s"
                 .formatted(commit.tid(), commit.time(), Arrays.toString(commit.oids())));
   }
 }

@@ -114,7 +114,7 @@ public final class InspectCommand implements Callable<Integer> {
             ? Text.escape(revision.value().toString())
             : HexFormat.of().formatHex(data, 0, Math.min(data.length, PREVIEW_BYTES))
                 + (data.length > PREVIEW_BYTES ? "..." : "");
-    return "%s%d bytes, references %s\n  %s"
+    return "%s%s bytes, references %s\n  %s"
         .formatted(heading, data.length, Arrays.toString(revision.references()), content);
   }
 }

@@ -101,7 +101,7 @@ public final class VerifyCommand implements Callable<Integer> {
         .forEach(
             reference ->
                 addProblem(
-                    "Object %d refers to object %d, which does not exist"
+                    "Object %s refers to object %s, which does not exist"
                         .formatted(reference.oid(), reference.targetOid())));
   }
 
@@ -114,7 +114,7 @@ public final class VerifyCommand implements Callable<Integer> {
   private static String formatResult(Result result) {
     List<String> lines = new ArrayList<>(result.problems());
     lines.add(
-        "Verified %d objects on %d servers at TID %d: %d problems."
+        "Verified %s objects on %s servers at TID %s: %s problems."
             .formatted(
                 result.objectCount(),
                 result.serverCount(),

@@ -53,7 +53,7 @@ final class AddCommand extends OnlineCommand {
     List<Member> members = Stream.concat(view.getMembers().stream(), Stream.of(member)).toList();
     layout.createJoiningServer(view.primary().databaseId(), member, members);
     changeMembers(view, members);
-    return "Added server %d as a read replica. Copy %s to its host and run: tidemark server --config %s"
+    return "Added server %s as a read replica. Copy %s to its host and run: tidemark server --config %s"
         .formatted(memberId, layout.getServerDirectory(memberId), layout.getConfigFile(memberId));
   }
 

@@ -74,7 +74,7 @@ record ClusterView(ServerStatus primary, Map<Integer, ServerStatus> statuses) {
     int majority = voterIds.size() / 2 + 1;
     return servingIds.size() >= majority
         ? null
-        : "the voters %s need a majority of %d, and the other serving ones are %s"
+        : "the voters %s need a majority of %s, and the other serving ones are %s"
             .formatted(voterIds, majority, servingIds);
   }
 

@@ -76,7 +76,7 @@ abstract class OfflineCommand implements Callable<Integer> {
       if (!riskAccepted) {
         throw new CommandException(
             ExitCode.USAGE,
-            "%s%nThis server's checkpoint is at TID %d, and its log may hold more. Nothing was changed; to proceed, add --accept-data-loss."
+            "%s%nThis server's checkpoint is at TID %s, and its log may hold more. Nothing was changed; to proceed, add --accept-data-loss."
                 .formatted(describeRisk(), checkpoint.getLastTid()));
       }
       String message = execute(config, directory, log, checkpoint.getPosition());

@@ -45,7 +45,7 @@ public final class ExportCommand implements Callable<Integer> {
       output.printResult(
           result,
           () ->
-              "Exported %d objects (%s) at TID %d."
+              "Exported %s objects (%s) at TID %s."
                   .formatted(
                       result.objectCount(),
                       Units.formatBytes(result.sizeBytes()),

@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -120,7 +121,7 @@ final class Exporter {
     LongAdder objectCount = new LongAdder();
     ArchiveFile file =
         archive.<ArchivedObject>writeRecords(
-            "part-%06d-%d.cbor".formatted(index, tid),
+            String.format(Locale.ROOT, "part-%06d-%d.cbor", index, tid),
             writer -> {
               Consumer<ArchivedObject> output = writer.andThen(_ -> objectCount.increment());
               LongStream oids = LongStream.range(firstOid, endOid);

@@ -107,7 +107,7 @@ final class Importer {
         if (!Arrays.equals(stored.get(index).data(), batch.get(index).data())) {
           throw new CommandException(
               ExitCode.IN_USE,
-              "The database holds other data at or near OID %d; import needs a new database"
+              "The database holds other data at or near OID %s; import needs a new database"
                   .formatted(batch.get(index).oid()));
         }
       }

@@ -55,7 +55,7 @@ final class MembershipChange {
     long readyCount = voters.stream().filter(voter -> isCaughtUp.test(voter.id())).count();
     if (removesVoter && readyCount <= voters.size() / 2) {
       throw new IllegalStateException(
-          "Only %d of the %d remaining voters are verified and caught up, which is no majority"
+          "Only %s of the %s remaining voters are verified and caught up, which is no majority"
               .formatted(readyCount, voters.size()));
     }
   }

@@ -215,7 +215,7 @@ public final class MicroRaftLog implements ReplicatedLog {
     Member leader = driver.findLeader();
     if (driver.isSoleVoter()) {
       throw new IOException(
-          "The store ends at index %d but the log starts after index %d; restore a backup"
+          "The store ends at index %s but the log starts after index %s; restore a backup"
               .formatted(started.applier().getAppliedIndex(), started.log().getBaseIndex()));
     } else if (leadership != null) {
       handOver(leadership, driver, 0, "its store is older than its log");

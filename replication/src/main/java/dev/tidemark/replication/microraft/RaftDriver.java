@@ -214,7 +214,7 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
             : batch.previousIndex() < point.index() && batch.previousTerm() > point.term();
     if (contradicts && append.term() >= state.term()) {
       throw new IOException(
-          ("The entries committed through index %d contradict the log of the primary, %s. Move"
+          ("The entries committed through index %s contradict the log of the primary, %s. Move"
                   + " this server's data aside and start it empty. To read the commits that only it"
                   + " holds, see 'Recovering diverged commits' in docs/operations.md")
               .formatted(point.index(), sender));

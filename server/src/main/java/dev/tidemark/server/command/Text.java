@@ -1,5 +1,6 @@
 package dev.tidemark.server.command;
 
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -15,7 +16,9 @@ public final class Text {
     return UNPRINTABLE
         .matcher(text)
         .replaceAll(
-            match -> Matcher.quoteReplacement("\\u%04x".formatted(match.group().codePointAt(0))));
+            match ->
+                Matcher.quoteReplacement(
+                    String.format(Locale.ROOT, "\\u%04x", match.group().codePointAt(0))));
   }
 
   /** Like {@link #escape}, but keeps line breaks and indents the lines after the first. */

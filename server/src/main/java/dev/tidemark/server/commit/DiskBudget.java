@@ -45,7 +45,7 @@ final class DiskBudget {
           && nowNanos - report.nanos() < REPORT_LIFETIME_NANOS) {
         return new Refused(
             ErrorCode.DISK_FULL,
-            "The disk of server %d is nearly full; commits resume when it has space"
+            "The disk of server %s is nearly full; commits resume when it has space"
                 .formatted(entry.getKey()));
       }
     }

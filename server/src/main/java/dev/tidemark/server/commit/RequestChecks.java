@@ -23,7 +23,7 @@ final class RequestChecks {
       case Reserve reserve when reserve.reservationId() == 0 -> "reservationId must not be 0";
       case AllocateOids(int count, long minimumOid)
           when count < 0 || minimumOid < 0 || minimumOid > Limits.MAX_OID ->
-          "Cannot allocate %d OIDs from %d; OIDs range from 0 to %d"
+          "Cannot allocate %s OIDs from %s; OIDs range from 0 to %s"
               .formatted(count, minimumOid, Limits.MAX_OID);
       default -> null;
     };

@@ -76,7 +76,7 @@ final class Votes {
       reply.accept(
           new Refused(
               ErrorCode.VOTE_EXPIRED,
-              "The vote expired after %d ms, or its primary was replaced"
+              "The vote expired after %s ms, or its primary was replaced"
                   .formatted(context.settings().voteTimeout().toMillis())));
     } else if (commit.leaveGranted()) {
       commit.reply = reply;
@@ -183,7 +183,7 @@ final class Votes {
         end(
             new Refused(
                 ErrorCode.VOTE_EXPIRED,
-                "The vote waited %d ms for its locks"
+                "The vote waited %s ms for its locks"
                     .formatted(TimeUnit.NANOSECONDS.toMillis(waitedNanos))));
         return;
       }

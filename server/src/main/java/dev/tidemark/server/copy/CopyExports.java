@@ -85,7 +85,7 @@ public final class CopyExports implements CopySource {
       if (position.index() < request.minimumIndex()) {
         throw new ControlException(
             ErrorCode.UNAVAILABLE,
-            "The state is at index %d, below minimumIndex %d"
+            "The state is at index %s, below minimumIndex %s"
                 .formatted(position.index(), request.minimumIndex()));
       }
       Export export = new Export(id, position, listFiles(root));

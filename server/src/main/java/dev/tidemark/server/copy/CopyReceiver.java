@@ -60,7 +60,7 @@ public final class CopyReceiver {
     if (missingBytes > availableBytes.getAsLong()) {
       logHolds.releaseHolds();
       throw new IOException(
-          "The copy needs %d more bytes of disk space, but only %d are available"
+          "The copy needs %s more bytes of disk space, but only %s are available"
               .formatted(missingBytes, availableBytes.getAsLong()));
     }
     logHolds.acquireHolds(export.position().index());

@@ -63,7 +63,7 @@ public final class StateMachine {
     if (store.getLastTid() < checkpoint.lastCommitTid
         || changeLog.getLastTid() < checkpoint.lastTid) {
       throw new DamagedRecordException(
-          "The store ends at TID %d and the change log at %d, but the checkpoint needs %d and %d"
+          "The store ends at TID %s and the change log at %s, but the checkpoint needs %s and %s"
               .formatted(
                   store.getLastTid(),
                   changeLog.getLastTid(),

@@ -62,7 +62,7 @@ final class IndexFiles implements AutoCloseable {
         Pointer previous = IndexChunk.verifyChunk(chunk, state.number());
         if (previous == null) {
           throw new DamagedRecordException(
-              "Index file %s is damaged at offset %d; rebuild this server from a peer or a backup"
+              "Index file %s is damaged at offset %s; rebuild this server from a peer or a backup"
                   .formatted(getPath(pointer.fileId()), pointer.offset()));
         }
         chunks.add(chunk);

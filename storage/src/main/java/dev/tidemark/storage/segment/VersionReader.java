@@ -85,7 +85,7 @@ final class VersionReader {
       return new Version(oid, snapshotTid, snapshotTid + 1, null);
     }
     throw new DamagedRecordException(
-        "Object %d at TID %d is damaged or missing; its current record is in %s at offset %d"
+        "Object %s at TID %s is damaged or missing; its current record is in %s at offset %s"
             .formatted(
                 oid,
                 snapshotTid,

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -297,7 +298,9 @@ public final class HistoryChecker {
       return "no recorded version";
     }
     CommitAttempt writer = attemptsByWriteId.get(writeId);
-    return writer != null ? writer.toString() : "unrecorded write %016x".formatted(writeId);
+    return writer != null
+        ? writer.toString()
+        : String.format(Locale.ROOT, "unrecorded write %016x", writeId);
   }
 
   private void checkReadBackCoverage() {

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
 
 /** Everything in one history except its reads, which are too many to hold in memory. */
@@ -60,8 +61,11 @@ record HistorySummary(
     CommitAttempt attempt = attempts.get(writeId);
     if (attempt == null) {
       throw new IllegalArgumentException(
-          "History %s has an outcome but no attempt for write %016x"
-              .formatted(history.getName(), writeId));
+          String.format(
+              Locale.ROOT,
+              "History %s has an outcome but no attempt for write %016x",
+              history.getName(),
+              writeId));
     }
     return attempt;
   }

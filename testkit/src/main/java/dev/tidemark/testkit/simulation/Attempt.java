@@ -52,7 +52,7 @@ final class Attempt {
 
   @Override
   public String toString() {
-    return "attempt %d (snapshot %d, writes %s, checks %s)"
+    return "attempt %s (snapshot %s, writes %s, checks %s)"
         .formatted(id, snapshotTid, writes.keySet(), checkedOids);
   }
 }

@@ -79,7 +79,7 @@ final class CheckedClient {
       simulator.check(
           startTid == history.findStartTid(oid, snapshot.getTid()),
           () ->
-              "P2: %s found TID %d for object %d at snapshot %d"
+              "P2: %s found TID %s for object %s at snapshot %s"
                   .formatted(process.name, startTid, oid, snapshot.getTid()));
     }
     mayServe = monitor.mayServe();
@@ -127,7 +127,7 @@ final class CheckedClient {
     long savedTid = monitor.getHistory().findSavedTid(attempt);
     simulator.check(
         savedTid == tid,
-        () -> "P1: %s was acknowledged at TID %d, but is at %d".formatted(attempt, tid, savedTid));
+        () -> "P1: %s was acknowledged at TID %s, but is at %s".formatted(attempt, tid, savedTid));
     checkWatermark(tid);
     monitor.observeTid(tid);
   }
@@ -139,7 +139,7 @@ final class CheckedClient {
       long savedTid = monitor.getHistory().findSavedTid(attempt);
       simulator.check(
           savedTid == 0,
-          () -> "P7: %s was reported as not saved, but is at TID %d".formatted(attempt, savedTid));
+          () -> "P7: %s was reported as not saved, but is at TID %s".formatted(attempt, savedTid));
     }
   }
 
@@ -147,7 +147,7 @@ final class CheckedClient {
     simulator.check(
         core.getWatermark() >= tid,
         () ->
-            "I6: %s learned of TID %d at watermark %d"
+            "I6: %s learned of TID %s at watermark %s"
                 .formatted(process.name, tid, core.getWatermark()));
   }
 
@@ -155,7 +155,7 @@ final class CheckedClient {
     simulator.check(
         point.tid() >= tid,
         () ->
-            "%s: snapshot %d of %s lacks TID %d"
+            "%s: snapshot %s of %s lacks TID %s"
                 .formatted(promise, point.tid(), process.name, tid));
   }
 

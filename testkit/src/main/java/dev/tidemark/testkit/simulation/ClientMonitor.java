@@ -100,7 +100,7 @@ final class ClientMonitor implements Connector, SessionObserver {
       simulator.check(
           version == null || (version.startTid() <= watermark && version.endTid() == Version.OPEN),
           () ->
-              "I1: %s presents watermark %d but caches %s"
+              "I1: %s presents watermark %s but caches %s"
                   .formatted(process.name, watermark, Traces.describeValue(version)));
     }
   }

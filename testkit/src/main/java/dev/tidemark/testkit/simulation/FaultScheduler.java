@@ -50,7 +50,7 @@ final class FaultScheduler {
     long durationNanos = random.nextDurationNanos(random.choose(5, 500), 6000);
     simulator.trace(
         () ->
-            "fault %s for %d ms, at %s if any"
+            "fault %s for %s ms, at %s if any"
                 .formatted(fault, durationNanos / 1_000_000, hostName));
     switch (fault) {
       case RESET_CONNECTION -> cluster.network.chooseConnection().ifPresent(end -> end.reset(0));

@@ -195,7 +195,7 @@ final class SimulatedConnection implements Connection {
       sender.onDelivered(frame);
       simulator.trace(
           () ->
-              "%s <- %s #%d %s"
+              "%s <- %s #%s %s"
                   .formatted(
                       thread.process.name,
                       getRemoteAddress(),

@@ -29,7 +29,7 @@ public final class Simulation {
       Map<Coverage, Long> coverage) {
     /** Describes the violation and the command that replays it. */
     public String describeViolation() {
-      return "%s%nReplay: bin/tidemark simulate --seed %d --trace"
+      return "%s%nReplay: bin/tidemark simulate --seed %s --trace"
           .formatted(Objects.requireNonNull(violation).getMessage(), seed);
     }
   }

@@ -118,7 +118,7 @@ final class TrueHistory {
             && version.startTid() == expectedTid
             && Arrays.equals(version.envelope(), expectedEnvelope),
         () ->
-            "P2: %s read %s for object %d at snapshot %d; expected the version of TID %d"
+            "P2: %s read %s for object %s at snapshot %s; expected the version of TID %s"
                 .formatted(reader, Traces.describeValue(version), oid, snapshotTid, expectedTid));
   }
 
@@ -149,7 +149,7 @@ final class TrueHistory {
                         attempt.writes.containsKey(write.oid())
                             && Arrays.equals(
                                 expandEnvelope(write.envelope()), attempt.writes.get(write.oid()))),
-        () -> "P1: TID %d does not hold exactly the writes of %s".formatted(tid, attempt));
+        () -> "P1: TID %s does not hold exactly the writes of %s".formatted(tid, attempt));
     if (findSavedTid(attempt) == tid) {
       return;
     }

@@ -150,7 +150,7 @@ final class Blocks {
     ByteBuf body = findBody(buffer, 0, buffer.getLong(8));
     if (body != null && getFormatVersion(buffer) > FORMAT_VERSION) {
       throw new IOException(
-          "The log has format version %d, but this server reads only versions up to %d"
+          "The log has format version %s, but this server reads only versions up to %s"
               .formatted(getFormatVersion(buffer), FORMAT_VERSION));
     }
     return body;

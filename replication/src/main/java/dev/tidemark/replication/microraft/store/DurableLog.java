@@ -147,7 +147,7 @@ public final class DurableLog implements AutoCloseable {
         || diskStatus == DiskStatus.JOINING
         || lastIndex < checkpoint.index()) {
       throw new IOException(
-          ("The log in %s is missing or damaged after index %d (the checkpoint is at index %d),"
+          ("The log in %s is missing or damaged after index %s (the checkpoint is at index %s),"
                   + " and there is no other voter to repair it. Restore a backup, or run"
                   + " 'tidemark member recover' to continue without the later commits. If the cluster"
                   + " has other voters, list them as [[members]] with voter = true instead")

@@ -73,7 +73,7 @@ public final class StateFile implements AutoCloseable {
     int memberId = body.readInt();
     if (!databaseId.equals(settings.databaseId()) || memberId != settings.memberId()) {
       throw new IOException(
-          "%s belongs to member %d of database %s, not to member %d of database %s"
+          "%s belongs to member %s of database %s, not to member %s of database %s"
               .formatted(
                   settings.directory(),
                   memberId,
