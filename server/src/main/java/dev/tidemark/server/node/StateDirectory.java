@@ -1,12 +1,17 @@
 package dev.tidemark.server.node;
 
+import dev.tidemark.protocol.Invariant;
 import dev.tidemark.protocol.io.DurableFiles;
 import dev.tidemark.server.state.CheckpointCodec;
+import dev.tidemark.server.state.DataEnd;
 import dev.tidemark.server.state.ReplicatedState;
+import dev.tidemark.storage.ChangeLog;
+import dev.tidemark.storage.FileChangeLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.UUID;
 
 /** The files that a server derives from the replicated log. */
@@ -33,6 +38,23 @@ public record StateDirectory(Path path) {
     return Files.exists(getCheckpointFile())
         ? CheckpointCodec.decode(Files.readAllBytes(getCheckpointFile()))
         : ReplicatedState.createEmpty(databaseId);
+  }
+
+  /**
+   * Makes this directory, which holds a synced store and no change log, the first state of a new
+   * cluster. A restore, a conversion and a forced recovery all end with this step.
+   *
+   * @param source any checkpoint of the old cluster
+   * @return the checkpoint that it wrote
+   */
+  public ReplicatedState startNewCluster(ReplicatedState source, DataEnd end) throws IOException {
+    ReplicatedState state = source.createSuccessor(end, UUID.randomUUID(), Instant.now());
+    try (ChangeLog changeLog = FileChangeLog.open(getChangesDirectory(), state.getLastTid())) {
+      Invariant.check(changeLog.getLastTid() == state.getLastTid(), "the change log is new");
+      changeLog.sync();
+    }
+    writeCheckpoint(state);
+    return state;
   }
 
   public void writeCheckpoint(ReplicatedState state) {

@@ -1,10 +1,14 @@
 package dev.tidemark.server.state;
 
+import dev.tidemark.protocol.ClusterIdentity;
+import dev.tidemark.protocol.ClusterIdentity.Ancestor;
+import dev.tidemark.protocol.OidRange;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.storage.DamagedRecordException;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -17,10 +21,15 @@ import java.util.zip.CRC32C;
  * count:4 (id:16 previousTid:8 startTid:8 restored:1) ...   epochs
  * count:4 commitId:24 ...                                   fences
  * count:4 (ageMillis:8 tid:8) ...                           timeline
+ * clusterId:16
+ * count:4 (clusterId:16 lastSharedTid:8 successorStartTid:8 skippedOids:16) ...   ancestors
  * </pre>
+ *
+ * Version 1 ends after the timeline. Only it has the {@code restored} flag.
  */
 public final class CheckpointCodec {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
+  private static final int FIRST_VERSION = 1;
   private static final int FIXED_BYTES = 108;
 
   private CheckpointCodec() {}
@@ -30,11 +39,13 @@ public final class CheckpointCodec {
     ByteBuffer out =
         ByteBuffer.allocate(
             FIXED_BYTES
-                + 33 * state.epochs.size()
+                + 20
+                + 48 * state.identity.ancestors().size()
+                + 32 * state.epochs.size()
                 + 24 * state.fences.size()
                 + 16 * samples.size());
     out.putInt(0).putInt(VERSION);
-    EntryCodec.putUuid(out, state.databaseId);
+    EntryCodec.putUuid(out, state.getDatabaseId());
     out.putLong(state.position.term()).putLong(state.position.index());
     out.putLong(state.term).putLong(state.nextSequence);
     out.putLong(state.lastTid).putLong(state.lastCommitTid).putLong(state.nextOid);
@@ -43,12 +54,12 @@ public final class CheckpointCodec {
     for (Epoch epoch : state.epochs) {
       EntryCodec.putUuid(out, epoch.id());
       out.putLong(epoch.previousTid()).putLong(epoch.startTid());
-      out.put((byte) (epoch.restored() ? 1 : 0));
     }
     out.putInt(state.fences.size());
     state.fences.forEach(commitId -> EntryCodec.putCommitId(out, commitId));
     out.putInt(samples.size());
     samples.forEach(sample -> out.putLong(sample.ageMillis()).putLong(sample.tid()));
+    putIdentity(out, state.identity);
     return out.putInt(0, computeChecksum(out.array())).array();
   }
 
@@ -63,11 +74,11 @@ public final class CheckpointCodec {
       throw new DamagedRecordException("The checkpoint fails its checksum");
     }
     int version = in.getInt();
-    if (version != VERSION) {
+    if (version < FIRST_VERSION || version > VERSION) {
       throw new IllegalStateException(
-          "The checkpoint has format version " + version + "; this server reads " + VERSION);
+          "The checkpoint has format version " + version + "; this server reads up to " + VERSION);
     }
-    ReplicatedState state = new ReplicatedState(EntryCodec.getUuid(in));
+    ReplicatedState state = ReplicatedState.createEmpty(EntryCodec.getUuid(in));
     state.position = new LogPosition(in.getLong(), in.getLong());
     state.term = in.getLong();
     state.nextSequence = in.getLong();
@@ -77,12 +88,58 @@ public final class CheckpointCodec {
     state.horizonTid = in.getLong();
     state.commitFloorTid = in.getLong();
     state.epochs =
-        getList(
-            in, () -> new Epoch(EntryCodec.getUuid(in), in.getLong(), in.getLong(), in.get() != 0));
+        getList(in, () -> version == FIRST_VERSION ? getVersion1Epoch(in, state) : getEpoch(in));
     state.fences = new HashSet<>(getList(in, () -> EntryCodec.getCommitId(in)));
     state.timeline =
         new Timeline(getList(in, () -> new Timeline.Sample(in.getLong(), in.getLong())));
+    if (version > FIRST_VERSION) {
+      state.identity = getIdentity(in, state.getDatabaseId());
+    }
     return state;
+  }
+
+  private static Epoch getEpoch(ByteBuffer in) {
+    return new Epoch(EntryCodec.getUuid(in), in.getLong(), in.getLong());
+  }
+
+  /**
+   * Version 1 has no cluster ID. Every member of a restored cluster holds the epoch of the restore,
+   * whose ID is random, so all derive the same identity from it. That restore skipped no OIDs.
+   */
+  private static Epoch getVersion1Epoch(ByteBuffer in, ReplicatedState state) {
+    Epoch epoch = getEpoch(in);
+    boolean restored = in.get() != 0;
+    if (restored) {
+      UUID databaseId = state.getDatabaseId();
+      Ancestor ancestor =
+          new Ancestor(databaseId, epoch.previousTid(), epoch.startTid(), new OidRange(0, 0));
+      state.identity = new ClusterIdentity(databaseId, epoch.id(), List.of(ancestor));
+    }
+    return epoch;
+  }
+
+  private static void putIdentity(ByteBuffer out, ClusterIdentity identity) {
+    EntryCodec.putUuid(out, identity.clusterId());
+    out.putInt(identity.ancestors().size());
+    for (Ancestor ancestor : identity.ancestors()) {
+      EntryCodec.putUuid(out, ancestor.clusterId());
+      out.putLong(ancestor.lastSharedTid()).putLong(ancestor.successorStartTid());
+      out.putLong(ancestor.skippedOids().firstOid());
+      out.putLong(ancestor.skippedOids().endOidExclusive());
+    }
+  }
+
+  private static ClusterIdentity getIdentity(ByteBuffer in, UUID databaseId) {
+    return new ClusterIdentity(
+        databaseId, EntryCodec.getUuid(in), getList(in, () -> getAncestor(in)));
+  }
+
+  private static Ancestor getAncestor(ByteBuffer in) {
+    return new Ancestor(
+        EntryCodec.getUuid(in),
+        in.getLong(),
+        in.getLong(),
+        new OidRange(in.getLong(), in.getLong()));
   }
 
   private static <T> List<T> getList(ByteBuffer in, Supplier<T> element) {

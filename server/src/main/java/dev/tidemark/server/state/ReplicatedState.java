@@ -1,11 +1,17 @@
 package dev.tidemark.server.state;
 
+import dev.tidemark.protocol.ClusterIdentity;
+import dev.tidemark.protocol.ClusterIdentity.Ancestor;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.Verdict;
+import dev.tidemark.protocol.OidGaps;
+import dev.tidemark.protocol.OidRange;
 import dev.tidemark.replication.LogPosition;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -19,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * of modifying them, so a published instance is immutable.
  */
 public final class ReplicatedState {
-  final UUID databaseId;
+  ClusterIdentity identity;
   LogPosition position = LogPosition.START;
 
   /** The term of the last accepted entry, and the sequence number that its successor must have. */
@@ -38,13 +44,13 @@ public final class ReplicatedState {
   Set<CommitId> fences = Set.of();
   Timeline timeline = Timeline.EMPTY;
 
-  ReplicatedState(UUID databaseId) {
-    this.databaseId = databaseId;
+  ReplicatedState(ClusterIdentity identity) {
+    this.identity = identity;
   }
 
   /** Returns the state of a new database. */
   public static ReplicatedState createEmpty(UUID databaseId) {
-    return new ReplicatedState(databaseId);
+    return new ReplicatedState(ClusterIdentity.createInitial(databaseId));
   }
 
   /**
@@ -56,8 +62,10 @@ public final class ReplicatedState {
    */
   public static ReplicatedState createRestored(
       UUID databaseId, UUID epochId, long lastCommitTid, long startTid, long nextOid) {
-    ReplicatedState state = new ReplicatedState(databaseId);
-    state.epochs = List.of(new Epoch(epochId, lastCommitTid, startTid, true));
+    Ancestor ancestor = new Ancestor(databaseId, lastCommitTid, startTid, new OidRange(0, 0));
+    ReplicatedState state =
+        new ReplicatedState(new ClusterIdentity(databaseId, epochId, List.of(ancestor)));
+    state.epochs = List.of(new Epoch(epochId, lastCommitTid, startTid));
     // Above the start of a new log, so an empty member gets a store copy instead of a replay.
     state.position = new LogPosition(1, 1000);
     state.lastCommitTid = lastCommitTid;
@@ -67,8 +75,40 @@ public final class ReplicatedState {
     return state;
   }
 
+  /**
+   * Returns the first state of a new cluster that is made from this cluster's data: by a restore, a
+   * conversion or a forced recovery. Its change log must be created at its last TID.
+   *
+   * @param clusterId random; also the ID of the new cluster's first epoch
+   */
+  public ReplicatedState createSuccessor(DataEnd end, UUID clusterId, Instant now) {
+    long startTid = end.computeStartTid(now);
+    ReplicatedState successor = copy();
+    successor.nextOid = end.computeFirstOid(now);
+    List<Ancestor> ancestors = new ArrayList<>(identity.ancestors());
+    ancestors.add(
+        new Ancestor(
+            identity.clusterId(),
+            end.lastSharedTid(),
+            startTid,
+            new OidRange(end.nextOid(), successor.nextOid)));
+    successor.identity = new ClusterIdentity(getDatabaseId(), clusterId, List.copyOf(ancestors));
+    successor.epochs = List.of(new Epoch(clusterId, end.lastSharedTid(), startTid));
+    // Above the start of a new log, so an empty member gets a store copy instead of a replay.
+    successor.position = new LogPosition(1, 1000);
+    successor.term = -1;
+    successor.nextSequence = 0;
+    successor.lastCommitTid = end.lastCommitTid();
+    successor.lastTid = startTid;
+    successor.horizonTid = startTid;
+    successor.commitFloorTid = startTid;
+    successor.fences = Set.of();
+    successor.timeline = Timeline.EMPTY;
+    return successor;
+  }
+
   ReplicatedState copy() {
-    ReplicatedState copy = new ReplicatedState(databaseId);
+    ReplicatedState copy = new ReplicatedState(identity);
     copy.position = position;
     copy.term = term;
     copy.nextSequence = nextSequence;
@@ -84,7 +124,16 @@ public final class ReplicatedState {
   }
 
   public UUID getDatabaseId() {
-    return databaseId;
+    return identity.databaseId();
+  }
+
+  /** Returns the cluster's identity. A state without an epoch only assumes the initial one. */
+  public ClusterIdentity getClusterIdentity() {
+    return identity;
+  }
+
+  public OidGaps getOidGaps() {
+    return identity.listOidGaps();
   }
 
   public LogPosition getPosition() {
@@ -103,9 +152,9 @@ public final class ReplicatedState {
     return horizonTid;
   }
 
-  /** Returns the TID at which this history was restored, or 0 if it began empty. */
+  /** Returns the TID at which this cluster was made from existing data, or 0 if it began empty. */
   public long getRestoredTid() {
-    return !epochs.isEmpty() && epochs.getFirst().restored() ? epochs.getFirst().startTid() : 0;
+    return identity.ancestors().isEmpty() ? 0 : identity.ancestors().getLast().successorStartTid();
   }
 
   public Timeline getTimeline() {
@@ -125,7 +174,7 @@ public final class ReplicatedState {
   public HistoryPosition getHistoryPosition(long tid) {
     for (Epoch epoch : epochs.reversed()) {
       if (epoch.startTid() <= tid) {
-        return new HistoryPosition(databaseId, epoch.id(), tid);
+        return new HistoryPosition(getDatabaseId(), epoch.id(), tid);
       }
     }
     throw new IllegalArgumentException("TID " + tid + " precedes the first epoch");
@@ -136,7 +185,7 @@ public final class ReplicatedState {
    * confirmed to be current may decide it: a lagging one would condemn a valid cache.
    */
   public Verdict verifyCache(HistoryPosition cache) {
-    if (!cache.databaseId().equals(databaseId)) {
+    if (!cache.databaseId().equals(getDatabaseId())) {
       return Verdict.DIVERGED;
     }
     long epochLastTid = lastTid;

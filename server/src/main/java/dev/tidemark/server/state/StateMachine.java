@@ -130,7 +130,7 @@ public final class StateMachine {
         long tid = Math.max(minimumTid, next.lastTid + 1);
         stagedWrites = null;
         next.epochs = new ArrayList<>(next.epochs);
-        next.epochs.add(new Epoch(epochId, next.lastTid, tid, false));
+        next.epochs.add(new Epoch(epochId, next.lastTid, tid));
         appendChange(next, tid, null, InvalidationRecords.encodeEpochStart(tid, epochId));
       }
       case Command.Commit(long tid, CommitId commitId, List<Write> writes) -> {

@@ -1,0 +1,36 @@
+package dev.tidemark.protocol;
+
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * Names a cluster, and the clusters from whose data it was made. It never changes: a restore, a
+ * conversion and a forced recovery each make a new cluster of the same database.
+ *
+ * @param ancestors oldest first; empty for a cluster that began empty
+ */
+public record ClusterIdentity(UUID databaseId, UUID clusterId, List<Ancestor> ancestors) {
+  /**
+   * A cluster from whose data the next one was made.
+   *
+   * @param lastSharedTid the last TID of this ancestor that its successor's history contains
+   * @param successorStartTid the first TID of the successor's own history
+   * @param skippedOids the OIDs that this ancestor may have issued after that data ended
+   */
+  public record Ancestor(
+      UUID clusterId, long lastSharedTid, long successorStartTid, OidRange skippedOids) {}
+
+  /** Returns the identity of a database's first cluster, which has the database's ID. */
+  public static ClusterIdentity createInitial(UUID databaseId) {
+    return new ClusterIdentity(databaseId, databaseId, List.of());
+  }
+
+  public boolean descendsFrom(UUID otherClusterId) {
+    return ancestors.stream().anyMatch(ancestor -> ancestor.clusterId().equals(otherClusterId));
+  }
+
+  public OidGaps listOidGaps() {
+    return new OidGaps(
+        ancestors.stream().map(Ancestor::skippedOids).filter(gap -> gap.countOids() > 0).toList());
+  }
+}

@@ -1,0 +1,61 @@
+package dev.tidemark.server.state;
+
+import dev.tidemark.protocol.Limits;
+import dev.tidemark.protocol.Tids;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Where the data ends from which a new cluster is made, and the margins that the new cluster skips.
+ * Nothing tells which OIDs and TIDs the old cluster issued afterwards. Both margins grow with the
+ * age of the data, so two clusters made from one backup start at different values too.
+ *
+ * @param lastSharedTid the last TID of the old history that the new cluster contains
+ * @param lastCommitTid the last TID of the new cluster's store
+ * @param highestKnownTid the highest TID that the old cluster is known to have issued
+ * @param nextOid the lowest OID that the old cluster is not known to have issued
+ * @param time the wall-clock time at which {@code highestKnownTid} and {@code nextOid} were read.
+ *     An earlier time only widens the margins.
+ */
+public record DataEnd(
+    long lastSharedTid, long lastCommitTid, long highestKnownTid, long nextOid, Instant time) {
+  private static final long MIN_TID_MARGIN = TimeUnit.SECONDS.toMicros(1);
+  private static final long MAX_TID_MARGIN = TimeUnit.HOURS.toMicros(1);
+  private static final long MIN_OID_MARGIN = 1L << 30;
+
+  /** The age at which the OID margin reaches half of its limit. */
+  private static final long HALF_MARGIN_AGE_MICROS = TimeUnit.DAYS.toMicros(30);
+
+  /** Describes the files of a stopped server, which has applied everything in {@code state}. */
+  public static DataEnd createFromState(ReplicatedState state, Instant time) {
+    return new DataEnd(state.lastTid, state.lastCommitTid, state.lastTid, state.nextOid, time);
+  }
+
+  /**
+   * Returns the new cluster's first TID. A cluster issues at most one TID per microsecond. TIDs
+   * that are ahead of the clock are consecutive, so an old cluster that still commits would soon
+   * reach a small margin; the margin therefore grows with that lead.
+   */
+  long computeStartTid(Instant now) {
+    long endTid = Math.max(lastCommitTid, highestKnownTid);
+    long margin = Math.clamp(endTid - Tids.fromInstant(time), MIN_TID_MARGIN, MAX_TID_MARGIN);
+    return Math.max(Tids.fromInstant(now), endTid + computeAgeMicros(now) + margin);
+  }
+
+  /**
+   * Returns the new cluster's first OID. The margin grows by about 200,000 OIDs per second at first
+   * and approaches half of the unissued OIDs, so no age and no number of restores exhausts them.
+   */
+  long computeFirstOid(Instant now) {
+    long maxMargin = Math.max(0, Limits.MAX_OID - nextOid) / 2;
+    long minMargin = Math.min(MIN_OID_MARGIN, maxMargin / 2);
+    double ageMicros = (double) computeAgeMicros(now);
+    double share = ageMicros / (ageMicros + HALF_MARGIN_AGE_MICROS);
+    return nextOid + minMargin + (long) (share * (maxMargin - minMargin));
+  }
+
+  private long computeAgeMicros(Instant now) {
+    return Math.max(0, TimeUnit.MICROSECONDS.convert(Duration.between(time, now)));
+  }
+}
