@@ -156,7 +156,8 @@ class BlockingReadTransaction implements ReadTransaction {
         version.startTid(),
         snapshot.getVisibleEndTid(version),
         envelope == null ? null : Envelope.getData(envelope),
-        envelope == null ? NO_OIDS : Envelope.getReferencedOids(envelope));
+        envelope == null ? NO_OIDS : Envelope.getReferencedOids(envelope),
+        envelope == null || Envelope.hasCompleteReferences(envelope));
   }
 
   private <T> T requireExisting(long oid, @Nullable T envelope) {

@@ -1,7 +1,6 @@
 package dev.tidemark.client;
 
 import dev.tidemark.client.core.ClientCore;
-import dev.tidemark.client.core.Snapshot;
 import dev.tidemark.client.core.WritableSnapshot;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Envelope;
@@ -37,17 +36,17 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
   }
 
   @Override
-  public long create(byte[] data, long... referencedOids) {
+  public long create(byte[] data, References references) {
     snapshot.checkWritable();
-    byte[] envelope = encode(data, referencedOids);
+    byte[] envelope = encode(data, references);
     long oid = allocateOids(1);
     snapshot.write(oid, Write.CREATE, envelope);
     return oid;
   }
 
   @Override
-  public Transaction create(long oid, byte[] data, long... referencedOids) {
-    snapshot.write(oid, Write.CREATE, encode(data, referencedOids));
+  public Transaction create(long oid, byte[] data, References references) {
+    snapshot.write(oid, Write.CREATE, encode(data, references));
     return this;
   }
 
@@ -57,15 +56,15 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
   }
 
   @Override
-  public Transaction store(long oid, byte[] data, long... referencedOids) {
-    snapshot.write(oid, WritableSnapshot.AS_READ, encode(data, referencedOids));
+  public Transaction store(long oid, byte[] data, References references) {
+    snapshot.write(oid, WritableSnapshot.AS_READ, encode(data, references));
     return this;
   }
 
   @Override
-  public Transaction storeIfCurrent(long oid, long readTid, byte[] data, long... referencedOids) {
+  public Transaction storeIfCurrent(long oid, long readTid, byte[] data, References references) {
     snapshot.write(
-        oid, readTid == 0 ? Write.CREATE : checkReadTid(readTid), encode(data, referencedOids));
+        oid, readTid == 0 ? Write.CREATE : checkReadTid(readTid), encode(data, references));
     return this;
   }
 
@@ -90,6 +89,12 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
   @Override
   public Transaction checkCurrent(long oid, long readTid) {
     snapshot.checkCurrent(oid, checkReadTid(readTid));
+    return this;
+  }
+
+  @Override
+  public Transaction allowDanglingReferences() {
+    snapshot.allowDanglingReferences();
     return this;
   }
 
@@ -150,10 +155,12 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
 
   @Override
   public long finish() {
-    if (!voted || snapshot.isClosed()) {
-      throw new IllegalStateException("finish() needs an open transaction that has voted");
-    }
-    return runAfterCommitHooks(runPhase(false, snapshot::finish));
+    return finishVote(snapshot::finish);
+  }
+
+  @Override
+  public long finishWithRetry() {
+    return finishVote(snapshot::finishWithRetry);
   }
 
   @Override
@@ -185,6 +192,13 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
     }
   }
 
+  private long finishVote(Supplier<CompletableFuture<Long>> phase) {
+    if (!voted || snapshot.isClosed()) {
+      throw new IllegalStateException("finish() needs an open transaction that has voted");
+    }
+    return runAfterCommitHooks(runPhase(false, phase));
+  }
+
   /** Runs one phase to its end. Any failure ends the transaction. */
   private long runPhase(boolean first, Supplier<CompletableFuture<Long>> phase) {
     try {
@@ -196,8 +210,11 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
         throw new TidemarkException("The transaction is doomed; nothing was saved", doomCause);
       }
       return Futures.awaitUninterruptibly(phase.get());
-    } catch (RuntimeException e) {
-      commitFailure = e;
+    } catch (Throwable e) {
+      commitFailure =
+          e instanceof RuntimeException failure
+              ? failure
+              : new TidemarkException("The commit failed with " + e, e);
       close();
       throw e;
     }
@@ -208,14 +225,14 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
     for (LongConsumer hook : afterCommitHooks) {
       try {
         hook.accept(tid);
-      } catch (RuntimeException e) {
+      } catch (Throwable e) {
         LOG.error("An afterCommit hook of TID {} failed; the commit is saved", tid, e);
       }
     }
     return tid;
   }
 
-  private static byte[] encode(byte[] data, long[] referencedOids) {
+  private static byte[] encode(byte[] data, References references) {
     if (data.length > Limits.MAX_OBJECT_BYTES) {
       throw new IllegalArgumentException(
           "The object has "
@@ -224,10 +241,13 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
               + Limits.MAX_OBJECT_BYTES
               + " (64 MiB)");
     }
-    for (long oid : referencedOids) {
-      Snapshot.checkOid(oid);
+    byte[] envelope = Envelope.encode(data, references.oids, references.complete);
+    if (envelope.length > Limits.MAX_ENVELOPE_BYTES) {
+      throw new IllegalArgumentException(
+          "The object has %s bytes with its list of %s references; the limit is %s (80 MiB). Split it"
+              .formatted(envelope.length, references.oids.length, Limits.MAX_ENVELOPE_BYTES));
     }
-    return Envelope.encode(data, referencedOids);
+    return envelope;
   }
 
   private static long checkReadTid(long readTid) {

@@ -10,9 +10,16 @@ import org.jspecify.annotations.Nullable;
  * @param endTid above the snapshot, and at most the next commit that changed the object; {@link
  *     #OPEN} if the client knows of none
  * @param data the object's bytes, or null if it does not exist
+ * @param referencesComplete whether {@code referencedOids} lists every reference; otherwise it is
+ *     empty, and the writer did not state them
  */
 public record ObjectVersion(
-    long oid, long startTid, long endTid, byte @Nullable [] data, long[] referencedOids) {
+    long oid,
+    long startTid,
+    long endTid,
+    byte @Nullable [] data,
+    long[] referencedOids,
+    boolean referencesComplete) {
   public static final long OPEN = Long.MAX_VALUE;
 
   /** The {@code startTid} of a transaction's own buffered write. */

@@ -10,26 +10,43 @@ import java.util.function.LongConsumer;
  * #commit} or {@link #vote}. A failed commit ends the transaction.
  *
  * <p>A write past a limit in {@link Limits} throws {@link IllegalArgumentException} at once. Writes
- * copy their arguments. {@code referencedOids} lists the objects that {@code data} points to.
+ * copy their arguments. {@code referencedOids} lists every object that {@code data} points to; if
+ * it is empty, the references are {@linkplain References#UNKNOWN unknown}.
  */
 public interface Transaction extends ReadTransaction {
   /** Creates an object and returns its new OID. */
-  long create(byte[] data, long... referencedOids);
+  long create(byte[] data, References references);
+
+  default long create(byte[] data, long... referencedOids) {
+    return create(data, References.fromArguments(referencedOids));
+  }
 
   /** Creates an object under an allocated or claimed {@code oid}, which must never have existed. */
-  Transaction create(long oid, byte[] data, long... referencedOids);
+  Transaction create(long oid, byte[] data, References references);
+
+  default Transaction create(long oid, byte[] data, long... referencedOids) {
+    return create(oid, data, References.fromArguments(referencedOids));
+  }
 
   /** Same as {@link TidemarkClient#allocateOids}. */
   long allocateOids(int count);
 
   /** Writes an object. The commit conflicts if the object changed after the snapshot. */
-  Transaction store(long oid, byte[] data, long... referencedOids);
+  Transaction store(long oid, byte[] data, References references);
+
+  default Transaction store(long oid, byte[] data, long... referencedOids) {
+    return store(oid, data, References.fromArguments(referencedOids));
+  }
 
   /**
    * Writes an object that the caller read outside this transaction. The commit conflicts unless the
    * object's current version starts at {@code readTid}; 0 means that it has never existed.
    */
-  Transaction storeIfCurrent(long oid, long readTid, byte[] data, long... referencedOids);
+  Transaction storeIfCurrent(long oid, long readTid, byte[] data, References references);
+
+  default Transaction storeIfCurrent(long oid, long readTid, byte[] data, long... referencedOids) {
+    return storeIfCurrent(oid, readTid, data, References.fromArguments(referencedOids));
+  }
 
   /**
    * Deletes an object. The commit conflicts if the object changed after the snapshot. A deletion is
@@ -48,6 +65,12 @@ public interface Transaction extends ReadTransaction {
 
   /** Makes the commit conflict unless the object's current version starts at {@code readTid}. */
   Transaction checkCurrent(long oid, long readTid);
+
+  /**
+   * Lets this transaction add references to objects that do not exist, as one batch of an import
+   * must. The caller checks the references itself after its last batch.
+   */
+  Transaction allowDanglingReferences();
 
   /** Sets the isolation; it also covers the reads already made. */
   Transaction setIsolation(Isolation isolation);
@@ -69,8 +92,8 @@ public interface Transaction extends ReadTransaction {
   void doom(Throwable cause);
 
   /**
-   * Runs {@code hook} with the commit's TID, on the committing thread, once the commit is saved. An
-   * exception from it is logged and does not fail the commit.
+   * Runs {@code hook} with the commit's TID, on the committing thread, once the commit is saved.
+   * Any exception or error from it is logged and does not fail the commit.
    */
   Transaction afterCommit(LongConsumer hook);
 
@@ -86,20 +109,28 @@ public interface Transaction extends ReadTransaction {
   long commit();
 
   /**
-   * Validates the writes and locks their objects until {@link #finish}, {@link #abort} or the
-   * vote's expiry (2 s by default).
+   * Validates the writes and locks their objects until {@link #finish} or {@link #abort}. The
+   * client renews the vote for up to {@link Limits#MAX_VOTE_DURATION}, and repeats it under the
+   * same commit ID if it is lost. The locks of a dead or paused client expire after 2 s by default.
    *
    * @throws ConflictException if another commit changed a written or checked object
    */
   void vote();
 
   /**
-   * Saves a voted transaction and returns its TID.
+   * Saves a voted transaction, under the commit ID of its vote, and returns its TID.
    *
-   * @throws UnavailableException if the vote expired or was lost; nothing was saved
+   * @throws UnavailableException if another commit conflicted with it while its vote was lost, or
+   *     if a failover interrupted the finish; nothing was saved
    * @throws CommitOutcomeUnknownException as for {@link #commit}
    */
   long finish();
+
+  /**
+   * Like {@link #finish}, but votes and finishes again if a failover interrupted the finish and it
+   * was not saved. That attempt has a new ID, which {@link #observeCommitIds} reports first.
+   */
+  long finishWithRetry();
 
   /** Discards the writes, releases a vote's locks and ends the transaction. */
   void abort();

@@ -2,7 +2,6 @@ package dev.tidemark.protocol;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 
 /**
@@ -13,22 +12,33 @@ import java.util.zip.CRC32C;
  * <pre>
  * crc32c:4 (of all that follows)  format:1  referenceCount:varint  oid:varint ...  data
  * </pre>
+ *
+ * <p>A list with at least one OID is complete. An empty list is complete in format 3; in format 1
+ * it means that the writer did not state the references.
  */
 public final class Envelope {
   private static final byte FORMAT_PLAIN = 1;
   static final byte FORMAT_LZ4 = 2;
+  private static final byte FORMAT_NO_REFERENCES = 3;
   static final int HEADER_BYTES = Integer.BYTES + 1;
 
   private Envelope() {}
 
+  /** Encodes an object whose references are unknown if {@code referencedOids} is empty. */
   public static byte[] encode(byte[] data, long[] referencedOids) {
+    return encode(data, referencedOids, false);
+  }
+
+  /** With {@code complete}, an empty {@code referencedOids} states that there is no reference. */
+  public static byte[] encode(byte[] data, long[] referencedOids, boolean complete) {
     ByteBuffer references = ByteBuffer.allocate(Varints.MAX_BYTES * (referencedOids.length + 1));
     Varints.put(references, referencedOids.length);
     for (long oid : referencedOids) {
       Varints.put(references, oid);
     }
     ByteBuffer envelope = ByteBuffer.allocate(HEADER_BYTES + references.position() + data.length);
-    envelope.putInt(0).put(FORMAT_PLAIN).put(references.flip()).put(data);
+    byte format = complete && referencedOids.length == 0 ? FORMAT_NO_REFERENCES : FORMAT_PLAIN;
+    envelope.putInt(0).put(format).put(references.flip()).put(data);
     return envelope.putInt(0, computeChecksum(envelope.array())).array();
   }
 
@@ -73,19 +83,43 @@ public final class Envelope {
   }
 
   public static long[] getReferencedOids(byte[] envelope) {
-    ByteBuffer buffer = skipHeader(ByteBuffer.wrap(envelope));
-    return LongStream.range(0, Varints.get(buffer)).map(_ -> Varints.get(buffer)).toArray();
+    return getReferencedOids(ByteBuffer.wrap(envelope));
+  }
+
+  /** Reads the reference list of the envelope at the position of {@code envelope}, and moves it. */
+  public static long[] getReferencedOids(ByteBuffer envelope) {
+    long count = Varints.get(skipHeader(envelope));
+    if (count < 0 || count > envelope.remaining()) {
+      throw new IllegalArgumentException(
+          "The envelope lists " + count + " references in " + envelope.remaining() + " bytes");
+    }
+    long[] oids = new long[(int) count];
+    for (int index = 0; index < oids.length; index++) {
+      oids[index] = Varints.get(envelope);
+    }
+    return oids;
+  }
+
+  /** Returns whether the reference list of an expanded envelope has at least one OID. */
+  public static boolean hasReferences(byte[] envelope) {
+    return Varints.get(skipHeader(ByteBuffer.wrap(envelope))) != 0;
+  }
+
+  /** Returns whether an expanded envelope lists every object that its data refers to. */
+  public static boolean hasCompleteReferences(byte[] envelope) {
+    return envelope[Integer.BYTES] == FORMAT_NO_REFERENCES || hasReferences(envelope);
   }
 
   private static ByteBuffer skipHeader(ByteBuffer envelope) {
-    if (envelope.get(envelope.position() + Integer.BYTES) != FORMAT_PLAIN) {
+    byte format = envelope.get(envelope.position() + Integer.BYTES);
+    if (format != FORMAT_PLAIN && format != FORMAT_NO_REFERENCES) {
       throw new IllegalArgumentException("The object's compressed envelope is malformed");
     }
     return envelope.position(envelope.position() + HEADER_BYTES);
   }
 
   private static boolean isKnownFormat(byte format) {
-    return format == FORMAT_PLAIN || format == FORMAT_LZ4;
+    return format >= FORMAT_PLAIN && format <= FORMAT_NO_REFERENCES;
   }
 
   static int computeChecksum(byte[] envelope) {

@@ -22,5 +22,7 @@ public enum ErrorCode {
   MALFORMED_FRAME,
   UNSUPPORTED_VERSION,
   /** The change log no longer holds the requested commits. */
-  CHANGES_EXPIRED
+  CHANGES_EXPIRED,
+  /** The commit adds a reference to an object that does not exist. */
+  DANGLING_REFERENCE
 }

@@ -1,5 +1,7 @@
 package dev.tidemark.protocol;
 
+import java.time.Duration;
+
 /** The stated limits, which clients and servers both enforce. */
 public final class Limits {
   public static final int MAX_OBJECT_BYTES = 64 << 20;
@@ -10,6 +12,13 @@ public final class Limits {
   public static final int MAX_ENVELOPE_BYTES = MAX_OBJECT_BYTES + ENVELOPE_ALLOWANCE_BYTES;
   public static final int MAX_COMMIT_BYTES = 256 << 20;
   public static final int MAX_COMMIT_OBJECTS = 1_000_000;
+
+  /** The most objects, other than those it writes, to which one commit adds a reference. */
+  public static final int MAX_ADDED_REFERENCES = 4_000_000;
+
+  /** How long renewals keep a granted vote's locks. */
+  public static final Duration MAX_VOTE_DURATION = Duration.ofSeconds(60);
+
   public static final long MAX_OID = (1L << 40) - 1;
 
   /** The most OIDs in one load, audit or reservation request. */

@@ -125,11 +125,16 @@ public sealed interface Message {
 
   /**
    * Validates and locks. Answered by {@link Voted}, {@link Conflict} or {@link Refused}; with
-   * {@code finish} set, a successful vote is finished at once and answered as a {@link Finish}.
+   * {@code finish} set, a successful vote is finished at once and answered as a {@link Finish}. A
+   * vote that was lost before its finish may be repeated under the same ID.
    *
    * @param writes in strictly ascending OID order
    * @param checkedOids read checks, in strictly ascending order and disjoint from {@code writes}
    * @param checkedTids for each read check, the {@code startTid} read or {@link Write#BLIND}
+   * @param addedReferences the targets of the references that the writes add, in strictly ascending
+   *     order. It may include references that the objects already had, but omits one only if it is
+   *     in the version that the write's {@code readTid} names, or if the vote stores its target
+   * @param danglingAllowed whether a target may be absent
    * @param reservationId the reservation that this vote consumes, or 0
    */
   record Vote(
@@ -138,12 +143,20 @@ public sealed interface Message {
       List<Write> writes,
       long[] checkedOids,
       long[] checkedTids,
+      long[] addedReferences,
+      boolean danglingAllowed,
       String label,
       long reservationId,
       boolean finish)
       implements PrimaryRequest, Bulk {}
 
-  /** Answered by {@link Saved}, {@link Refused} or {@link OutcomeUnknown}. Never sent twice. */
+  /** Restarts a granted vote's timeout. Answered by {@link Voted} or {@link Refused}. */
+  record RenewVote(CommitId commitId) implements PrimaryRequest {}
+
+  /**
+   * Answered by {@link Saved}, {@link Refused} or {@link OutcomeUnknown}. Sent again only after a
+   * refusal.
+   */
   record Finish(CommitId commitId) implements PrimaryRequest {}
 
   /** Releases a granted vote's locks. Answered by {@link Done}. */
@@ -182,7 +195,8 @@ public sealed interface Message {
   record Barrier(int memberId, long nonce, long oldestSnapshotTid, long availableBytes)
       implements PrimaryRequest {}
 
-  record Voted() implements PrimaryReply {}
+  /** The vote holds its locks for {@code timeoutMillis} more. */
+  record Voted(long timeoutMillis) implements PrimaryReply {}
 
   record Saved(long tid) implements PrimaryReply {
     @Override

@@ -152,6 +152,8 @@ final class ScriptedServer {
           List.of(writes),
           checkedOids,
           new long[checkedOids.length],
+          new long[0],
+          false,
           "",
           reservationId,
           finish);

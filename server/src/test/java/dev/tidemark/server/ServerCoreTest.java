@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.InvalidationRecords;
+import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Abort;
 import dev.tidemark.protocol.Message.AllocateOids;
@@ -24,6 +25,7 @@ import dev.tidemark.protocol.Message.Pong;
 import dev.tidemark.protocol.Message.QueryOutcome;
 import dev.tidemark.protocol.Message.ReadChanges;
 import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.Message.RenewVote;
 import dev.tidemark.protocol.Message.Reserve;
 import dev.tidemark.protocol.Message.Saved;
 import dev.tidemark.protocol.Message.Vote;
@@ -122,7 +124,7 @@ class ServerCoreTest {
   @Test
   void readCheckHoldsUntilFinishAndIsNotInvalidated() {
     Vote vote = first.createVote(false, 0, new long[] {1}, write(2, Write.BLIND));
-    assertThat(first.call(vote)).isEqualTo(new Voted());
+    assertThat(first.call(vote)).isEqualTo(new Voted(2000));
     long blocked = second.submit(second.createCommit(write(1, Write.BLIND)));
     assertThat(second.getReply(blocked)).isNull();
 
@@ -147,6 +149,36 @@ class ServerCoreTest {
     runFor(Duration.ofMillis(1));
     assertThat(second.getReply(blocked)).isInstanceOf(Saved.class);
     assertRefused(first.call(new Finish(vote.commitId())), ErrorCode.VOTE_EXPIRED);
+  }
+
+  @Test
+  void renewalsKeepAVoteUntilItsMaximumDuration() {
+    Vote vote = first.createVote(false, 0, NO_CHECKS, write(1, Write.BLIND));
+    first.call(vote);
+    long blocked = second.submit(second.createCommit(write(1, Write.BLIND)));
+    for (long seconds = 1; seconds < Limits.MAX_VOTE_DURATION.toSeconds(); seconds++) {
+      runFor(Duration.ofSeconds(1));
+      assertThat(first.call(new RenewVote(vote.commitId()))).isInstanceOf(Voted.class);
+    }
+    assertThat(second.getReply(blocked)).isNull();
+
+    runFor(Duration.ofSeconds(1));
+    assertThat(second.getReply(blocked)).isInstanceOf(Saved.class);
+    assertRefused(first.call(new RenewVote(vote.commitId())), ErrorCode.VOTE_EXPIRED);
+  }
+
+  @Test
+  void voteExpiresOneTimeoutAfterItsLastRenewal() {
+    Vote vote = first.createVote(false, 0, NO_CHECKS, write(1, Write.BLIND));
+    first.call(vote);
+    runFor(Duration.ofSeconds(1));
+    assertThat(first.call(vote)).isEqualTo(new Voted(2000));
+    long blocked = second.submit(second.createCommit(write(1, Write.BLIND)));
+    runFor(ServerSettings.DEFAULTS.voteTimeout().minusMillis(1));
+    assertThat(second.getReply(blocked)).isNull();
+
+    runFor(Duration.ofMillis(1));
+    assertThat(second.getReply(blocked)).isInstanceOf(Saved.class);
   }
 
   @Test

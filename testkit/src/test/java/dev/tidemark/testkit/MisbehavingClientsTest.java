@@ -98,7 +98,18 @@ class MisbehavingClientsTest {
     List<Write> writes =
         LongStream.range(1, 310).mapToObj(oid -> new Write(oid, Write.CREATE, envelope)).toList();
     try (ControlClient client = cluster.connect(0, TIMEOUT)) {
-      Vote vote = new Vote(new CommitId(1, 1, 1), 1, writes, new long[0], new long[0], "", 0, true);
+      Vote vote =
+          new Vote(
+              new CommitId(1, 1, 1),
+              1,
+              writes,
+              new long[0],
+              new long[0],
+              new long[0],
+              false,
+              "",
+              0,
+              true);
       assertThatThrownBy(() -> client.call(vote, Saved.class)).isInstanceOf(ControlException.class);
     }
   }

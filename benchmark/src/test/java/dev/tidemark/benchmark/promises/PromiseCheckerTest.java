@@ -138,7 +138,7 @@ class PromiseCheckerTest {
   @Test
   void marksPayloadWithWrongByte() {
     byte[] data = Accounts.encodePayload(1, 100, 7);
-    ObjectVersion version = new ObjectVersion(1, 10, OPEN, data, new long[0]);
+    ObjectVersion version = new ObjectVersion(1, 10, OPEN, data, new long[0], false);
     assertThat(Accounts.decodeVersion(version)).isEqualTo(new Version(1, 10, OPEN, 100, 7));
     data[data.length - 1] ^= 1;
     assertThat(Accounts.decodeVersion(version).attemptId()).isEqualTo(-1);

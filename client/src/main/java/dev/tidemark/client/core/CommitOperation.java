@@ -19,8 +19,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends a finish, alone or with its vote, and finds its outcome (I6, P7).
  *
- * <p>A finish is never sent twice. After any break only an {@link OutcomeQuery} decides. A commit
- * that includes its vote and is definitely not saved votes again under a new ID.
+ * <p>A finish is sent again only after a refusal. After any break only an {@link OutcomeQuery}
+ * decides. A commit that is then definitely not saved votes again under a new ID, unless its caller
+ * relies on the ID of an earlier vote.
  */
 final class CommitOperation extends Operation<Long> implements Link.ReplyHandler {
   /** A larger commit would displace too much of the cache, so its versions are not installed. */
@@ -33,43 +34,46 @@ final class CommitOperation extends Operation<Long> implements Link.ReplyHandler
       Link link, long requestId, CommitId commitId, long sendNanos, PendingFills.Fill[] fills) {}
 
   private final CommitRequest request;
-  private final VoteOperation.@Nullable Grant grant;
+  private final boolean twoPhase;
+  private final boolean newIdAllowed;
   private final long lastVoteNanos;
   private @Nullable Attempt attempt;
+
+  /** The ID of the earlier vote, until it is fenced. */
+  private @Nullable CommitId votedId;
+
+  /** Whether the next attempt must include the vote, because the primary holds none. */
+  private boolean voteNeeded;
 
   /** Set once the commit is acknowledged; from then on nothing can fail the operation. */
   private long savedTid;
 
-  /** Finishes {@code grant}, or votes and finishes in one message if it is null. */
-  CommitOperation(Session session, CommitRequest request, VoteOperation.@Nullable Grant grant) {
+  /** Finishes the vote {@code votedId}, or votes and finishes in one message if it is null. */
+  CommitOperation(
+      Session session, CommitRequest request, @Nullable CommitId votedId, boolean newIdAllowed) {
     super(session, session.options.unavailableTimeout());
     this.request = request;
-    this.grant = grant;
+    this.votedId = votedId;
+    this.twoPhase = votedId != null;
+    this.voteNeeded = votedId == null;
+    this.newIdAllowed = newIdAllowed;
     this.lastVoteNanos = deadlineNanos;
   }
 
   @Override
   void start(Link link) {
-    if (grant != null) {
-      grant.link().removeGrantedVote(grant.commitId());
-    }
     if (failIfEnded(request.point().generation())) {
       return;
     }
-    if (grant != null && grant.link() != link) {
-      fail(new UnavailableException("The vote was lost with its connection; nothing was saved"));
-      return;
-    }
-    ConflictException conflict = grant == null ? request.findKnownConflict(session) : null;
+    ConflictException conflict = voteNeeded ? request.findKnownConflict(session) : null;
     if (conflict != null) {
-      fail(conflict);
+      failWithConflict(conflict);
       return;
     }
-    CommitId commitId = grant == null ? session.createCommitId() : grant.commitId();
+    CommitId commitId = votedId == null ? request.createCommitId(session) : votedId;
     PendingFills.Fill[] fills = registerFills(link);
     long requestId =
-        link.sendRequest(
-            grant == null ? request.toVote(commitId, true) : new Finish(commitId), this);
+        link.sendRequest(voteNeeded ? request.toVote(commitId, true) : new Finish(commitId), this);
     attempt = new Attempt(link, requestId, commitId, session.getNanos(), fills);
     // An answer that is this late is not coming; the other half is left for the outcome query.
     deadlineNanos = attempt.sendNanos() + session.options.commitTimeout().toNanos() / 2;
@@ -77,7 +81,7 @@ final class CommitOperation extends Operation<Long> implements Link.ReplyHandler
 
   @Override
   boolean queuesForLocks() {
-    return grant == null && request.reservationId() == 0;
+    return !twoPhase && request.reservationId() == 0;
   }
 
   @Override
@@ -89,7 +93,7 @@ final class CommitOperation extends Operation<Long> implements Link.ReplyHandler
       }
       case Conflict conflict -> {
         endAttempt();
-        fail(request.reportConflict(session, conflict));
+        failWithConflict(request.reportConflict(session, conflict));
       }
       case Refused refused -> {
         endAttempt();
@@ -153,11 +157,24 @@ final class CommitOperation extends Operation<Long> implements Link.ReplyHandler
 
   private void handleNotSaved(Refused refused) {
     deadlineNanos = lastVoteNanos;
-    if (grant == null && session.getNanos() - lastVoteNanos < 0) {
+    if (refused.code() == ErrorCode.NOT_SAVED) {
+      votedId = null;
+    }
+    voteNeeded |= votedId == null || refused.code() == ErrorCode.VOTE_EXPIRED;
+    if ((votedId != null || newIdAllowed) && session.getNanos() - lastVoteNanos < 0) {
       handleRefusal(refused);
     } else {
       fail(Refusals.toException(refused));
     }
+  }
+
+  /** A successful vote has promised that there is no conflict, so a finish reports the loss. */
+  private void failWithConflict(ConflictException conflict) {
+    fail(
+        twoPhase
+            ? new UnavailableException(
+                "The vote expired or was lost, and could not be repeated. " + conflict.getMessage())
+            : conflict);
   }
 
   private void completeSaved(long tid) {

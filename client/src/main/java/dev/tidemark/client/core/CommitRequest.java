@@ -25,6 +25,8 @@ record CommitRequest(
     List<Write> compressedWrites,
     long[] checkedOids,
     long[] checkedTids,
+    long[] addedReferences,
+    boolean danglingAllowed,
     Consumer<CommitId> commitIdObserver,
     String label,
     long reservationId,
@@ -68,14 +70,22 @@ record CommitRequest(
     return sizeBytes >= MIN_PRECHECKED_BYTES;
   }
 
-  Vote toVote(CommitId commitId, boolean finish) {
+  /** Returns a new commit ID, which the observer has seen. */
+  CommitId createCommitId(Session session) {
+    CommitId commitId = session.createCommitId();
     commitIdObserver.accept(commitId);
+    return commitId;
+  }
+
+  Vote toVote(CommitId commitId, boolean finish) {
     return new Vote(
         commitId,
         point.tid(),
         compressedWrites,
         checkedOids,
         checkedTids,
+        addedReferences,
+        danglingAllowed,
         label,
         reservationId,
         finish);

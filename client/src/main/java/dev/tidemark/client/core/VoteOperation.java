@@ -4,35 +4,38 @@ import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Abort;
 import dev.tidemark.protocol.Message.Conflict;
-import dev.tidemark.protocol.Message.OutcomeUnknown;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.Voted;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The first phase of a two-phase commit. It saves nothing, so any failure allows a new vote. */
+/**
+ * The first phase of a two-phase commit. It saves nothing, so any failure allows a new vote. All
+ * attempts use one ID, so that none waits for the locks of an earlier one whose reply was lost.
+ */
 final class VoteOperation extends Operation<VoteOperation.Grant> implements Link.ReplyHandler {
-  /** A vote, which can be finished or aborted only on the connection that carried it. */
-  record Grant(Link link, CommitId commitId, CommitRequest request) {
-    void abort() {
-      link.removeGrantedVote(commitId);
-      link.sendAndForget(new Abort(commitId));
-    }
-  }
+  /** A vote that holds its locks for {@code timeoutMillis} unless it is renewed. */
+  record Grant(Link link, CommitId commitId, long timeoutMillis) {}
 
   private final CommitRequest request;
-  private @Nullable Grant pending;
+  private @Nullable CommitId commitId;
+  private @Nullable Link link;
 
-  VoteOperation(Session session, CommitRequest request) {
+  /** Repeats the lost vote {@code commitId}, or votes under a new ID if that is null. */
+  VoteOperation(Session session, CommitRequest request, @Nullable CommitId commitId) {
     super(session, session.options.unavailableTimeout());
     this.request = request;
+    this.commitId = commitId;
   }
 
   @Override
-  void start(Link link) {
+  void start(Link servingLink) {
     if (!failIfEnded(request.point().generation())) {
-      pending = new Grant(link, session.createCommitId(), request);
-      link.sendRequest(request.toVote(pending.commitId(), false), this);
+      link = servingLink;
+      if (commitId == null) {
+        commitId = request.createCommitId(session);
+      }
+      servingLink.sendRequest(request.toVote(commitId, false), this);
     }
   }
 
@@ -43,16 +46,13 @@ final class VoteOperation extends Operation<VoteOperation.Grant> implements Link
 
   @Override
   public boolean onReply(Message reply) {
-    Grant grant = Objects.requireNonNull(pending);
+    Link usedLink = Objects.requireNonNull(link);
+    CommitId usedId = Objects.requireNonNull(commitId);
     switch (reply) {
-      case Voted _ when result.isDone() -> grant.abort();
-      case Voted _ -> {
-        grant.link().addGrantedVote(grant.commitId());
-        complete(grant);
-      }
+      case Voted _ when result.isDone() -> usedLink.sendAndForget(new Abort(usedId));
+      case Voted voted -> complete(new Grant(usedLink, usedId, voted.timeoutMillis()));
       case Conflict conflict -> fail(request.reportConflict(session, conflict));
       case Refused refused -> handleRefusal(refused);
-      case OutcomeUnknown _ -> restart();
       default -> throw new ProtocolViolation(reply);
     }
     return true;

@@ -29,16 +29,19 @@ public final class WritableSnapshot extends Snapshot {
   /** The {@code readTid} that stands for whatever this transaction read, if anything. */
   public static final long AS_READ = Write.BLIND;
 
+  private record GrantedVote(CommitRequest request, HeldVote held) {}
+
   private final Long2LongOpenHashMap readTids = new Long2LongOpenHashMap();
   private final Long2ObjectOpenHashMap<Write> writes = new Long2ObjectOpenHashMap<>(4);
   private final Long2LongOpenHashMap checkedTids = new Long2LongOpenHashMap(0);
   private long writtenBytes;
   private boolean serializable;
+  private boolean danglingAllowed;
   private String label = "";
   private Consumer<CommitId> commitIdObserver = _ -> {};
   private long reservationId;
   private boolean voteStarted;
-  private VoteOperation.@Nullable Grant grant;
+  private @Nullable GrantedVote grantedVote;
 
   WritableSnapshot(Session session, SnapshotPoint point) {
     super(session, point);
@@ -95,6 +98,11 @@ public final class WritableSnapshot extends Snapshot {
     serializable = enabled;
   }
 
+  public void allowDanglingReferences() {
+    checkWritable();
+    danglingAllowed = true;
+  }
+
   public void setLabel(String newLabel) {
     checkWritable();
     if (newLabel.length() > Limits.MAX_LABEL_CHARS) {
@@ -144,18 +152,13 @@ public final class WritableSnapshot extends Snapshot {
     return closeAfter(
         writes.isEmpty()
             ? confirmServing()
-            : session.submit(new CommitOperation(session, request, null)));
+            : session.submit(new CommitOperation(session, request, null, true)));
   }
 
   /** Votes. A failure ends the transaction. */
   public CompletableFuture<?> vote() {
     CommitRequest request = startVote();
-    CompletableFuture<?> voted =
-        writes.isEmpty()
-            ? confirmServing()
-            : session
-                .submit(new VoteOperation(session, request))
-                .thenAccept(granted -> grant = granted);
+    CompletableFuture<?> voted = writes.isEmpty() ? confirmServing() : submitVote(request);
     return voted.whenComplete(
         (_, failure) -> {
           if (failure != null) {
@@ -164,28 +167,24 @@ public final class WritableSnapshot extends Snapshot {
         });
   }
 
-  /** Finishes a successful vote, and ends the transaction. */
+  /** Finishes a successful vote under its commit ID, and ends the transaction. */
   public CompletableFuture<Long> finish() {
-    checkOpen();
-    if (!voteStarted) {
-      throw new IllegalStateException("finish() needs an earlier vote()");
-    }
-    VoteOperation.Grant granted = grant;
-    grant = null;
-    return closeAfter(
-        granted == null
-            ? confirmServing()
-            : session.submit(new CommitOperation(session, granted.request(), granted)));
+    return finishVote(false);
+  }
+
+  /** Like {@link #finish}, but votes again under a new ID if the vote's ID is fenced. */
+  public CompletableFuture<Long> finishWithRetry() {
+    return finishVote(true);
   }
 
   /** Also releases the locks of an unfinished vote. */
   @Override
   public void close() {
     super.close();
-    VoteOperation.Grant granted = grant;
-    grant = null;
+    GrantedVote granted = grantedVote;
+    grantedVote = null;
     if (granted != null) {
-      session.execute(granted::abort);
+      session.execute(granted.held()::abort);
     }
   }
 
@@ -221,6 +220,34 @@ public final class WritableSnapshot extends Snapshot {
         });
   }
 
+  private CompletableFuture<?> submitVote(CommitRequest request) {
+    VoteOperation operation = new VoteOperation(session, request, null);
+    // Chained before submission, so that the renewals start on the scheduler.
+    CompletableFuture<?> voted =
+        operation.result.thenAccept(
+            grant ->
+                grantedVote =
+                    new GrantedVote(request, HeldVote.startRenewing(session, request, grant)));
+    var _ = session.submit(operation);
+    return voted;
+  }
+
+  private CompletableFuture<Long> finishVote(boolean newIdAllowed) {
+    checkOpen();
+    if (!voteStarted) {
+      throw new IllegalStateException("finish() needs an earlier vote()");
+    }
+    GrantedVote granted = grantedVote;
+    grantedVote = null;
+    if (granted == null) {
+      return closeAfter(confirmServing());
+    }
+    CommitOperation operation =
+        new CommitOperation(session, granted.request(), granted.held().commitId, newIdAllowed);
+    session.execute(() -> granted.held().stopRenewing(() -> session.startOperation(operation)));
+    return closeAfter(operation.result);
+  }
+
   private CommitRequest startVote() {
     checkWritable();
     List<Write> sortedWrites = new ArrayList<>(writes.size());
@@ -243,6 +270,8 @@ public final class WritableSnapshot extends Snapshot {
         sortedWrites.stream().map(WritableSnapshot::compress).toList(),
         checkedOids,
         resolvedTids,
+        new long[0],
+        danglingAllowed,
         commitIdObserver,
         label,
         reservationId,

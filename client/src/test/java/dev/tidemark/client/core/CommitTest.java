@@ -16,14 +16,12 @@ import dev.tidemark.protocol.Message.Abort;
 import dev.tidemark.protocol.Message.Audit;
 import dev.tidemark.protocol.Message.AuditResult;
 import dev.tidemark.protocol.Message.Conflict;
-import dev.tidemark.protocol.Message.Finish;
 import dev.tidemark.protocol.Message.OutcomeUnknown;
 import dev.tidemark.protocol.Message.QueryOutcome;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.Saved;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Message.Voted;
-import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -263,34 +261,11 @@ class CommitTest extends ScriptedSession {
   }
 
   @Test
-  void finishIsNotSentOnAnotherConnectionThanItsVote() {
-    WritableSnapshot transaction = writeX();
-    var _ = transaction.vote();
-    server.reply(server.expect(Vote.class), new Voted());
-    reconnect();
-
-    assertThat(getFailure(transaction.finish())).isInstanceOf(UnavailableException.class);
-    server.expectNothing();
-  }
-
-  @Test
-  void expiredVoteIsNotRepeatedByFinish() {
-    WritableSnapshot transaction = writeX();
-    var _ = transaction.vote();
-    server.reply(server.expect(Vote.class), new Voted());
-    CompletableFuture<Long> finish = transaction.finish();
-    server.reply(server.expect(Finish.class), new Refused(ErrorCode.VOTE_EXPIRED, "after 2 s"));
-
-    assertThat(getFailure(finish)).isInstanceOf(UnavailableException.class);
-    assertThat(cache.contains(X, Version.OPEN - 1)).isFalse();
-  }
-
-  @Test
   void closingAVotedTransactionAbortsItAndCachesNothing() {
     WritableSnapshot transaction = writeX();
     var _ = transaction.vote();
     Request<Vote> vote = server.expect(Vote.class);
-    server.reply(vote, new Voted());
+    server.reply(vote, new Voted(2000));
     transaction.close();
 
     assertThat(server.expect(Abort.class).message().commitId())

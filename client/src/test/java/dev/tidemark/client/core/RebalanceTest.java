@@ -87,7 +87,7 @@ class RebalanceTest extends ScriptedSession {
     WritableSnapshot transaction = begin();
     transaction.write(X, WritableSnapshot.AS_READ, encodeVersion(X, 20));
     var _ = transaction.vote();
-    fallback.reply(fallback.expect(Vote.class), new Voted());
+    fallback.reply(fallback.expect(Vote.class), new Voted(2000));
 
     welcomeProbe(probe, DATABASE);
     assertThat(fallback.isClosed()).isFalse();

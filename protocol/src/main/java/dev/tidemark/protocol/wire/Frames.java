@@ -24,7 +24,7 @@ public final class Frames {
   public static final int MAX_FRAME_BYTES_TO_CLIENT = 33 << 20;
 
   /** The longest chunked message: the largest commit with its per-object fields. */
-  public static final int MAX_MESSAGE_BYTES = Limits.MAX_COMMIT_BYTES + (64 << 20);
+  public static final int MAX_MESSAGE_BYTES = Limits.MAX_COMMIT_BYTES + (96 << 20);
 
   static final int MAGIC = 0x54444d4b;
   static final int PREAMBLE_BYTES = Integer.BYTES + Short.BYTES;

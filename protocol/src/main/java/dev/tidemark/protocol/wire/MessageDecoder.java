@@ -30,6 +30,7 @@ import dev.tidemark.protocol.Message.Pong;
 import dev.tidemark.protocol.Message.QueryOutcome;
 import dev.tidemark.protocol.Message.ReadChanges;
 import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.Message.RenewVote;
 import dev.tidemark.protocol.Message.Reserve;
 import dev.tidemark.protocol.Message.Saved;
 import dev.tidemark.protocol.Message.Verdict;
@@ -93,12 +94,13 @@ final class MessageDecoder {
       case CHANGES -> new Changes(decodeInvalidations(in));
       case VOTE -> decodeVote(in);
       case FINISH -> new Finish(in.getCommitId());
+      case RENEW_VOTE -> new RenewVote(in.getCommitId());
       case ABORT -> new Abort(in.getCommitId());
       case QUERY_OUTCOME -> new QueryOutcome(in.getCommitId());
       case RESERVE -> new Reserve(in.getLong(), in.getLongs(MAX_ELEMENTS));
       case ALLOCATE_OIDS -> new AllocateOids(in.getInt(), in.getLong());
       case BARRIER -> new Barrier(in.getInt(), in.getLong(), in.getLong(), in.getLong());
-      case VOTED -> new Voted();
+      case VOTED -> new Voted(in.getLong());
       case SAVED -> new Saved(in.getLong());
       case CONFLICT -> {
         long[] oids = in.getLongs(MAX_ELEMENTS);
@@ -153,6 +155,8 @@ final class MessageDecoder {
         writes,
         checkedOids,
         in.getParallelLongs(checkedOids),
+        in.getLongs(2 * Limits.MAX_ADDED_REFERENCES),
+        in.getBoolean(),
         in.getString(),
         in.getLong(),
         in.getBoolean());

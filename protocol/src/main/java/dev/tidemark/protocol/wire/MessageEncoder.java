@@ -29,6 +29,7 @@ import dev.tidemark.protocol.Message.Pong;
 import dev.tidemark.protocol.Message.QueryOutcome;
 import dev.tidemark.protocol.Message.ReadChanges;
 import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.Message.RenewVote;
 import dev.tidemark.protocol.Message.Reserve;
 import dev.tidemark.protocol.Message.Saved;
 import dev.tidemark.protocol.Message.Vote;
@@ -56,7 +57,7 @@ final class MessageEncoder {
         yield bytes;
       }
       case Vote vote -> {
-        long bytes = 2L * Long.BYTES * vote.checkedOids().length;
+        long bytes = Long.BYTES * (2L * vote.checkedOids().length + vote.addedReferences().length);
         for (Write write : vote.writes()) {
           bytes += estimateObjectBytes(write.envelope());
         }
@@ -108,6 +109,7 @@ final class MessageEncoder {
       case ReadChanges m -> out.putEnum(MessageType.READ_CHANGES).putLong(m.afterTid());
       case Changes m -> encodeInvalidations(m.batch(), out.putEnum(MessageType.CHANGES));
       case Finish m -> out.putEnum(MessageType.FINISH).putCommitId(m.commitId());
+      case RenewVote m -> out.putEnum(MessageType.RENEW_VOTE).putCommitId(m.commitId());
       case Abort m -> out.putEnum(MessageType.ABORT).putCommitId(m.commitId());
       case QueryOutcome m -> out.putEnum(MessageType.QUERY_OUTCOME).putCommitId(m.commitId());
       case Reserve m ->
@@ -120,7 +122,7 @@ final class MessageEncoder {
               .putLong(m.nonce())
               .putLong(m.oldestSnapshotTid())
               .putLong(m.availableBytes());
-      case Voted _ -> out.putEnum(MessageType.VOTED);
+      case Voted m -> out.putEnum(MessageType.VOTED).putLong(m.timeoutMillis());
       case Conflict m ->
           out.putEnum(MessageType.CONFLICT)
               .putLongs(m.oids())
@@ -167,6 +169,7 @@ final class MessageEncoder {
       out.putLong(write.oid()).putLong(write.readTid()).putBytes(write.envelope());
     }
     out.putLongs(vote.checkedOids()).putLongs(vote.checkedTids());
+    out.putLongs(vote.addedReferences()).putBoolean(vote.danglingAllowed());
     out.putString(vote.label()).putLong(vote.reservationId()).putBoolean(vote.finish());
   }
 }

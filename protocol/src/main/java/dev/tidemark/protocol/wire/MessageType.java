@@ -34,5 +34,6 @@ enum MessageType {
   OID_BLOCK,
   DONE,
   ADMIN_REQUEST,
-  ADMIN_REPLY
+  ADMIN_REPLY,
+  RENEW_VOTE
 }

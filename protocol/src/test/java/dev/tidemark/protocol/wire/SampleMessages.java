@@ -32,6 +32,7 @@ import dev.tidemark.protocol.Message.Pong;
 import dev.tidemark.protocol.Message.QueryOutcome;
 import dev.tidemark.protocol.Message.ReadChanges;
 import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.Message.RenewVote;
 import dev.tidemark.protocol.Message.Reserve;
 import dev.tidemark.protocol.Message.Saved;
 import dev.tidemark.protocol.Message.Verdict;
@@ -78,16 +79,19 @@ public final class SampleMessages {
             List.of(new Write(1, Write.CREATE, bytes), new Write(2, 3, null)),
             oids,
             tids,
+            oids,
+            false,
             "label",
             4,
             true),
         new Finish(commitId),
+        new RenewVote(commitId),
         new Abort(commitId),
         new QueryOutcome(commitId),
         new Reserve(1, oids),
         new AllocateOids(1, 2),
         new Barrier(1, 2, 3, 4),
-        new Voted(),
+        new Voted(2000),
         new Saved(1),
         new Conflict(oids, tids, true, 12),
         new Refused(ErrorCode.DISK_FULL, "reason"),

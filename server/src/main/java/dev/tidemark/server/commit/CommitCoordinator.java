@@ -14,6 +14,7 @@ import dev.tidemark.protocol.Message.PrimaryReply;
 import dev.tidemark.protocol.Message.PrimaryRequest;
 import dev.tidemark.protocol.Message.QueryOutcome;
 import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.Message.RenewVote;
 import dev.tidemark.protocol.Message.Reserve;
 import dev.tidemark.protocol.Message.Saved;
 import dev.tidemark.protocol.Message.Vote;
@@ -76,6 +77,7 @@ final class CommitCoordinator implements PrimaryEndpoint {
   public void submit(PrimaryRequest request, Consumer<PrimaryReply> reply) {
     switch (request) {
       case Vote vote -> votes.vote(vote, reply);
+      case RenewVote renewal -> votes.renew(renewal.commitId(), reply);
       case Finish finish -> votes.finish(finish.commitId(), reply);
       case Abort abort -> {
         votes.abort(abort.commitId());

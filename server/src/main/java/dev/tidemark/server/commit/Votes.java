@@ -2,6 +2,7 @@ package dev.tidemark.server.commit;
 
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message.Conflict;
 import dev.tidemark.protocol.Message.OutcomeUnknown;
 import dev.tidemark.protocol.Message.PrimaryReply;
@@ -56,7 +57,12 @@ final class Votes {
 
   void vote(Vote vote, Consumer<PrimaryReply> reply) {
     if (commits.containsKey(vote.commitId())) {
-      reply.accept(new OutcomeUnknown());
+      // The client repeats a vote whose reply it lost.
+      if (vote.finish()) {
+        finish(vote.commitId(), reply);
+      } else {
+        renew(vote.commitId(), reply);
+      }
       return;
     }
     LockTable.Request reserved = reservations.take(vote.reservationId());
@@ -70,14 +76,18 @@ final class Votes {
     }
   }
 
+  void renew(CommitId commitId, Consumer<PrimaryReply> reply) {
+    PendingCommit commit = commits.get(commitId);
+    reply.accept(
+        commit != null && commit.stage == Stage.GRANTED
+            ? commit.restartTimeout()
+            : createExpiryRefusal());
+  }
+
   void finish(CommitId commitId, Consumer<PrimaryReply> reply) {
     PendingCommit commit = commits.get(commitId);
     if (commit == null) {
-      reply.accept(
-          new Refused(
-              ErrorCode.VOTE_EXPIRED,
-              "The vote expired after %s ms, or its primary was replaced"
-                  .formatted(context.settings().voteTimeout().toMillis())));
+      reply.accept(createExpiryRefusal());
     } else if (commit.leaveGranted()) {
       commit.reply = reply;
       commit.finish();
@@ -118,6 +128,8 @@ final class Votes {
     final long arrivalNanos = context.scheduler().getNanos();
     Consumer<PrimaryReply> reply;
     Stage stage = Stage.WAITING;
+    long expiryNanos;
+    long maxExpiryNanos;
 
     PendingCommit(Vote vote, long ticket, boolean reserved, Consumer<PrimaryReply> reply) {
       this.vote = vote;
@@ -189,8 +201,19 @@ final class Votes {
       }
       stage = Stage.GRANTED;
       grantedBytes += sizeBytes;
-      expireLater(vote.commitId());
-      reply.accept(new Voted());
+      long nowNanos = context.scheduler().getNanos();
+      maxExpiryNanos = nowNanos + Limits.MAX_VOTE_DURATION.toNanos();
+      Voted voted = restartTimeout();
+      scheduleExpiry(vote.commitId(), expiryNanos - nowNanos);
+      reply.accept(voted);
+    }
+
+    Voted restartTimeout() {
+      long nowNanos = context.scheduler().getNanos();
+      long timeoutNanos =
+          Math.clamp(maxExpiryNanos - nowNanos, 0, context.settings().voteTimeout().toNanos());
+      expiryNanos = nowNanos + timeoutNanos;
+      return new Voted(TimeUnit.NANOSECONDS.toMillis(timeoutNanos));
     }
 
     boolean leaveGranted() {
@@ -243,7 +266,28 @@ final class Votes {
   }
 
   /** The timer holds only the ID, so that a finished commit's bytes are freed at once. */
-  private void expireLater(CommitId commitId) {
-    context.scheduler().schedule(context.settings().voteTimeout().toNanos(), () -> abort(commitId));
+  private void scheduleExpiry(CommitId commitId, long delayNanos) {
+    context.scheduler().schedule(delayNanos, () -> expireIfDue(commitId));
+  }
+
+  private void expireIfDue(CommitId commitId) {
+    PendingCommit commit = commits.get(commitId);
+    if (commit == null || commit.stage != Stage.GRANTED) {
+      return;
+    }
+    long remainingNanos = commit.expiryNanos - context.scheduler().getNanos();
+    if (remainingNanos > 0) {
+      scheduleExpiry(commitId, remainingNanos);
+    } else {
+      abort(commitId);
+    }
+  }
+
+  private Refused createExpiryRefusal() {
+    return new Refused(
+        ErrorCode.VOTE_EXPIRED,
+        "The vote was not renewed for %s ms, was older than %s s, or its primary was replaced"
+            .formatted(
+                context.settings().voteTimeout().toMillis(), Limits.MAX_VOTE_DURATION.toSeconds()));
   }
 }

@@ -149,18 +149,28 @@ class OutageTest {
   @Test
   void clientStoppedBetweenVoteAndFinishDelaysWritersOnlyUntilItsVoteExpires() {
     try (EmbeddedServer server = EmbeddedServer.start(Map.of("commit.vote_timeout", "300ms"));
-        TidemarkClient stopped = server.createClientBuilder().connect();
         TidemarkClient other = server.createClientBuilder().connect()) {
-      long oid = createText(stopped, "old");
-      try (Transaction voted = stopped.begin()) {
-        voted.store(oid, encode("too late")).vote();
-        storeText(other, oid, "after the expiry");
-
-        assertThatThrownBy(voted::finish)
-            .isInstanceOf(UnavailableException.class)
-            .hasMessageContaining("VOTE_EXPIRED");
+      long oid = createText(other, "old");
+      try (TidemarkClient stopped = server.createClientBuilder().connect()) {
+        stopped.begin().store(oid, encode("too late")).vote();
       }
-      assertThat(readLatestText(stopped, oid)).isEqualTo("after the expiry");
+      storeText(other, oid, "after the expiry");
+
+      assertThat(readLatestText(other, oid)).isEqualTo("after the expiry");
+    }
+  }
+
+  @Test
+  void voteSurvivesARestartIfNothingChanged() {
+    try (EmbeddedServer server = EmbeddedServer.start();
+        TidemarkClient client = server.createClientBuilder().connect()) {
+      long oid = createText(client, "old");
+      try (Transaction voted = client.begin()) {
+        voted.store(oid, encode("new")).vote();
+        server.restart();
+        voted.finishWithRetry();
+      }
+      assertThat(readLatestText(client, oid)).isEqualTo("new");
     }
   }
 
