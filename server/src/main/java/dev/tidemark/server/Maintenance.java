@@ -82,6 +82,8 @@ final class Maintenance {
     Timeline timeline = checkpoint.getTimeline();
     long exactTid =
         Math.min(timeline.getTidBefore(settings.exactChangeRetention()), neededTid.getAsLong());
+    // Votes and undo read the commit records of every snapshot above the horizon.
+    exactTid = Math.min(exactTid, checkpoint.getHorizonTid());
     long summaryTid = Math.min(timeline.getTidBefore(settings.summaryRetention()), exactTid);
     environment.changeLog().compact(exactTid, summaryTid);
   }

@@ -18,6 +18,7 @@ import dev.tidemark.server.session.ReplyMemory;
 import dev.tidemark.server.session.SessionContext;
 import dev.tidemark.server.session.SessionGroup;
 import dev.tidemark.server.state.Command;
+import dev.tidemark.server.state.CommitEvaluator;
 import dev.tidemark.server.state.Entry;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.server.state.StateMachine;
@@ -74,6 +75,7 @@ public final class ServerCore {
             checkpoint,
             environment.store(),
             environment.changeLog(),
+            CommitEvaluator.PLAIN_WRITES,
             settings.changeTailBytes(),
             counters,
             this::onEntryApplied);

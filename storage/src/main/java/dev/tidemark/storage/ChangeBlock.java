@@ -1,6 +1,7 @@
 package dev.tidemark.storage;
 
 import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.Varints;
 import dev.tidemark.protocol.io.DurableFiles;
 import java.io.IOException;
@@ -15,14 +16,19 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * block: crc32c:4 (of all that follows)  length:4  afterTid:8  lastTid:8  minBaseTid:8  entry ...
- * entry: (recordLength * 2 + hasCommitId):varint  record
+ * entry: [0:1  recordLength:varint]  (invalidationLength * 2 + hasCommitId):varint
+ *        invalidation  [record]
  *        [(tid - baseTid):varint  clientId:8  sequence:varint]
  * </pre>
+ *
+ * <p>An invalidation is never empty, so a first byte of 0 announces a {@link CommitRecord}. Format
+ * 1 has none.
  */
 final class ChangeBlock {
   static final int HEADER_BYTES = 32;
   private static final int TARGET_BYTES = 32 << 10;
-  private static final int MAX_ENTRY_OVERHEAD_BYTES = 3 * Varints.MAX_BYTES + Long.BYTES;
+  private static final int MAX_ENTRY_OVERHEAD_BYTES = 1 + 4 * Varints.MAX_BYTES + Long.BYTES;
+  private static final byte RECORD_MARKER = 0;
 
   /** The header of the block at {@code offset} of its segment; one entry of the sparse index. */
   record Header(long offset, int length, long afterTid, long lastTid, long minBaseTid) {
@@ -58,13 +64,17 @@ final class ChangeBlock {
     return buffer.position() >= TARGET_BYTES;
   }
 
-  void addRecord(long tid, @Nullable CommitId commitId, byte[] record) {
-    int requiredBytes = MAX_ENTRY_OVERHEAD_BYTES + record.length;
+  void addRecord(long tid, @Nullable CommitId commitId, byte[] invalidation, CommitRecord record) {
+    byte[] recordBytes = record.getBytes();
+    int requiredBytes = MAX_ENTRY_OVERHEAD_BYTES + invalidation.length + recordBytes.length;
     if (buffer.remaining() < requiredBytes) {
       buffer = ByteBuffer.allocate(buffer.capacity() + requiredBytes).put(buffer.flip());
     }
-    Varints.put(buffer, 2L * record.length + (commitId == null ? 0 : 1));
-    buffer.put(record);
+    if (recordBytes.length > 0) {
+      Varints.put(buffer.put(RECORD_MARKER), recordBytes.length);
+    }
+    Varints.put(buffer, 2L * invalidation.length + (commitId == null ? 0 : 1));
+    buffer.put(invalidation).put(recordBytes);
     if (commitId != null) {
       Varints.put(buffer, tid - commitId.baseTid());
       Varints.put(buffer.putLong(commitId.clientId()), commitId.sequence());
@@ -96,17 +106,22 @@ final class ChangeBlock {
     block.position(HEADER_BYTES);
     while (block.hasRemaining()) {
       long lengthAndFlag = Varints.get(block);
+      int recordLength = 0;
+      if (lengthAndFlag == RECORD_MARKER) {
+        recordLength = (int) Varints.get(block);
+        lengthAndFlag = Varints.get(block);
+      }
       int length = (int) (lengthAndFlag / 2);
       int offset = block.position();
       long tid = block.getLong(offset);
-      block.position(offset + length);
+      block.position(offset + length + recordLength);
       CommitId commitId =
           lengthAndFlag % 2 == 0
               ? null
               : new CommitId(tid - Varints.get(block), block.getLong(), Varints.get(block));
       if (tid > afterTid
           && !visitor.visitRecord(
-              tid, commitId, block.array(), block.arrayOffset() + offset, length)) {
+              tid, commitId, block.array(), block.arrayOffset() + offset, length, recordLength)) {
         return false;
       }
     }

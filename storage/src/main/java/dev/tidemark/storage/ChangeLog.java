@@ -1,17 +1,20 @@
 package dev.tidemark.storage;
 
 import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.InvalidationRecords;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Invalidations;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The durable sequence of invalidations, which also records each commit's ID and so its outcome.
- * Its recovery and threading rules are those of {@link ObjectStore}, with {@link #append} as the
- * single writer. Reads may wait for the disk, and see every append that has returned.
+ * The durable sequence of invalidations, which also records each commit's {@link CommitRecord}, and
+ * its ID and so its outcome. Its recovery and threading rules are those of {@link ObjectStore},
+ * with {@link #append} as the single writer. Reads may wait for the disk, and see every append that
+ * has returned.
  */
 public interface ChangeLog extends AutoCloseable {
   /**
@@ -20,6 +23,13 @@ public interface ChangeLog extends AutoCloseable {
    * @param parts shared arrays of at most 256 KiB, each as in {@link Message.ChangeSummary#oids}
    */
   record Summary(long lastTid, List<byte[]> parts) {}
+
+  /**
+   * One commit of the log.
+   *
+   * @param invalidation one of the {@link InvalidationRecords}
+   */
+  record Commit(long tid, CommitId commitId, byte[] invalidation, CommitRecord record) {}
 
   /** Returns the last appended TID, or the TID at which the empty log was created. */
   long getLastTid();
@@ -33,15 +43,24 @@ public interface ChangeLog extends AutoCloseable {
   /**
    * Appends one of the {@link InvalidationRecords}.
    *
-   * @param commitId null for the start of an epoch
+   * @param commitId null for the start of an epoch, whose {@code record} is empty
    */
-  void append(long tid, @Nullable CommitId commitId, byte[] record);
+  void append(long tid, @Nullable CommitId commitId, byte[] invalidation, CommitRecord record);
 
   /**
    * Returns the first records in {@code (afterTid, maxTid]}: about {@code maxBytes}, and at least
    * one if there is any. Returns null if {@code afterTid} is below the exact floor.
    */
   @Nullable Invalidations read(long afterTid, long maxTid, int maxBytes);
+
+  /**
+   * Passes the commits in {@code (afterTid, maxTid]} to {@code visitor} in TID order, until it
+   * returns false.
+   *
+   * @return false if a commit that was due is discarded or damaged; earlier ones may have been
+   *     visited
+   */
+  boolean visitCommits(long afterTid, long maxTid, Predicate<Commit> visitor);
 
   /**
    * Returns a summary with {@code afterTid < lastTid <= maxTid} if the exact records are gone or

@@ -1,8 +1,11 @@
 package dev.tidemark.storage;
 
 import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.Message.Invalidations;
 import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The exact records of a change log. */
@@ -10,12 +13,18 @@ interface ChangeRecords {
   /** Receives records in TID order. */
   interface Visitor {
     /**
-     * Receives one record, which is {@code bytes[offset, offset + length)}.
+     * Receives one record, whose invalidation is {@code bytes[offset, offset + length)}. The {@code
+     * recordLength} bytes after it are its {@link CommitRecord}.
      *
      * @return whether to continue
      */
     boolean visitRecord(
-        long tid, @Nullable CommitId commitId, byte[] bytes, int offset, int length);
+        long tid,
+        @Nullable CommitId commitId,
+        byte[] bytes,
+        int offset,
+        int length,
+        int recordLength);
   }
 
   /**
@@ -31,7 +40,7 @@ interface ChangeRecords {
     ByteArrayOutputStream records = new ByteArrayOutputStream();
     long[] lastTid = {afterTid};
     Visitor collector =
-        (tid, _, bytes, offset, length) -> {
+        (tid, _, bytes, offset, length, _) -> {
           if (tid > maxTid) {
             return false;
           }
@@ -44,11 +53,29 @@ interface ChangeRecords {
         : null;
   }
 
+  /** Implements {@link ChangeLog#visitCommits}. */
+  default boolean visitCommits(long afterTid, long maxTid, Predicate<ChangeLog.Commit> visitor) {
+    Visitor decoder =
+        (tid, commitId, bytes, offset, length, recordLength) -> {
+          if (tid > maxTid || commitId == null) {
+            return tid < maxTid;
+          }
+          int endOffset = offset + length;
+          byte[] invalidation = Arrays.copyOfRange(bytes, offset, endOffset);
+          CommitRecord record =
+              CommitRecord.wrapBytes(
+                  Arrays.copyOfRange(bytes, endOffset, endOffset + recordLength));
+          return visitor.test(new ChangeLog.Commit(tid, commitId, invalidation, record))
+              && tid < maxTid;
+        };
+    return visitRecords(afterTid, Long.MAX_VALUE, decoder);
+  }
+
   /** Implements {@link ChangeLog#findCommit}. */
   default long findCommit(CommitId commitId) {
     long[] commitTid = {0};
     Visitor matcher =
-        (tid, storedId, _, _, _) -> {
+        (tid, storedId, _, _, _, _) -> {
           commitTid[0] = commitId.equals(storedId) ? tid : 0;
           return commitTid[0] == 0;
         };

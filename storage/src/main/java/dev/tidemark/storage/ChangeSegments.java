@@ -1,6 +1,7 @@
 package dev.tidemark.storage;
 
 import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.Invariant;
 import dev.tidemark.protocol.io.DurableFiles;
 import dev.tidemark.protocol.io.FullDisks;
@@ -33,7 +34,10 @@ import org.slf4j.LoggerFactory;
 final class ChangeSegments implements ChangeRecords {
   private static final Logger logger = LoggerFactory.getLogger(ChangeSegments.class);
   private static final String STATE_FILE = "state";
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
+
+  /** Its blocks are valid in the current format. */
+  private static final int OLDEST_FORMAT = 1;
 
   private final Path directory;
   private final long segmentBytes;
@@ -56,7 +60,7 @@ final class ChangeSegments implements ChangeRecords {
     if (!Files.exists(stateFile)) {
       writeState(directory, initialTid);
     }
-    syncedTid = ChecksummedFiles.readFile(stateFile, FORMAT).getLong();
+    syncedTid = ChecksummedFiles.readFile(stateFile, OLDEST_FORMAT, FORMAT).getLong();
     for (String name : StoreFiles.listNames(directory, ChangeSegment.SUFFIX)) {
       long afterTid = ChangeSegment.parseAfterTid(name);
       segments.put(afterTid, new ChangeSegment(directory, afterTid));
@@ -101,10 +105,11 @@ final class ChangeSegments implements ChangeRecords {
     return floorTid.get();
   }
 
-  synchronized void appendRecord(long tid, @Nullable CommitId commitId, byte[] record)
+  synchronized void appendRecord(
+      long tid, @Nullable CommitId commitId, byte[] invalidation, CommitRecord record)
       throws IOException {
     Invariant.check(tid > lastTid, "TIDs increase", lastTid, tid);
-    pendingBlock.addRecord(tid, commitId, record);
+    pendingBlock.addRecord(tid, commitId, invalidation, record);
     lastTid = tid;
     if (pendingBlock.isFull()) {
       writePendingBlock();

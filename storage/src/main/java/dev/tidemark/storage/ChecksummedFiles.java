@@ -32,12 +32,17 @@ public final class ChecksummedFiles {
    * @throws DamagedRecordException if it fails its checksum
    */
   public static ByteBuffer readFile(Path file, int format) throws IOException {
+    return readFile(file, format, format);
+  }
+
+  /** Reads a file whose content has the same layout from {@code oldestFormat} to {@code format}. */
+  static ByteBuffer readFile(Path file, int oldestFormat, int format) throws IOException {
     ByteBuffer buffer = ByteBuffer.wrap(Files.readAllBytes(file));
     if (buffer.remaining() < HEADER_BYTES || buffer.getInt() != computeChecksum(buffer.array())) {
       throw new DamagedRecordException("File " + file + " fails its checksum");
     }
     int storedFormat = buffer.getInt();
-    if (storedFormat != format) {
+    if (storedFormat < oldestFormat || storedFormat > format) {
       throw new IOException(
           "File %s has format %s; this version reads format %s"
               .formatted(file, storedFormat, format));

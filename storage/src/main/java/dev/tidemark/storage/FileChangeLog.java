@@ -1,11 +1,13 @@
 package dev.tidemark.storage;
 
 import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.Message.Invalidations;
 import dev.tidemark.protocol.io.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,9 +73,10 @@ public final class FileChangeLog implements ChangeLog {
   }
 
   @Override
-  public void append(long tid, @Nullable CommitId commitId, byte[] record) {
+  public void append(
+      long tid, @Nullable CommitId commitId, byte[] invalidation, CommitRecord record) {
     try {
-      segments.appendRecord(tid, commitId, record);
+      segments.appendRecord(tid, commitId, invalidation, record);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -82,6 +85,11 @@ public final class FileChangeLog implements ChangeLog {
   @Override
   public @Nullable Invalidations read(long afterTid, long maxTid, int maxBytes) {
     return segments.readBatch(afterTid, maxTid, maxBytes);
+  }
+
+  @Override
+  public boolean visitCommits(long afterTid, long maxTid, Predicate<Commit> visitor) {
+    return segments.visitCommits(afterTid, maxTid, visitor);
   }
 
   @Override

@@ -1,14 +1,17 @@
 package dev.tidemark.storage;
 
 import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.Invariant;
 import dev.tidemark.protocol.Message.Invalidations;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +22,8 @@ public final class MemoryChangeLog implements ChangeLog {
   private static final int BUCKET_SHIFT = 16;
   private static final int MINIMUM_SUMMARIZED_BYTES = 1024;
 
-  private record StoredRecord(@Nullable CommitId commitId, byte[] bytes) {}
+  /** {@code bytes} holds the invalidation and then the commit record. */
+  private record StoredRecord(@Nullable CommitId commitId, byte[] bytes, int invalidationLength) {}
 
   private record SummaryMap(Map<SummaryRange, List<byte[]>> sets) implements SummaryStorage {
     @Override
@@ -78,14 +82,22 @@ public final class MemoryChangeLog implements ChangeLog {
   }
 
   @Override
-  public synchronized void append(long tid, @Nullable CommitId commitId, byte[] record) {
+  public synchronized void append(
+      long tid, @Nullable CommitId commitId, byte[] invalidation, CommitRecord record) {
     Invariant.check(tid > getLastTid(), "TIDs increase", getLastTid(), tid);
-    recordsByTid.put(tid, new StoredRecord(commitId, record));
+    ByteBuffer bytes = ByteBuffer.allocate(invalidation.length + record.getBytes().length);
+    bytes.put(invalidation).put(record.getBytes());
+    recordsByTid.put(tid, new StoredRecord(commitId, bytes.array(), invalidation.length));
   }
 
   @Override
   public synchronized @Nullable Invalidations read(long afterTid, long maxTid, int maxBytes) {
     return records.readBatch(afterTid, maxTid, maxBytes);
+  }
+
+  @Override
+  public synchronized boolean visitCommits(long afterTid, long maxTid, Predicate<Commit> visitor) {
+    return records.visitCommits(afterTid, maxTid, visitor);
   }
 
   @Override
@@ -151,8 +163,10 @@ public final class MemoryChangeLog implements ChangeLog {
     for (Map.Entry<Long, StoredRecord> entry : recordsByTid.tailMap(afterTid, false).entrySet()) {
       CommitId commitId = entry.getValue().commitId();
       byte[] bytes = entry.getValue().bytes();
+      int length = entry.getValue().invalidationLength();
       if ((commitId == null || commitId.baseTid() <= maxBaseTid)
-          && !visitor.visitRecord(entry.getKey(), commitId, bytes, 0, bytes.length)) {
+          && !visitor.visitRecord(
+              entry.getKey(), commitId, bytes, 0, length, bytes.length - length)) {
         break;
       }
     }

@@ -3,6 +3,7 @@ package dev.tidemark.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.InvalidationRecords;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message.Invalidations;
@@ -59,12 +60,21 @@ abstract class ChangeLogContract {
     return new CommitId(Math.max(INITIAL_TID, tid - 5000), -7, tid);
   }
 
+  /** An empty record is stored as in format 1, so both layouts share the blocks. */
+  static CommitRecord getRecord(long tid) {
+    return tid % 3 == 0 ? CommitRecord.EMPTY : CommitRecord.EMPTY.withLabel("L" + tid % 1000);
+  }
+
   void appendCommits(int commitCount) {
     for (int index = 0; index < commitCount; index++) {
       long tid = log.getLastTid() + random.nextInt(1, 4000);
       long limit = random.nextInt(50) == 0 ? Limits.MAX_OID : 1_000_000;
       commits.put(tid, random.longs(random.nextInt(1, 9), 0, limit).sorted().distinct().toArray());
-      log.append(tid, getCommitId(tid), InvalidationRecords.encodeCommit(tid, commits.get(tid)));
+      log.append(
+          tid,
+          getCommitId(tid),
+          InvalidationRecords.encodeCommit(tid, commits.get(tid)),
+          getRecord(tid));
     }
   }
 
@@ -105,6 +115,33 @@ abstract class ChangeLogContract {
       tid = batch.lastTid();
     }
     assertThat(actual).isEqualTo(expected);
+
+    List<ChangeLog.Commit> visited = new ArrayList<>();
+    assertThat(source.visitCommits(afterTid, Long.MAX_VALUE, visited::add)).isTrue();
+    assertThat(visited.stream().map(ChangeLog.Commit::tid).toList())
+        .isEqualTo(
+            List.copyOf(commits.subMap(afterTid, false, source.getLastTid(), true).keySet()));
+    assertThat(visited).allMatch(commit -> commit.record().equals(getRecord(commit.tid())));
+  }
+
+  @Test
+  void visitCommitsRespectsItsRangeAndSkipsEpochStarts() {
+    appendCommits(2);
+    long epochTid = log.getLastTid() + 1;
+    log.append(
+        epochTid,
+        null,
+        InvalidationRecords.encodeEpochStart(epochTid, new UUID(1, 2)),
+        CommitRecord.EMPTY);
+    appendCommits(2);
+    List<Long> tids = List.copyOf(commits.keySet());
+    List<Long> visitedTids = new ArrayList<>();
+
+    log.visitCommits(tids.get(0), tids.get(2), commit -> visitedTids.add(commit.tid()));
+
+    assertThat(visitedTids).isEqualTo(tids.subList(1, 3));
+    log.compact(tids.get(1), 0);
+    assertThat(log.visitCommits(tids.get(0), Long.MAX_VALUE, _ -> true)).isFalse();
   }
 
   @Test
@@ -180,7 +217,7 @@ abstract class ChangeLogContract {
   void largeSummaryIsSplitAndShared() throws IOException {
     long[] oids = random.longs(400_000, 0, 300_000_000).sorted().distinct().toArray();
     long tid = INITIAL_TID + 1;
-    log.append(tid, getCommitId(tid), InvalidationRecords.encodeCommit(tid, oids));
+    log.append(tid, getCommitId(tid), InvalidationRecords.encodeCommit(tid, oids), getRecord(tid));
     log.compact(tid, 0);
     Summary summary = log.readSummary(INITIAL_TID, tid);
     assertThat(decodeSummary(summary).size()).isEqualTo(oids.length);
@@ -197,7 +234,11 @@ abstract class ChangeLogContract {
     for (int bucket = 1; bucket <= 4; bucket++) {
       long tid = coarseLastTid + bucket * bucketMask;
       commits.put(tid, new long[] {bucket});
-      log.append(tid, getCommitId(tid), InvalidationRecords.encodeCommit(tid, commits.get(tid)));
+      log.append(
+          tid,
+          getCommitId(tid),
+          InvalidationRecords.encodeCommit(tid, commits.get(tid)),
+          getRecord(tid));
       log.compact(tid, 0);
       Summary summary = log.readSummary(INITIAL_TID, tid);
       assertThat(decodeSummary(summary)).isEqualTo(getChangedOids(INITIAL_TID, tid));
@@ -211,7 +252,8 @@ abstract class ChangeLogContract {
   @Test
   void summaryOfEpochStartIsEmpty() throws IOException {
     long tid = INITIAL_TID + 1;
-    log.append(tid, null, InvalidationRecords.encodeEpochStart(tid, new UUID(1, 2)));
+    log.append(
+        tid, null, InvalidationRecords.encodeEpochStart(tid, new UUID(1, 2)), CommitRecord.EMPTY);
     log.compact(tid, 0);
     Summary summary = log.readSummary(INITIAL_TID, tid);
     assertThat(summary.parts()).hasSize(1);

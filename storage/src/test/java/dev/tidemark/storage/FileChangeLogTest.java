@@ -81,7 +81,11 @@ final class FileChangeLogTest extends ChangeLogContract {
             .tailMap(reopened.getLastTid(), false)
             .forEach(
                 (tid, oids) ->
-                    reopened.append(tid, null, InvalidationRecords.encodeCommit(tid, oids)));
+                    reopened.append(
+                        tid,
+                        getCommitId(tid),
+                        InvalidationRecords.encodeCommit(tid, oids),
+                        getRecord(tid)));
         verifyRecords(reopened, INITIAL_TID);
       }
       try (ChangeLog reopened = openLog(copy)) {

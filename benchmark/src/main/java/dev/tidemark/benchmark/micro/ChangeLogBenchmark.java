@@ -1,6 +1,7 @@
 package dev.tidemark.benchmark.micro;
 
 import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.InvalidationRecords;
 import dev.tidemark.protocol.Message.Invalidations;
 import dev.tidemark.storage.ChangeLog;
@@ -60,7 +61,7 @@ public final class ChangeLogBenchmark {
       CommitId commitId =
           new CommitId(tid - intervalMicros, commitCount % CLIENT_COUNT, commitCount);
       long startNanos = System.nanoTime();
-      log.append(tid, commitId, record);
+      log.append(tid, commitId, record, CommitRecord.EMPTY);
       appendNanos += System.nanoTime() - startNanos;
       oidCount += oids.length;
       if (++commitCount % 100_000 == 0 || tid + intervalMicros > endTid) {

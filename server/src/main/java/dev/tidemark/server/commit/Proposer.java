@@ -1,6 +1,8 @@
 package dev.tidemark.server.commit;
 
 import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.CommitRecord;
+import dev.tidemark.protocol.CommitTime;
 import dev.tidemark.protocol.Invariant;
 import dev.tidemark.protocol.Tids;
 import dev.tidemark.protocol.Write;
@@ -62,6 +64,9 @@ final class Proposer {
   private long lastAssignedTid;
   private boolean flushScheduled;
 
+  /** The time of the entry that is being built. */
+  private CommitTime entryTime = CommitTime.UNKNOWN;
+
   Proposer(long term, ServerEnvironment environment, Scheduler scheduler, int maxInlineBytes) {
     this.term = term;
     this.log = environment.log();
@@ -88,13 +93,17 @@ final class Proposer {
     enqueue(() -> command, completion);
   }
 
-  void proposeCommit(CommitId commitId, List<Write> writes, Completion completion) {
-    int size = EntryCodec.getSize(writes);
+  /** Proposes a commit. Its time is added to {@code record} when its TID is assigned. */
+  void proposeCommit(
+      CommitId commitId, List<Write> writes, CommitRecord record, Completion completion) {
+    int size = EntryCodec.getSize(writes) + EntryCodec.getSize(record);
     if (size <= maxInlineBytes) {
-      enqueue(() -> new Command.Commit(assignTid(), commitId, writes), completion);
+      enqueue(
+          () -> new Command.Commit(assignTid(), commitId, writes, record.withTime(entryTime)),
+          completion);
       return;
     }
-    largeCommits.add(new LargeCommit(commitId, new WritesEncoder(writes), completion));
+    largeCommits.add(new LargeCommit(commitId, new WritesEncoder(writes, record), completion));
     scheduleFlush();
   }
 
@@ -144,7 +153,7 @@ final class Proposer {
   }
 
   private long assignTid() {
-    lastAssignedTid = Math.max(lastAssignedTid + 1, Tids.fromInstant(clock.instant()));
+    lastAssignedTid = Math.max(lastAssignedTid + 1, entryTime.micros());
     return lastAssignedTid;
   }
 
@@ -172,6 +181,7 @@ final class Proposer {
 
   private void flush() {
     while (isWindowOpen() && !(queue.isEmpty() && largeCommits.isEmpty())) {
+      entryTime = CommitTime.createExact(Tids.fromInstant(clock.instant()));
       List<Command> commands = new ArrayList<>();
       List<@Nullable Completion> completions = new ArrayList<>();
       for (int size = 0; size < maxInlineBytes && !queue.isEmpty(); ) {
@@ -198,7 +208,9 @@ final class Proposer {
     completions.add(null);
     if (!commit.writes().hasRemaining()) {
       largeCommits.remove();
-      commands.add(new Command.CommitStaged(assignTid(), commit.commitId()));
+      commands.add(
+          new Command.CommitStaged(
+              assignTid(), commit.commitId(), CommitRecord.EMPTY.withTime(entryTime)));
       completions.add(commit.completion());
     }
   }

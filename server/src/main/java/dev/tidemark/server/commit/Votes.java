@@ -1,6 +1,7 @@
 package dev.tidemark.server.commit;
 
 import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message.Conflict;
@@ -232,7 +233,8 @@ final class Votes {
         // Read checks alone change nothing, but they hold only if this is still the primary.
         proposer.propose(Command.Confirm.TERM_ONLY, this);
       } else {
-        proposer.proposeCommit(vote.commitId(), vote.writes(), this);
+        proposer.proposeCommit(
+            vote.commitId(), vote.writes(), CommitRecord.EMPTY.withLabel(vote.label()), this);
       }
     }
 

@@ -1,6 +1,7 @@
 package dev.tidemark.server.state;
 
 import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.Write;
 import java.util.List;
 import java.util.UUID;
@@ -14,13 +15,17 @@ public sealed interface Command {
   record StartEpoch(long minimumTid, UUID epochId, long restoredTid) implements Command {}
 
   /** A commit; {@code writes} are in ascending OID order. */
-  record Commit(long tid, CommitId commitId, List<Write> writes) implements Command {}
+  record Commit(long tid, CommitId commitId, List<Write> writes, CommitRecord record)
+      implements Command {}
 
-  /** The next part of the encoded writes of a commit that is too large for one entry. */
+  /** The next part of the encoded writes and record of a commit that is too large for one entry. */
   record Stage(byte[] part) implements Command {}
 
-  /** A commit whose writes are the parts staged since the last such command of this term. */
-  record CommitStaged(long tid, CommitId commitId) implements Command {}
+  /**
+   * A commit made of the parts staged since the last such command of this term. {@code record} has
+   * the fields that were unknown while it was staged.
+   */
+  record CommitStaged(long tid, CommitId commitId, CommitRecord record) implements Command {}
 
   /** Prevents {@code commitId} from committing later. */
   record Fence(CommitId commitId) implements Command {}

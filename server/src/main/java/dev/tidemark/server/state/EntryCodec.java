@@ -1,6 +1,7 @@
 package dev.tidemark.server.state;
 
 import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.Invariant;
 import dev.tidemark.protocol.Write;
 import java.nio.ByteBuffer;
@@ -14,12 +15,16 @@ import java.util.UUID;
  * <pre>
  * entry:   version:1  term:8  sequence:8  (type:1 fields) ...
  * writes:  count:4  (oid:8  length:4, or -1 for a delete  envelope) ...
+ * record:  length:4  {@link CommitRecord}
  * </pre>
+ *
+ * <p>A commit ends with its record, except in version 1.
  */
 public final class EntryCodec {
   static final int WRITE_HEADER_BYTES = Long.BYTES + Integer.BYTES;
 
-  private static final byte VERSION = 1;
+  private static final byte VERSION = 2;
+  private static final byte VERSION_WITHOUT_RECORDS = 1;
   private static final int HEADER_BYTES = 17;
   private static final int COMMIT_ID_BYTES = 24;
 
@@ -48,10 +53,14 @@ public final class EntryCodec {
   static Entry decode(byte[] bytes) {
     ByteBuffer in = ByteBuffer.wrap(bytes);
     byte version = in.get();
-    Invariant.check(version == VERSION, "a log entry has this server's format", version, VERSION);
+    Invariant.check(
+        version == VERSION || version == VERSION_WITHOUT_RECORDS,
+        "a log entry has this server's format",
+        version,
+        VERSION);
     Entry entry = new Entry(in.getLong(), in.getLong(), new ArrayList<>());
     while (in.hasRemaining()) {
-      entry.commands().add(getCommand(in));
+      entry.commands().add(getCommand(in, version));
     }
     return entry;
   }
@@ -61,9 +70,11 @@ public final class EntryCodec {
         + switch (command) {
           case Command.StartEpoch _ -> 4 * Long.BYTES;
           case Command.Tick _ -> 3 * Long.BYTES;
-          case Command.Commit commit -> Long.BYTES + COMMIT_ID_BYTES + getSize(commit.writes());
+          case Command.Commit commit ->
+              Long.BYTES + COMMIT_ID_BYTES + getSize(commit.writes()) + getSize(commit.record());
           case Command.Stage stage -> Integer.BYTES + stage.part().length;
-          case Command.CommitStaged _ -> Long.BYTES + COMMIT_ID_BYTES;
+          case Command.CommitStaged commit ->
+              Long.BYTES + COMMIT_ID_BYTES + getSize(commit.record());
           case Command.Fence _ -> COMMIT_ID_BYTES;
           case Command.IssueOids _ -> Long.BYTES;
           case Command.Confirm _ -> Integer.BYTES + Long.BYTES;
@@ -79,19 +90,26 @@ public final class EntryCodec {
     return size;
   }
 
+  public static int getSize(CommitRecord record) {
+    return Integer.BYTES + record.getBytes().length;
+  }
+
   private static void putCommand(ByteBuffer out, Command command) {
     switch (command) {
       case Command.StartEpoch(long minimumTid, UUID epochId, long restoredTid) -> {
         putUuid(out.put(START_EPOCH).putLong(minimumTid), epochId);
         out.putLong(restoredTid);
       }
-      case Command.Commit(long tid, CommitId commitId, List<Write> writes) -> {
+      case Command.Commit(long tid, CommitId commitId, List<Write> writes, CommitRecord record) -> {
         putCommitId(out.put(COMMIT).putLong(tid), commitId);
         putWrites(out, writes);
+        putRecord(out, record);
       }
       case Command.Stage(byte[] part) -> out.put(STAGE).putInt(part.length).put(part);
-      case Command.CommitStaged(long tid, CommitId commitId) ->
-          putCommitId(out.put(COMMIT_STAGED).putLong(tid), commitId);
+      case Command.CommitStaged(long tid, CommitId commitId, CommitRecord record) -> {
+        putCommitId(out.put(COMMIT_STAGED).putLong(tid), commitId);
+        putRecord(out, record);
+      }
       case Command.Fence(CommitId commitId) -> putCommitId(out.put(FENCE), commitId);
       case Command.IssueOids(long nextOid) -> out.put(ISSUE_OIDS).putLong(nextOid);
       case Command.Confirm(int memberId, long nonce) ->
@@ -101,13 +119,15 @@ public final class EntryCodec {
     }
   }
 
-  private static Command getCommand(ByteBuffer in) {
+  private static Command getCommand(ByteBuffer in, byte version) {
     byte type = in.get();
     return switch (type) {
       case START_EPOCH -> new Command.StartEpoch(in.getLong(), getUuid(in), in.getLong());
-      case COMMIT -> new Command.Commit(in.getLong(), getCommitId(in), getWrites(in));
+      case COMMIT ->
+          new Command.Commit(in.getLong(), getCommitId(in), getWrites(in), getRecord(in, version));
       case STAGE -> new Command.Stage(getBytes(in, in.getInt()));
-      case COMMIT_STAGED -> new Command.CommitStaged(in.getLong(), getCommitId(in));
+      case COMMIT_STAGED ->
+          new Command.CommitStaged(in.getLong(), getCommitId(in), getRecord(in, version));
       case FENCE -> new Command.Fence(getCommitId(in));
       case ISSUE_OIDS -> new Command.IssueOids(in.getLong());
       case CONFIRM -> new Command.Confirm(in.getInt(), in.getLong());
@@ -138,6 +158,16 @@ public final class EntryCodec {
       writes.add(new Write(oid, Write.BLIND, length < 0 ? null : getBytes(in, length)));
     }
     return writes;
+  }
+
+  private static void putRecord(ByteBuffer out, CommitRecord record) {
+    out.putInt(record.getBytes().length).put(record.getBytes());
+  }
+
+  private static CommitRecord getRecord(ByteBuffer in, byte version) {
+    return version == VERSION_WITHOUT_RECORDS
+        ? CommitRecord.EMPTY
+        : CommitRecord.wrapBytes(getBytes(in, in.getInt()));
   }
 
   private static byte[] getBytes(ByteBuffer in, int length) {

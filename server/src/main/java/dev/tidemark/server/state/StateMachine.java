@@ -1,6 +1,7 @@
 package dev.tidemark.server.state;
 
 import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.InvalidationRecords;
 import dev.tidemark.protocol.Invariant;
 import dev.tidemark.protocol.Write;
@@ -32,10 +33,11 @@ public final class StateMachine {
     void onEntryApplied(Entry entry, Set<CommitId> rejectedCommits);
   }
 
-  private record Change(long tid, byte[] record) {}
+  private record Change(long tid, byte[] invalidation) {}
 
   private final ObjectStore store;
   private final ChangeLog changeLog;
+  private final CommitEvaluator evaluator;
   private final ChangeTail tail;
   private final ServerCounters counters;
   private final Listener listener;
@@ -50,6 +52,7 @@ public final class StateMachine {
       ReplicatedState checkpoint,
       ObjectStore store,
       ChangeLog changeLog,
+      CommitEvaluator evaluator,
       int tailBytes,
       ServerCounters counters,
       Listener listener) {
@@ -57,6 +60,7 @@ public final class StateMachine {
     this.checkpointableState = checkpoint;
     this.store = store;
     this.changeLog = changeLog;
+    this.evaluator = evaluator;
     this.tail = new ChangeTail(checkpoint.lastTid, tailBytes);
     this.counters = counters;
     this.listener = listener;
@@ -131,22 +135,27 @@ public final class StateMachine {
         stagedWrites = null;
         next.epochs = new ArrayList<>(next.epochs);
         next.epochs.add(new Epoch(epochId, next.lastTid, tid));
-        appendChange(next, tid, null, InvalidationRecords.encodeEpochStart(tid, epochId));
+        appendChange(
+            next,
+            tid,
+            null,
+            InvalidationRecords.encodeEpochStart(tid, epochId),
+            CommitRecord.EMPTY);
       }
-      case Command.Commit(long tid, CommitId commitId, List<Write> writes) -> {
+      case Command.Commit commit -> {
+        CommitId commitId = commit.commitId();
         if (commitId.baseTid() < next.commitFloorTid || next.fences.contains(commitId)) {
           rejectedCommits.add(commitId);
         } else {
-          applyCommit(next, tid, commitId, writes);
+          applyCommit(next, commit);
         }
       }
       case Command.Stage(byte[] part) -> {
         stagedWrites = Objects.requireNonNullElseGet(stagedWrites, WritesDecoder::new);
         stagedWrites.addPart(part);
       }
-      case Command.CommitStaged(long tid, CommitId commitId) ->
-          applyCommand(
-              next, new Command.Commit(tid, commitId, takeStagedWrites()), rejectedCommits);
+      case Command.CommitStaged staged ->
+          applyCommand(next, takeStagedCommit(staged), rejectedCommits);
       case Command.Fence(CommitId commitId) -> getMutableFences(next).add(commitId);
       case Command.IssueOids(long nextOid) -> next.nextOid = Math.max(next.nextOid, nextOid);
       case Command.Confirm _ -> {}
@@ -168,33 +177,45 @@ public final class StateMachine {
     return next.fences;
   }
 
-  private List<Write> takeStagedWrites() {
-    List<Write> writes = Objects.requireNonNull(stagedWrites).getWrites();
+  private Command.Commit takeStagedCommit(Command.CommitStaged staged) {
+    WritesDecoder parts = Objects.requireNonNull(stagedWrites);
     stagedWrites = null;
-    return writes;
+    return new Command.Commit(
+        staged.tid(),
+        staged.commitId(),
+        parts.getWrites(),
+        parts.getRecord().withFields(staged.record()));
   }
 
-  private void applyCommit(ReplicatedState next, long tid, CommitId commitId, List<Write> writes) {
+  private void applyCommit(ReplicatedState next, Command.Commit commit) {
+    long tid = commit.tid();
+    CommitEvaluator.Result result = evaluator.evaluateCommit(commit, next.lastTid);
+    List<Write> writes = result.versions();
     if (isMissing(tid, store.getLastTid(), next.lastCommitTid)) {
       store.apply(tid, writes);
     }
     next.lastCommitTid = tid;
     long[] oids = new long[writes.size()];
     Arrays.setAll(oids, index -> writes.get(index).oid());
-    appendChange(next, tid, commitId, InvalidationRecords.encodeCommit(tid, oids));
+    appendChange(
+        next, tid, commit.commitId(), InvalidationRecords.encodeCommit(tid, oids), result.record());
     entryWriteCount += oids.length;
     counters.appliedCommits.increment();
     counters.appliedWrites.add(oids.length);
   }
 
   private void appendChange(
-      ReplicatedState next, long tid, @Nullable CommitId commitId, byte[] record) {
+      ReplicatedState next,
+      long tid,
+      @Nullable CommitId commitId,
+      byte[] invalidation,
+      CommitRecord record) {
     Invariant.check(tid > next.lastTid, "TIDs increase", next.lastTid, tid);
     if (isMissing(tid, changeLog.getLastTid(), next.lastTid)) {
-      changeLog.append(tid, commitId, record);
+      changeLog.append(tid, commitId, invalidation, record);
     }
     next.lastTid = tid;
-    unpublishedChanges.add(new Change(tid, record));
+    unpublishedChanges.add(new Change(tid, invalidation));
   }
 
   private static boolean isMissing(long tid, long storedTid, long previousTid) {
@@ -216,7 +237,7 @@ public final class StateMachine {
     if (horizonMoved) {
       store.setHorizon(next.horizonTid);
     }
-    unpublishedChanges.forEach(change -> tail.append(change.tid(), change.record()));
+    unpublishedChanges.forEach(change -> tail.append(change.tid(), change.invalidation()));
     unpublishedChanges.clear();
   }
 }

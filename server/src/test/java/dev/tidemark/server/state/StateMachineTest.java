@@ -4,15 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.CommitRecord;
+import dev.tidemark.protocol.CommitTime;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.Message.Verdict;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.server.ServerCounters;
+import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.MemoryChangeLog;
 import dev.tidemark.storage.MemoryObjectStore;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -24,6 +29,7 @@ class StateMachineTest {
 
   private final MemoryObjectStore store = new MemoryObjectStore();
   private final MemoryChangeLog changeLog = new MemoryChangeLog(0);
+  private CommitEvaluator evaluator = CommitEvaluator.PLAIN_WRITES;
   private StateMachine machine = open(EMPTY);
   private long lastIndex;
 
@@ -101,8 +107,81 @@ class StateMachineTest {
         .isInstanceOf(DamagedRecordException.class);
   }
 
+  @Test
+  void storesTheRecordsOfInlineAndStagedCommits() {
+    CommitRecord staged = CommitRecord.EMPTY.withAddedReferences(new long[] {0, 5, 1L << 39});
+    CommitTime time = new CommitTime(1234, 5678);
+    byte[] part =
+        new WritesEncoder(List.of(new Write(0, Write.BLIND, null)), staged).encodePart(1000);
+    apply(
+        1,
+        0,
+        new Command.StartEpoch(10, FIRST_EPOCH, 0),
+        createCommit(11),
+        new Command.Stage(part),
+        new Command.CommitStaged(12, new CommitId(10, 1, 12), CommitRecord.EMPTY.withTime(time)));
+
+    List<ChangeLog.Commit> commits = readCommits();
+    assertThat(commits).hasSize(2);
+    assertThat(commits.getFirst().record().getLabel()).isEqualTo("commit 11");
+    assertThat(commits.getLast().record().getAddedReferences()).containsExactly(0, 5, 1L << 39);
+    assertThat(commits.getLast().record().getTime()).isEqualTo(time);
+  }
+
+  @Test
+  void appliesVersion1EntriesWithEmptyRecords() {
+    apply(1, 0, new Command.StartEpoch(10, FIRST_EPOCH, 0));
+    String commitId = "000000000000000a" + "0000000000000001" + "0000000000000002";
+    String deleteOfOid7 = "00000001" + "0000000000000007" + "ffffffff";
+    String entry =
+        "01"
+            + "0000000000000001"
+            + "0000000000000001"
+            + ("02" + "000000000000000b" + commitId + deleteOfOid7)
+            + ("03" + "00000010" + deleteOfOid7)
+            + ("04" + "000000000000000c" + commitId);
+    machine.apply(new LogPosition(1, 2), HexFormat.of().parseHex(entry));
+
+    assertThat(store.getCurrentTid(7)).isEqualTo(-12);
+    assertThat(readCommits())
+        .extracting(ChangeLog.Commit::record)
+        .containsExactly(CommitRecord.EMPTY, CommitRecord.EMPTY);
+  }
+
+  @Test
+  void storesTheEvaluatorsResultAndEvaluatesNoFencedCommit() {
+    List<Long> previousTids = new ArrayList<>();
+    evaluator =
+        (commit, previousTid) -> {
+          previousTids.add(previousTid);
+          return new CommitEvaluator.Result(
+              List.of(new Write(9, Write.BLIND, null)),
+              commit.record().withClientName("evaluated"));
+        };
+    machine = open(EMPTY);
+    apply(
+        1,
+        0,
+        new Command.StartEpoch(10, FIRST_EPOCH, 0),
+        new Command.Fence(new CommitId(10, 1, 11)),
+        createCommit(11),
+        createCommit(12));
+
+    assertThat(previousTids).containsExactly(10L);
+    assertThat(store.getCurrentTid(9)).isEqualTo(-12);
+    assertThat(store.getCurrentTid(0)).isZero();
+    assertThat(readCommits().getFirst().record().getClientName()).isEqualTo("evaluated");
+  }
+
+  private List<ChangeLog.Commit> readCommits() {
+    List<ChangeLog.Commit> commits = new ArrayList<>();
+    assertThat(changeLog.visitCommits(0, Long.MAX_VALUE, commits::add)).isTrue();
+    return commits;
+  }
+
   private StateMachine open(ReplicatedState state) {
-    return new StateMachine(state, store, changeLog, 1024, new ServerCounters(), (_, _) -> {});
+    return new StateMachine(
+        state, store, changeLog, evaluator, 1024, new ServerCounters(), (_, _) -> {});
   }
 
   private void apply(long term, long sequence, Command... commands) {
@@ -114,6 +193,9 @@ class StateMachineTest {
   private static Command createCommit(long tid) {
     byte[] envelope = Envelope.encode(new byte[1], new long[0]);
     return new Command.Commit(
-        tid, new CommitId(10, 1, tid), List.of(new Write(0, Write.BLIND, envelope)));
+        tid,
+        new CommitId(10, 1, tid),
+        List.of(new Write(0, Write.BLIND, envelope)),
+        CommitRecord.EMPTY.withLabel("commit " + tid));
   }
 }

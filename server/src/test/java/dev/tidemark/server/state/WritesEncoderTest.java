@@ -2,9 +2,8 @@ package dev.tidemark.server.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.Write;
-import java.io.ByteArrayOutputStream;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -17,22 +16,24 @@ class WritesEncoderTest {
           new Write(1L << 39, Write.BLIND, null));
 
   @Test
-  void partsOfAnySizeHoldTheInlineEncodingAndDecodeToTheWrites() {
-    byte[] entry =
-        EntryCodec.encode(
-            new Entry(1, 0, List.of(new Command.Commit(1, new CommitId(0, 0, 0), WRITES))));
-    for (int partBytes = 1; partBytes <= entry.length; partBytes++) {
-      WritesEncoder encoder = new WritesEncoder(WRITES);
-      WritesDecoder decoder = new WritesDecoder();
-      ByteArrayOutputStream parts = new ByteArrayOutputStream();
-      while (encoder.hasRemaining()) {
-        byte[] part = encoder.encodePart(partBytes);
-        parts.writeBytes(part);
-        decoder.addPart(part);
-      }
+  void partsOfAnySizeDecodeToTheWritesAndTheRecord() {
+    for (CommitRecord record :
+        List.of(
+            CommitRecord.EMPTY,
+            CommitRecord.EMPTY.withLabel("a label longer than a write header"))) {
+      for (int writeCount = 0; writeCount <= WRITES.size(); writeCount++) {
+        for (int partBytes = 1; partBytes <= 100; partBytes++) {
+          List<Write> writes = WRITES.subList(0, writeCount);
+          WritesEncoder encoder = new WritesEncoder(writes, record);
+          WritesDecoder decoder = new WritesDecoder();
+          while (encoder.hasRemaining()) {
+            decoder.addPart(encoder.encodePart(partBytes));
+          }
 
-      assertThat(entry).endsWith(parts.toByteArray());
-      assertThat(decoder.getWrites()).usingRecursiveComparison().isEqualTo(WRITES);
+          assertThat(decoder.getWrites()).usingRecursiveComparison().isEqualTo(writes);
+          assertThat(decoder.getRecord()).isEqualTo(record);
+        }
+      }
     }
   }
 }

@@ -1,0 +1,172 @@
+package dev.tidemark.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the replicated log, the change log and backups record about a commit besides its versions.
+ * Invalidations do not carry it. Immutable.
+ *
+ * <p>Every field is optional. The record stays encoded, so the commit path only copies its bytes,
+ * and a field with an unknown tag is preserved.
+ *
+ * <pre>
+ * record: (tag:varint  length:varint  value) ...
+ * </pre>
+ */
+public final class CommitRecord {
+  /** The record of an epoch start, and of a commit from before version 0.2. */
+  public static final CommitRecord EMPTY = new CommitRecord(new byte[0]);
+
+  /** The fields, whose tags are stored and never reused. */
+  public enum Field {
+    /** {@code micros:8 [alternativeMicros:8]}. */
+    TIME(1),
+    /** UTF-8. */
+    CLIENT_NAME(2),
+    /** UTF-8. */
+    LABEL(3),
+    /** The application's bytes. */
+    METADATA(4),
+    /** {@code oidDelta:varint ...}. */
+    ADDED_REFERENCES(5);
+
+    private final int tag;
+
+    Field(int tag) {
+      this.tag = tag;
+    }
+  }
+
+  private final byte[] bytes;
+
+  private CommitRecord(byte[] bytes) {
+    this.bytes = bytes;
+  }
+
+  /** Wraps the result of {@link #getBytes} without copying it. */
+  public static CommitRecord wrapBytes(byte[] bytes) {
+    return bytes.length == 0 ? EMPTY : new CommitRecord(bytes);
+  }
+
+  /** Returns the encoded record, which the caller must not modify. */
+  public byte[] getBytes() {
+    return bytes;
+  }
+
+  /** Adds {@code field}, which must be absent. An empty {@code value} is not stored. */
+  public CommitRecord withField(Field field, byte[] value) {
+    if (value.length == 0) {
+      return this;
+    }
+    ByteBuffer header = ByteBuffer.allocate(2 * Varints.MAX_BYTES);
+    Varints.put(header, field.tag);
+    Varints.put(header, value.length);
+    ByteBuffer extended = ByteBuffer.allocate(bytes.length + header.position() + value.length);
+    return new CommitRecord(extended.put(bytes).put(header.flip()).put(value).array());
+  }
+
+  /** Adds the fields of {@code other}, all of which must be absent. */
+  public CommitRecord withFields(CommitRecord other) {
+    return wrapBytes(
+        ByteBuffer.allocate(bytes.length + other.bytes.length).put(bytes).put(other.bytes).array());
+  }
+
+  /** Returns the value of {@code field}, which is empty if the field is absent. */
+  public byte[] getField(Field field) {
+    ByteBuffer in = ByteBuffer.wrap(bytes);
+    while (in.hasRemaining()) {
+      long tag = Varints.get(in);
+      int length = Math.toIntExact(Varints.get(in));
+      if (tag == field.tag) {
+        return Arrays.copyOfRange(bytes, in.position(), in.position() + length);
+      }
+      in.position(in.position() + length);
+    }
+    return EMPTY.bytes;
+  }
+
+  public CommitRecord withTime(CommitTime time) {
+    ByteBuffer value = ByteBuffer.allocate((time.isDisputed() ? 2 : 1) * Long.BYTES);
+    value.putLong(time.micros());
+    if (time.isDisputed()) {
+      value.putLong(time.alternativeMicros());
+    }
+    return withField(Field.TIME, value.array());
+  }
+
+  /** Returns null for a commit from before version 0.2, whose TID is its only timestamp. */
+  public @Nullable CommitTime getTime() {
+    ByteBuffer value = ByteBuffer.wrap(getField(Field.TIME));
+    return value.hasRemaining()
+        ? new CommitTime(value.getLong(0), value.getLong(value.limit() - Long.BYTES))
+        : null;
+  }
+
+  public CommitRecord withClientName(String clientName) {
+    return withField(Field.CLIENT_NAME, clientName.getBytes(UTF_8));
+  }
+
+  public String getClientName() {
+    return new String(getField(Field.CLIENT_NAME), UTF_8);
+  }
+
+  public CommitRecord withLabel(String label) {
+    return withField(Field.LABEL, label.getBytes(UTF_8));
+  }
+
+  public String getLabel() {
+    return new String(getField(Field.LABEL), UTF_8);
+  }
+
+  public CommitRecord withMetadata(byte[] metadata) {
+    return withField(Field.METADATA, metadata);
+  }
+
+  public byte[] getMetadata() {
+    return getField(Field.METADATA);
+  }
+
+  /** Adds the targets of the references that the commit added, in strictly ascending order. */
+  public CommitRecord withAddedReferences(long[] targetOids) {
+    ByteBuffer value = ByteBuffer.allocate(Varints.MAX_BYTES * targetOids.length);
+    long previousOid = 0;
+    for (long oid : targetOids) {
+      Invariant.check(oid >= previousOid, "added references ascend", previousOid, oid);
+      Varints.put(value, oid - previousOid);
+      previousOid = oid;
+    }
+    return withField(Field.ADDED_REFERENCES, Arrays.copyOf(value.array(), value.position()));
+  }
+
+  /** Returns the targets of the references that the commit added, in ascending order. */
+  public long[] getAddedReferences() {
+    ByteBuffer value = ByteBuffer.wrap(getField(Field.ADDED_REFERENCES));
+    long[] oids = new long[value.remaining()];
+    int oidCount = 0;
+    for (long oid = 0; value.hasRemaining(); oidCount++) {
+      oid += Varints.get(value);
+      oids[oidCount] = oid;
+    }
+    return Arrays.copyOf(oids, oidCount);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof CommitRecord record && Arrays.equals(bytes, record.bytes);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(bytes);
+  }
+
+  @Override
+  public String toString() {
+    return "CommitRecord[" + HexFormat.of().formatHex(bytes) + "]";
+  }
+}

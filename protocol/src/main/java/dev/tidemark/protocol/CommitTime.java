@@ -1,0 +1,25 @@
+package dev.tidemark.protocol;
+
+/**
+ * When a commit was logged, in microseconds since 1970. Unlike the TID, it is not forced to
+ * increase, so an earlier wrong value does not affect it.
+ *
+ * @param micros the time by the cluster's clock, or 0 if it was unknown
+ * @param alternativeMicros equal to {@code micros}, unless the primary's wall clock disagreed and
+ *     no other clock decided between the two; then it is the wall clock's reading
+ */
+public record CommitTime(long micros, long alternativeMicros) {
+  public static final CommitTime UNKNOWN = createExact(0);
+
+  public static CommitTime createExact(long micros) {
+    return new CommitTime(micros, micros);
+  }
+
+  public boolean isKnown() {
+    return micros != 0;
+  }
+
+  public boolean isDisputed() {
+    return micros != alternativeMicros;
+  }
+}

@@ -1,0 +1,27 @@
+package dev.tidemark.server.state;
+
+import dev.tidemark.protocol.CommitRecord;
+import dev.tidemark.protocol.Write;
+import java.util.List;
+
+/**
+ * Computes what an accepted commit stores. The {@link StateMachine} calls it on the apply thread,
+ * in TID order, and never for a commit that a fence or a term has rejected.
+ *
+ * <p>The result must be the same on every server and in every replay. After a crash the store may
+ * already hold this commit and later ones, so an implementation reads it only at {@code
+ * previousTid}.
+ */
+public interface CommitEvaluator {
+  /** Stores the logged writes and the logged record unchanged. */
+  CommitEvaluator PLAIN_WRITES = (commit, _) -> new Result(commit.writes(), commit.record());
+
+  /**
+   * The input of the store and the change log.
+   *
+   * @param versions one or more, in ascending OID order
+   */
+  record Result(List<Write> versions, CommitRecord record) {}
+
+  Result evaluateCommit(Command.Commit commit, long previousTid);
+}
