@@ -1,140 +1,194 @@
 package dev.tidemark.cli;
 
 import static dev.tidemark.cli.CommandResult.runCommand;
+import static dev.tidemark.cli.fixtures.FixtureContents.ARTICLE_COUNT;
+import static dev.tidemark.cli.fixtures.FixtureContents.BYTE_OBJECT_COUNT;
+import static dev.tidemark.cli.fixtures.FixtureContents.COUNTER_VALUE;
+import static dev.tidemark.cli.fixtures.FixtureContents.DELETED_OID;
+import static dev.tidemark.cli.fixtures.FixtureContents.SEQUENCE_OIDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.cli.fixtures.FixtureContents;
+import dev.tidemark.cli.fixtures.FixtureContents.Library;
+import dev.tidemark.cli.fixtures.FixtureWriter;
+import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.TidemarkClient;
-import dev.tidemark.client.Transaction;
+import dev.tidemark.objects.ObjectDatabase;
+import dev.tidemark.objects.ObjectSnapshot;
+import dev.tidemark.objects.ObjectTransaction;
 import dev.tidemark.protocol.io.FileTrees;
-import dev.tidemark.protocol.transport.FreePorts;
-import dev.tidemark.server.config.Settings;
 import dev.tidemark.testkit.LocalCluster;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
+import java.io.Reader;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.List;
+import java.util.Properties;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipFile;
-import java.util.zip.ZipOutputStream;
-import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/**
- * Opens the data directory, cache and backup that each release wrote. A released fixture is never
- * rewritten; {@code -Dtidemark.writeFixture=VERSION} adds the one for a new release.
- */
+/** Opens what each release wrote with {@link FixtureWriter}. A fixture is never rewritten. */
+@ParameterizedClass
+@MethodSource("listFixtures")
 class FormatFixturesTest {
-  private static final Path FIXTURE_DIRECTORY = Path.of("src/test/fixtures");
-  private static final int OBJECT_COUNT = 20;
-  private static final long DELETED_OID = 7;
-
+  @Parameter Path archive;
   @TempDir Path root;
 
-  @BeforeAll
-  static void writeFixtureIfAsked(@TempDir Path directory) throws IOException {
-    String version = System.getProperty("tidemark.writeFixture");
-    if (version != null) {
-      createContents(directory);
-      packDirectory(
-          directory, Files.createDirectories(FIXTURE_DIRECTORY).resolve(version + ".zip"));
-    }
-  }
-
   static Stream<Path> listFixtures() throws IOException {
-    return FileTrees.listFiles(FIXTURE_DIRECTORY).stream();
+    return FileTrees.listFiles(Path.of("src/test/fixtures")).stream();
   }
 
-  @ParameterizedTest
-  @MethodSource("listFixtures")
-  void theDataDirectoryServesAndTheCacheHits(Path fixture) throws IOException {
-    unpackArchive(fixture);
-    String address = FreePorts.findAddress();
-    try (LocalCluster cluster =
-        LocalCluster.builder(root.resolve("cluster"))
-            .setting(Settings.LISTEN.name(), address)
-            .setting(Settings.PEER_LISTEN.name(), FreePorts.findAddress())
-            .create()) {
+  @BeforeEach
+  void unpackArchive() throws IOException, InterruptedException {
+    Process tar =
+        new ProcessBuilder("tar", "-xzf", archive.toString(), "-C", root.toString()).start();
+    assertThat(tar.waitFor()).as(tar.errorReader().readAllAsString()).isZero();
+  }
+
+  @Test
+  void theKilledClusterKeepsItsCommitsAndItsClientsCache() throws IOException {
+    // The fixture's ports are fixed, so builds that share a machine take turns.
+    Path lockFile = Path.of(System.getProperty("java.io.tmpdir"), "tidemark-fixture-ports.lock");
+    try (FileChannel channel =
+            FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        var _ = channel.lock();
+        LocalCluster cluster = LocalCluster.builder(root.resolve("cluster")).create()) {
       cluster.start();
-      try (TidemarkClient client = connectClient(address, root.resolve("cache"))) {
-        assertContents(client);
+      try (TidemarkClient client = connectClient(cluster, "cache")) {
+        assertByteObjects(client);
         assertThat(client.getStatistics().missCount()).isZero();
+        assertTypedObjects(client, ARTICLE_COUNT, COUNTER_VALUE);
+        // The commit in flight at the kill may or may not be saved.
+        assertThat(readSequence(client) - readFact("acknowledgedSequence")).isIn(0L, 1L);
       }
-      try (TidemarkClient client = connectClient(address, root.resolve("empty-cache"))) {
-        assertContents(client);
+      try (TidemarkClient client = connectClient(cluster, "empty-cache")) {
+        assertContentsTakeWrites(client);
         assertThat(client.getStatistics().missCount()).isPositive();
       }
-    }
-  }
+      runSuccessfully("verify", "--servers", cluster.getServers());
 
-  @ParameterizedTest
-  @MethodSource("listFixtures")
-  void theBackupRestores(Path fixture) throws IOException {
-    unpackArchive(fixture);
-    runSuccessfully(
-        "restore", "--input", root.resolve("backup"), "--directory", root.resolve("restored"));
-    try (LocalCluster cluster =
-            LocalCluster.builder(root.resolve("restored")).serverCount(1).create();
-        TidemarkClient client =
-            connectClient(cluster.start().getServers(), root.resolve("empty-cache"))) {
-      assertContents(client);
-    }
-  }
-
-  /**
-   * The last commit follows the base of the backup and, as the server is killed, its checkpoint.
-   */
-  private static void createContents(Path directory) throws IOException {
-    try (LocalCluster cluster =
-            LocalCluster.builder(directory.resolve("cluster")).serverCount(1).create();
-        TidemarkClient client =
-            connectClient(cluster.start().getServers(), directory.resolve("cache"))) {
-      client.claimOids(OBJECT_COUNT);
-      try (Transaction tx = client.begin()) {
-        LongStream.rangeClosed(1, OBJECT_COUNT)
-            .forEach(
-                oid -> tx.create(oid, oid == 1 ? new byte[1] : createData(oid), new long[] {1}));
-        tx.commit();
+      cluster.stop();
+      try (TidemarkClient client = connectClient(cluster.start(), "cache")) {
+        assertTypedObjects(client, 2 * ARTICLE_COUNT, COUNTER_VALUE + 1);
       }
-      runSuccessfully(
-          "backup", "--servers", cluster.getServers(), "--output", directory.resolve("backup"));
-      try (Transaction tx = client.begin()) {
-        tx.store(1, createData(1));
-        tx.delete(DELETED_OID);
-        tx.commit();
-      }
-      runSuccessfully(
-          "backup", "--servers", cluster.getServers(), "--output", directory.resolve("backup"));
-      assertContents(client);
     }
-    Files.delete(directory.resolve("cluster/server-0/server.log"));
   }
 
-  private static void assertContents(TidemarkClient client) {
-    try (Transaction tx = client.begin()) {
-      long[] oids = LongStream.rangeClosed(1, OBJECT_COUNT).toArray();
-      assertThat(tx.loadVersions(oids))
-          .hasSize(OBJECT_COUNT)
+  @Test
+  void theBackupRestores() {
+    try (LocalCluster cluster = restoreBackup();
+        TidemarkClient client = connectClient(cluster, "empty-cache")) {
+      assertContentsTakeWrites(client);
+    }
+  }
+
+  @Test
+  void theBackupRestoresToAnEarlierTid() throws IOException {
+    try (LocalCluster cluster = restoreBackup("--to", readFact("baseTid"));
+        TidemarkClient client = connectClient(cluster, "empty-cache");
+        ReadTransaction tx = client.beginRead()) {
+      assertThat(tx.load(1)).isEqualTo(new byte[1]);
+      assertThat(tx.load(DELETED_OID)).isEqualTo(FixtureContents.createData(DELETED_OID));
+      assertTypedObjects(client, ARTICLE_COUNT / 2, 1_000);
+    }
+  }
+
+  @Test
+  void theExportImports() {
+    try (LocalCluster cluster = LocalCluster.builder(root.resolve("new")).serverCount(1).create()) {
+      runSuccessfully(
+          "import", "--servers", cluster.start().getServers(), "--input", root.resolve("export"));
+      try (TidemarkClient client = connectClient(cluster, "empty-cache")) {
+        assertContentsTakeWrites(client);
+      }
+    }
+  }
+
+  private LocalCluster restoreBackup(Object... options) {
+    Path directory = root.resolve("restored");
+    Stream<Object> command =
+        Stream.of("restore", "--input", root.resolve("backup"), "--directory", directory);
+    runSuccessfully(Stream.concat(command, Stream.of(options)).toArray());
+    return LocalCluster.builder(directory).serverCount(1).create().start();
+  }
+
+  private static void assertContentsTakeWrites(TidemarkClient client) {
+    assertByteObjects(client);
+    assertTypedObjects(client, ARTICLE_COUNT, COUNTER_VALUE);
+    try (ObjectTransaction tx = ObjectDatabase.open(client, Library.class).begin()) {
+      Library library = tx.get(tx.getRoot("library", Library.class));
+      for (int number = ARTICLE_COUNT; number < 2 * ARTICLE_COUNT; number++) {
+        FixtureContents.addArticle(tx, library, number);
+      }
+      tx.update(library.bySlug().get(tx, FixtureContents.createSlug(1)).orElseThrow(), old -> old);
+      library.counter().add(tx, 1);
+      tx.commit();
+    }
+    assertTypedObjects(client, 2 * ARTICLE_COUNT, COUNTER_VALUE + 1);
+  }
+
+  private static void assertByteObjects(TidemarkClient client) {
+    try (ReadTransaction tx = client.beginRead()) {
+      assertThat(tx.loadVersions(LongStream.rangeClosed(1, BYTE_OBJECT_COUNT).toArray()))
+          .hasSize(BYTE_OBJECT_COUNT)
           .allSatisfy(
               version ->
                   assertThat(version.data())
-                      .isEqualTo(version.oid() == DELETED_OID ? null : createData(version.oid())));
+                      .isEqualTo(
+                          version.oid() == DELETED_OID
+                              ? null
+                              : FixtureContents.createData(version.oid())));
     }
   }
 
-  private static byte[] createData(long oid) {
-    return ("object " + oid + ";").repeat((int) (oid * oid)).getBytes(StandardCharsets.UTF_8);
+  private static void assertTypedObjects(TidemarkClient client, int articleCount, long counter) {
+    try (ObjectSnapshot tx = ObjectDatabase.open(client, Library.class).begin()) {
+      Library library = tx.get(tx.getRoot("library", Library.class));
+      for (int number = 0; number < articleCount; number++) {
+        assertThat(library.bySlug().get(tx, FixtureContents.createSlug(number)).map(tx::get))
+            .contains(FixtureContents.createArticle(number));
+        assertThat(library.bySection().get(tx, FixtureContents.createSectionKey(number)))
+            .contains(FixtureContents.createSummary(number));
+      }
+      assertThat(library.numbers().select(tx).stream())
+          .containsExactlyElementsOf(LongStream.range(0, articleCount).boxed().toList());
+      assertThat(library.bySlug().checkStructure(tx).entryCount()).isEqualTo(articleCount);
+      assertThat(library.bySection().checkStructure(tx).entryCount()).isEqualTo(articleCount);
+      assertThat(library.counter().get(tx)).isEqualTo(counter);
+    }
   }
 
-  private static TidemarkClient connectClient(String address, Path cacheDirectory) {
+  private static long readSequence(TidemarkClient client) {
+    try (ReadTransaction tx = client.beginRead()) {
+      List<byte[]> values = SEQUENCE_OIDS.stream().map(tx::load).toList();
+      assertThat(values).allSatisfy(value -> assertThat(value).isEqualTo(values.getFirst()));
+      return ByteBuffer.wrap(values.getFirst()).getLong();
+    }
+  }
+
+  private long readFact(String name) throws IOException {
+    Properties facts = new Properties();
+    try (Reader reader = Files.newBufferedReader(root.resolve("facts.properties"))) {
+      facts.load(reader);
+    }
+    return Long.parseLong(facts.getProperty(name));
+  }
+
+  private TidemarkClient connectClient(LocalCluster cluster, String cacheName) {
     return TidemarkClient.builder()
-        .servers(address)
-        .cacheDirectory(cacheDirectory)
-        .cacheSizeBytes(1 << 20)
+        .servers(cluster.getServers())
+        .cacheDirectory(root.resolve(cacheName))
+        .cacheSizeBytes(FixtureWriter.CACHE_BYTES)
         .unavailableTimeout(Duration.ofMinutes(1))
         .connect();
   }
@@ -142,24 +196,5 @@ class FormatFixturesTest {
   private static void runSuccessfully(Object... arguments) {
     CommandResult result = runCommand(arguments);
     assertThat(result.exitCode()).as(result.errors()).isZero();
-  }
-
-  private static void packDirectory(Path directory, Path archive) throws IOException {
-    try (ZipOutputStream zip = new ZipOutputStream(Files.newOutputStream(archive))) {
-      for (Path file : FileTrees.listFiles(directory)) {
-        zip.putNextEntry(new ZipEntry(directory.relativize(file).toString()));
-        Files.copy(file, zip);
-      }
-    }
-  }
-
-  private void unpackArchive(Path archive) throws IOException {
-    try (ZipFile zip = new ZipFile(archive.toFile())) {
-      for (ZipEntry entry : zip.stream().toList()) {
-        Path file = root.resolve(entry.getName());
-        Files.createDirectories(file.getParent());
-        Files.copy(zip.getInputStream(entry), file);
-      }
-    }
   }
 }
