@@ -123,7 +123,9 @@ final class ClusterCommand {
         throw new CommandException(
             ExitCode.USAGE, "--port: expected 1 to " + MAX_FIRST_PORT + ", not " + port);
       }
-      if (new ClusterDirectory(directory).listMemberIds().isEmpty()) {
+      ClusterDirectory layout = new ClusterDirectory(directory);
+      layout.checkNoUnfinishedRestore();
+      if (layout.listMemberIds().isEmpty()) {
         NewClusterOptions.checkVoterCount(count);
       }
       LocalClusterBuilder builder =

@@ -1,5 +1,6 @@
 package dev.tidemark.cli;
 
+import dev.tidemark.operations.archive.Archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.awaitility.Awaitility.await;
@@ -163,7 +164,9 @@ class DataCommandsTest {
       Path manifestFile = export.resolve("manifest.json");
       ObjectNode manifest = Json.decode(Files.readAllBytes(manifestFile), ObjectNode.class);
       ((ArrayNode) manifest.get("parts")).remove(manifest.get("parts").size() - 1);
-      Files.write(manifestFile, Json.encode(manifest));
+      try (Archive archive = Archive.openForWriting(export)) {
+        archive.writeManifest(manifest.without("crc32c"));
+      }
       assertThat(run("import", "--servers", target.getAddress(), "--input", export).output())
           .contains("incomplete");
       commit(writer, firstOid + 1, "new");

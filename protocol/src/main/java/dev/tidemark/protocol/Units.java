@@ -14,7 +14,7 @@ public final class Units {
   private record Unit(String name, long factor) {}
 
   private static final Pattern QUANTITY =
-      Pattern.compile("(\\d{1,19}(?:\\.\\d{1,9})?)\\s*(\\p{L}*)");
+      Pattern.compile("\\h*(\\d{1,19}(?:\\.\\d{1,9})?|\\.\\d{1,9})\\h*(\\p{L}*)\\h*");
 
   // Both lists descend, and formatting uses the first unit that fits.
   private static final List<Unit> BINARY_SIZE_UNITS =
@@ -47,11 +47,22 @@ public final class Units {
 
   /** Parses a size, in any letter case. Only 0 may omit its unit. */
   public static long parseBytes(String text) {
+    String prefix = findUnitName(text).toUpperCase(Locale.ROOT);
+    if (prefix.matches("[KMGT]")) {
+      throw new IllegalArgumentException(
+          "the size '%s' is ambiguous; write %siB for a power of 1024 or %sB for a power of 1000"
+              .formatted(text, prefix, prefix));
+    }
     return parseQuantity(text, SIZE_UNITS, "size");
   }
 
-  /** Parses a duration, in any letter case. Only 0 may omit its unit. */
+  /** Parses a duration, in any letter case except for {@code M}. Only 0 may omit its unit. */
   public static Duration parseDuration(String text) {
+    if (findUnitName(text).equals("M")) {
+      throw new IllegalArgumentException(
+          "the duration '%s' is ambiguous, because M can mean minutes or months; write m for minutes or d for days"
+              .formatted(text));
+    }
     return Duration.ofNanos(parseQuantity(text, DURATION_UNITS, "duration"));
   }
 
@@ -67,6 +78,12 @@ public final class Units {
         : formatQuantity(TimeUnit.NANOSECONDS.convert(duration), DURATION_UNITS);
   }
 
+  /** Returns the letters after the number, or the empty string if {@code text} is no quantity. */
+  private static String findUnitName(String text) {
+    Matcher matcher = QUANTITY.matcher(text.strip());
+    return matcher.matches() ? matcher.group(2) : "";
+  }
+
   private static long parseQuantity(String text, List<Unit> units, String kind) {
     Matcher matcher = QUANTITY.matcher(text.strip());
     if (matcher.matches()) {
@@ -78,6 +95,10 @@ public final class Units {
           BigDecimal value = number.multiply(BigDecimal.valueOf(unit.factor()));
           if (value.compareTo(BigDecimal.valueOf(Long.MAX_VALUE)) > 0) {
             throw new IllegalArgumentException("the " + kind + " '" + text + "' is too large");
+          }
+          // Many settings give 0 a special meaning, so rounding must not produce it.
+          if (value.signum() > 0 && value.longValue() == 0) {
+            throw new IllegalArgumentException("the " + kind + " '" + text + "' rounds to 0");
           }
           return value.longValue();
         }

@@ -40,6 +40,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   }
 
   @Override
+  public long[] listOids(long firstOid, long endOid, int maxCount) {
+    return store.listOids(firstOid, endOid, maxCount);
+  }
+
+  @Override
   public long estimateLoadBytes(long oid, long snapshotTid) {
     return store.estimateLoadBytes(oid, snapshotTid);
   }

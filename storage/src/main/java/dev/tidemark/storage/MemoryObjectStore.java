@@ -71,6 +71,16 @@ public final class MemoryObjectStore implements ObjectStore {
   }
 
   @Override
+  public synchronized long[] listOids(long firstOid, long endOid, int maxCount) {
+    return versionsByOid.keySet().stream()
+        .mapToLong(Long::longValue)
+        .filter(oid -> oid >= firstOid && oid < endOid && getCurrentTid(oid) != 0)
+        .sorted()
+        .limit(maxCount)
+        .toArray();
+  }
+
+  @Override
   public synchronized void setHorizon(long horizonTid) {
     this.horizonTid = Math.max(this.horizonTid, horizonTid);
     reclaimVersions();

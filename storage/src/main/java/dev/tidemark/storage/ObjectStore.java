@@ -48,6 +48,13 @@ public interface ObjectStore extends AutoCloseable {
   long getCurrentTid(long oid);
 
   /**
+   * Returns the lowest {@code maxCount} OIDs in {@code [firstOid, endOid)} that were ever written,
+   * deleted ones included, in ascending order. The time does not depend on the gaps between them.
+   * May wait for the disk.
+   */
+  long[] listOids(long firstOid, long endOid, int maxCount);
+
+  /**
    * Estimates the heap that {@link #load} would allocate, without reading the object's data. May
    * wait for the disk.
    */

@@ -61,6 +61,23 @@ public abstract class ObjectStoreContract {
   }
 
   @Test
+  void listsWrittenOidsAcrossGaps() throws IOException {
+    long[] oids = {0, 131_071, 131_072, 1L << 34, Limits.MAX_OID};
+    for (long oid : oids) {
+      store.apply(store.getLastTid() + 1, createWrites(oid, 1));
+    }
+    store.apply(store.getLastTid() + 1, List.of(new Write(131_072, Write.BLIND, null)));
+
+    assertThat(store.listOids(1, Limits.MAX_OID, 9)).containsExactly(131_071, 131_072, 1L << 34);
+    assertThat(store.listOids(131_072, Long.MAX_VALUE, 2)).containsExactly(131_072, 1L << 34);
+    assertThat(store.listOids(131_073, 1L << 34, 9)).isEmpty();
+    store.sync();
+    try (ObjectStore reopened = openAfterCrash(directory.resolve("crashed"))) {
+      assertThat(reopened.listOids(0, Long.MAX_VALUE, 9)).containsExactly(oids);
+    }
+  }
+
+  @Test
   void loadsEveryVersionAboveHorizon() {
     model.verifyStore(store, 0);
     for (int round = 0; round < 10; round++) {

@@ -1,5 +1,11 @@
 package dev.tidemark.operations.archive;
 
+import dev.tidemark.operations.Progress;
+import dev.tidemark.operations.Parallel;
+import tools.jackson.databind.node.ObjectNode;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.Set;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidemark.protocol.io.DurableFiles;
@@ -38,10 +44,18 @@ import tools.jackson.dataformat.cbor.CBORMapper;
 /**
  * The directory of an export or a backup: {@code manifest.json} and the files that it lists with
  * their checksums. A file is durable before the manifest names it, so an interruption loses only
- * the work in progress. Record files are CBOR sequences (RFC 8742). Thread-safe.
+ * the work in progress. The manifest's own checksum covers the compact JSON of its other fields.
+ * Record files are CBOR sequences (RFC 8742). Thread-safe.
  */
 public final class Archive implements AutoCloseable {
+  /** The directory that a new ext4 file system has in its root. */
+  public static final String LOST_AND_FOUND = "lost+found";
+
   private static final String MANIFEST = "manifest.json";
+  private static final Set<String> IGNORED_NAMES =
+      Set.of(LOST_AND_FOUND, MANIFEST + DurableFiles.TEMPORARY_SUFFIX);
+  private static final String CHECKSUM_FIELD = "crc32c";
+  private static final int VERIFY_CONCURRENCY = 4;
   private static final JsonSetter.Value REJECT_NULLS =
       JsonSetter.Value.forValueNulls(Nulls.FAIL, Nulls.FAIL);
   private static final CBORMapper CBOR =
@@ -49,7 +63,6 @@ public final class Archive implements AutoCloseable {
           .disable(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
           .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
           .disable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-          .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
           .changeDefaultNullHandling(_ -> REJECT_NULLS)
           .build();
   private static final JsonMapper JSON =
@@ -80,7 +93,7 @@ public final class Archive implements AutoCloseable {
   public static Archive openForWriting(Path directory) throws IOException {
     if (Files.exists(directory) && !Files.exists(directory.resolve(MANIFEST))) {
       try (Stream<Path> entries = Files.list(directory)) {
-        if (entries.anyMatch(entry -> !entry.endsWith(MANIFEST + DurableFiles.TEMPORARY_SUFFIX))) {
+        if (entries.anyMatch(entry -> !IGNORED_NAMES.contains(entry.getFileName().toString()))) {
           throw new CommandException(
               ExitCode.IN_USE, directory + " is not empty and has no " + MANIFEST);
         }
@@ -98,15 +111,35 @@ public final class Archive implements AutoCloseable {
     return Files.exists(resolve(MANIFEST));
   }
 
-  /** Reads the manifest, whose {@code format} field must be {@code expectedFormat}. */
-  public <M> M readManifest(Class<M> type, String expectedFormat) throws IOException {
+  /** Reads a manifest of {@code currentFormat}, or of version 1 if that has the same fields. */
+  public <M> M readManifest(Class<M> type, String currentFormat) throws IOException {
+    return readManifest(type, currentFormat, _ -> {});
+  }
+
+  /**
+   * Reads a manifest of {@code currentFormat}, or of version 1, which has no checksum.
+   *
+   * @param migration adds the current fields to a manifest of version 1
+   */
+  public <M> M readManifest(Class<M> type, String currentFormat, Consumer<ObjectNode> migration)
+      throws IOException {
     try {
-      JsonNode manifest = JSON.readTree(Files.readAllBytes(resolve(MANIFEST)));
+      if (!(JSON.readTree(Files.readAllBytes(resolve(MANIFEST))) instanceof ObjectNode manifest)) {
+        throw createDamageError(MANIFEST, "it is not a JSON object");
+      }
+      JsonNode checksum = manifest.remove(CHECKSUM_FIELD);
       String format = manifest.path("format").asString("");
-      if (!format.equals(expectedFormat)) {
+      if (checksum == null
+          ? format.equals(currentFormat)
+          : checksum.asLong(-1) != computeChecksum(manifest)) {
+        throw createDamageError(MANIFEST, "it fails its checksum");
+      }
+      if (format.equals(currentFormat.replaceFirst("/\\d+$", "/1"))) {
+        migration.accept(manifest.put("format", currentFormat));
+      } else if (!format.equals(currentFormat)) {
         throw new CommandException(
             ExitCode.USAGE,
-            "%s has the format '%s'; expected '%s'".formatted(directory, format, expectedFormat));
+            "%s has the format '%s'; expected '%s'".formatted(directory, format, currentFormat));
       }
       return JSON.treeToValue(manifest, type);
     } catch (JacksonException invalid) {
@@ -115,7 +148,15 @@ public final class Archive implements AutoCloseable {
   }
 
   public void writeManifest(Object manifest) throws IOException {
-    DurableFiles.replaceFile(resolve(MANIFEST), JSON.writeValueAsBytes(manifest));
+    ObjectNode fields = JSON.valueToTree(manifest);
+    fields.put(CHECKSUM_FIELD, computeChecksum(fields));
+    DurableFiles.replaceFile(resolve(MANIFEST), JSON.writeValueAsBytes(fields));
+  }
+
+  private static long computeChecksum(ObjectNode fields) {
+    CRC32C crc = new CRC32C();
+    crc.update(JSON.writer().without(SerializationFeature.INDENT_OUTPUT).writeValueAsBytes(fields));
+    return crc.getValue();
   }
 
   /** Durably writes the records that {@code producer} passes to its argument. */
@@ -169,7 +210,35 @@ public final class Archive implements AutoCloseable {
     }
   }
 
+  /** Checks that {@code file} exists with its listed size, without reading it. */
+  public void checkSize(ArchiveFile file) throws IOException {
+    try {
+      long sizeBytes = Files.size(resolve(file.name()));
+      if (sizeBytes != file.sizeBytes()) {
+        throw createDamageError(
+            file.name(), "it has %s bytes; expected %s".formatted(sizeBytes, file.sizeBytes()));
+      }
+    } catch (NoSuchFileException _) {
+      throw new CommandException(ExitCode.CORRUPTION, resolve(file.name()) + " is missing");
+    }
+  }
+
+  /** Checks the checksums of {@code files}, and reports the progress. */
+  public void verifyFiles(List<ArchiveFile> files) {
+    Progress progress =
+        new Progress("Verifying", files.stream().mapToLong(ArchiveFile::sizeBytes).sum());
+    Parallel.map(
+            files.stream(),
+            VERIFY_CONCURRENCY,
+            file -> {
+              verify(file);
+              return file.sizeBytes();
+            })
+        .forEach(progress::advance);
+  }
+
   public void verify(ArchiveFile file) throws IOException {
+    checkSize(file);
     if (!describe(file.name()).equals(file)) {
       throw createDamageError(file.name(), "it fails its checksum");
     }

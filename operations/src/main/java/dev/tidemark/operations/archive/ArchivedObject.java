@@ -1,5 +1,6 @@
 package dev.tidemark.operations.archive;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidemark.client.ObjectVersion;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param data null for a delete
  */
 public record ArchivedObject(
-    long oid, @JsonSetter(nulls = Nulls.SET) byte @Nullable [] data, long[] references) {
+    @JsonProperty(required = true) long oid, @JsonProperty(required = true) @JsonSetter(nulls = Nulls.SET) byte @Nullable [] data, long[] references) {
   public ArchivedObject {
     Objects.requireNonNull(references, "references");
   }

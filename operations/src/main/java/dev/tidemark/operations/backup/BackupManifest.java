@@ -1,5 +1,7 @@
 package dev.tidemark.operations.backup;
 
+import java.util.stream.Stream;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tidemark.operations.archive.ArchiveFile;
 import dev.tidemark.operations.archive.ArchivedObject;
 import dev.tidemark.protocol.HistoryPosition;
@@ -19,8 +21,26 @@ public record BackupManifest(
     long firstTid,
     HistoryPosition position,
     long nextOid) {
-  public static final String FORMAT = "tidemark-backup/1";
+  public static final String FORMAT = "tidemark-backup/2";
   static final String BASE_DIRECTORY = "base";
+
+  /** Rejects increments that do not lead to {@code position} without a gap. */
+  public BackupManifest {
+    long expectedTid = position.tid();
+    for (Increment increment : increments.reversed()) {
+      if (increment.lastTid() != expectedTid) {
+        throw new IllegalArgumentException(
+            "%s ends at TID %s; expected %s"
+                .formatted(increment.file().name(), increment.lastTid(), expectedTid));
+      }
+      expectedTid = increment.afterTid();
+    }
+  }
+
+  /** Returns every file that a restore may need. */
+  List<ArchiveFile> listFiles() {
+    return Stream.concat(baseFiles.stream(), increments.stream().map(Increment::file)).toList();
+  }
 
   /**
    * The {@link ArchivedCommit}s in {@code (afterTid, lastTid]}.
@@ -31,5 +51,5 @@ public record BackupManifest(
   public record Increment(long afterTid, long lastTid, boolean exact, ArchiveFile file) {}
 
   /** The objects that one commit wrote. */
-  public record ArchivedCommit(long tid, List<ArchivedObject> objects) {}
+  public record ArchivedCommit(@JsonProperty(required = true) long tid, List<ArchivedObject> objects) {}
 }

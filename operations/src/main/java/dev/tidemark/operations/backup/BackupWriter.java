@@ -47,6 +47,7 @@ final class BackupWriter {
   private final Cluster cluster;
   private final Archive archive;
   private final long maxIncrementBytes;
+  private boolean checksumsVerified;
 
   BackupWriter(Cluster cluster, Archive archive, long maxIncrementBytes) {
     this.maxIncrementBytes = maxIncrementBytes;
@@ -64,8 +65,33 @@ final class BackupWriter {
     try (ReadTransaction pin = cluster.pinLatest()) {
       if (manifest == null || manifest.baseFiles().isEmpty()) {
         manifest = cluster.callAnyServer(server -> copyBase(server, pin.getSnapshotTid()));
+      } else {
+        checkFiles(manifest);
       }
+      checksumsVerified = true;
       return addIncrements(manifest);
+    }
+  }
+
+  /**
+   * New commits are restorable only with every earlier file. The first update reads them all; the
+   * later ones of {@code --follow} notice only a missing or truncated file.
+   */
+  private void checkFiles(BackupManifest manifest) throws IOException {
+    try {
+      if (checksumsVerified) {
+        for (ArchiveFile file : manifest.listFiles()) {
+          archive.checkSize(file);
+        }
+      } else {
+        archive.verifyFiles(manifest.listFiles());
+      }
+    } catch (CommandException damage) {
+      throw new CommandException(
+          damage.getExitCode(),
+          damage.getMessage()
+              + ". The backup cannot be restored to its end; start one in a new directory",
+          damage);
     }
   }
 

@@ -28,13 +28,12 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /**
- * Makes a cluster directory from a backup. The state is built in a subdirectory and renamed when
- * complete, so an interrupted restore leaves nothing that starts.
+ * Makes a cluster directory from a backup. Everything is built in a staging subdirectory, which is
+ * created first and deleted last. While it exists, no command creates or starts a cluster there.
  */
 @Command(name = "restore", description = "Create a cluster directory from a backup.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 public final class RestoreCommand implements Callable<Integer> {
-  private static final String STAGING_DIRECTORY = ".restoring";
   private static final String REPLACED_PREFIX = "replaced-";
 
   record Result(long restoredTid) {}
@@ -73,36 +72,61 @@ public final class RestoreCommand implements Callable<Integer> {
       StateRestorer restorer = new StateRestorer(archive, manifest, targetTid);
       List<Path> presentEntries = listPresentEntries();
       PrivateFiles.createDirectory(directory);
-      ClusterDirectory layout = new ClusterDirectory(directory);
-      Path staging = directory.resolve(STAGING_DIRECTORY);
       try (DirectoryLock lock = DirectoryLock.acquire(directory)) {
-        FileTrees.deleteTree(staging);
-        try {
-          restorer.restoreInto(new StateDirectory(staging));
-          moveEntries(
-              presentEntries, directory.resolve(REPLACED_PREFIX + Tids.fromInstant(Instant.now())));
-          DurableFiles.moveAtomically(staging, layout.getRestoredState().path());
-          if (cluster.hasServers()) {
-            cluster.initialize(layout, manifest.position().databaseId());
-          }
-          output.printResult(
-              new Result(targetTid),
-              () ->
-                  "Restored through TID %s (%s). Start it with: tidemark cluster start --directory %s"
-                      .formatted(targetTid, Tids.toInstant(targetTid), directory));
-        } finally {
-          FileTrees.deleteTree(staging);
-        }
+        Path staging = new ClusterDirectory(directory).getRestoreStagingDirectory();
+        buildCluster(new ClusterDirectory(staging), restorer, manifest, presentEntries.isEmpty());
+        moveEntries(
+            presentEntries, directory.resolve(REPLACED_PREFIX + Tids.fromInstant(Instant.now())));
+        moveEntries(listEntries(staging), directory);
+        Files.delete(staging);
+        DurableFiles.syncDirectory(directory);
       }
+      output.printResult(
+          new Result(targetTid),
+          () ->
+              "Restored through TID %s (%s). Start it with: tidemark cluster start --directory %s"
+                  .formatted(targetTid, Tids.toInstant(targetTid), directory));
     }
     return ExitCode.SUCCESS.getCode();
+  }
+
+  /**
+   * Fills {@code staging}. After a failure it stays as an empty marker, unless the directory has
+   * earlier contents, which are then unchanged and usable.
+   */
+  private void buildCluster(
+      ClusterDirectory staging, StateRestorer restorer, BackupManifest manifest, boolean empty)
+      throws IOException {
+    boolean keepMarker = empty || Files.exists(staging.path());
+    PrivateFiles.createDirectory(staging.path());
+    deleteEntries(staging.path());
+    try {
+      restorer.restoreInto(staging.getRestoredState());
+      if (cluster.hasServers()) {
+        cluster.initialize(staging, manifest.position().databaseId());
+      }
+    } catch (IOException | RuntimeException failure) {
+      deleteEntries(staging.path());
+      if (!keepMarker) {
+        Files.delete(staging.path());
+      }
+      throw failure;
+    }
+  }
+
+  private static void deleteEntries(Path parent) throws IOException {
+    for (Path entry : listEntries(parent)) {
+      FileTrees.deleteTree(entry);
+    }
   }
 
   /** Returns what must make way for the new cluster, and refuses if it must not be moved. */
   private List<Path> listPresentEntries() throws IOException {
     List<Path> entries =
         new ArrayList<>(Files.exists(directory) ? listEntries(directory) : List.of());
-    entries.removeIf(entry -> entry.endsWith(STAGING_DIRECTORY) || entry.endsWith("lost+found"));
+    Path stagingName = new ClusterDirectory(directory).getRestoreStagingDirectory().getFileName();
+    entries.removeIf(
+        entry -> entry.endsWith(stagingName) || entry.endsWith(Archive.LOST_AND_FOUND));
     if (!entries.isEmpty() && !force) {
       throw new CommandException(
           ExitCode.IN_USE, directory + " is not empty; --force moves its contents aside");

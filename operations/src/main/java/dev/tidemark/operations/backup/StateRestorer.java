@@ -28,9 +28,6 @@ import java.util.UUID;
 
 /** Builds a server's state at one TID of a backup, as the start of a new epoch. */
 final class StateRestorer {
-  private static final int REWIND_BATCH_OBJECTS = 256;
-  private static final int REWIND_BATCH_BYTES = 16 << 20;
-
   private final Archive archive;
   private final BackupManifest manifest;
   private final long targetTid;
@@ -53,9 +50,9 @@ final class StateRestorer {
   void restoreInto(StateDirectory state) throws IOException {
     copyObjectFiles(state);
     long lastCommitTid;
-    try (ObjectStore store = SegmentObjectStore.open(state.getObjectsDirectory())) {
+    try (SegmentObjectStore store = SegmentObjectStore.open(state.getObjectsDirectory())) {
       if (targetTid < store.getLastTid()) {
-        rewind(store);
+        store.rewindTo(targetTid);
       } else {
         replay(store);
       }
@@ -141,27 +138,6 @@ final class StateRestorer {
       writes.add(new Write(object.oid(), Write.BLIND, envelope));
     }
     store.apply(commit.tid(), writes);
-  }
-
-  /** Undoes the base's later commits from its own history. The undone objects get new TIDs. */
-  private void rewind(ObjectStore store) {
-    List<Write> writes = new ArrayList<>();
-    long batchBytes = 0;
-    for (long oid = 0; oid < manifest.nextOid(); oid++) {
-      if (Math.abs(store.getCurrentTid(oid)) > targetTid) {
-        byte[] envelope = store.load(oid, targetTid).envelope();
-        writes.add(new Write(oid, Write.BLIND, envelope));
-        batchBytes += envelope == null ? 0 : envelope.length;
-      }
-      boolean last = oid == manifest.nextOid() - 1;
-      if (writes.size() == REWIND_BATCH_OBJECTS
-          || batchBytes >= REWIND_BATCH_BYTES
-          || (last && !writes.isEmpty())) {
-        store.apply(store.getLastTid() + 1, writes);
-        batchBytes = 0;
-        writes = new ArrayList<>();
-      }
-    }
   }
 
   private static String formatRange(long firstTid, long lastTid) {

@@ -10,7 +10,7 @@ import java.util.List;
  */
 public record ExportManifest(
     String format, HistoryPosition position, long nextOid, List<Part> parts) {
-  public static final String FORMAT = "tidemark-export/1";
+  public static final String FORMAT = "tidemark-export/2";
   static final int OIDS_PER_PART = 32_768;
 
   /** The existing objects among the OIDs of one part, in ascending order; parts are in order. */

@@ -1,5 +1,6 @@
 package dev.tidemark.operations.archive;
 
+import java.nio.charset.StandardCharsets;
 import dev.tidemark.operations.backup.BackupManifest;
 import dev.tidemark.operations.transfer.ExportManifest;
 import dev.tidemark.protocol.HistoryPosition;
@@ -93,6 +94,14 @@ public final class ArchiveFuzzer {
           new ExportManifest(
               ExportManifest.FORMAT, position, 10, List.of(new ExportManifest.Part(5, 1, file))));
       seeds.add(readSeed(1, MANIFEST));
+      // Version 1 has no checksum, so its mutations reach the fields' validation.
+      for (byte[] seed : List.copyOf(seeds)) {
+        seeds.add(
+            new String(seed, StandardCharsets.UTF_8)
+                .replace("/2\"", "/1\"")
+                .replaceFirst(",\\s*\"crc32c\" : \\d+\\s*}$", "}")
+                .getBytes(StandardCharsets.UTF_8));
+      }
       archive.writeRecords(
           RECORDS, sink -> sink.accept(new BackupManifest.ArchivedCommit(5, List.of(object))));
       seeds.add(readSeed(2, RECORDS));

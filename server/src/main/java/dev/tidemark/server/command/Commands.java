@@ -1,5 +1,7 @@
 package dev.tidemark.server.command;
 
+import picocli.CommandLine.ParseResult;
+import java.nio.charset.StandardCharsets;
 import dev.tidemark.protocol.Units;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -46,12 +48,36 @@ public final class Commands {
   /** Returns the parser for a picocli command, or command class, with its subcommands. */
   public static CommandLine createCommandLine(Object command) {
     return new CommandLine(command)
+        // Unlike picocli's default writer, this one reports the write errors of System.out.
+        .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
+        .setExecutionStrategy(Commands::executeAndCheckOutput)
         .registerConverter(Duration.class, text -> convertText(text, Units::parseDuration))
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setParameterExceptionHandler((failure, _) -> reportUsageError(failure))
         .setExecutionExceptionHandler(
             (failure, commandLine, _) -> reportFailure(failure, commandLine.getErr()));
+  }
+
+  /** Flushes {@code out}, and throws if any write to it has failed. */
+  static void checkOutput(PrintWriter out) {
+    if (out.checkError()) {
+      throw new CommandException(
+          ExitCode.FAILURE, "A write to standard output failed, so the output is incomplete");
+    }
+  }
+
+  private static int executeAndCheckOutput(ParseResult arguments) {
+    int exitCode = new CommandLine.RunLast().execute(arguments);
+    CommandLine commandLine = arguments.commandSpec().commandLine();
+    if (exitCode == ExitCode.SUCCESS.getCode()) {
+      try {
+        checkOutput(commandLine.getOut());
+      } catch (CommandException failure) {
+        return reportFailure(failure, commandLine.getErr());
+      }
+    }
+    return exitCode;
   }
 
   /** Prints one line for an expected failure, or else a stack trace, and returns the exit code. */

@@ -33,6 +33,6 @@ public final class OutputOptions {
   public void printResult(Object result, Supplier<String> text) {
     PrintWriter out = spec.commandLine().getOut();
     out.println(isJson() ? Json.format(result) : text.get());
-    out.flush();
+    Commands.checkOutput(out);
   }
 }

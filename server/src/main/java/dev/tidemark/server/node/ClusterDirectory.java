@@ -57,6 +57,21 @@ public record ClusterDirectory(Path path) {
     return new StateDirectory(path.resolve("restored"));
   }
 
+  /** Returns where a restore builds this directory's contents. It exists until all are in place. */
+  public Path getRestoreStagingDirectory() {
+    return path.resolve(".restoring");
+  }
+
+  /** Refuses a directory in which a restore is running, has failed or was interrupted. */
+  public void checkNoUnfinishedRestore() {
+    if (Files.exists(getRestoreStagingDirectory())) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "%s holds an unfinished restore; run 'tidemark restore' again, or delete %s to abandon it"
+              .formatted(path, getRestoreStagingDirectory()));
+    }
+  }
+
   public Path getAuthorityDirectory() {
     return path.resolve(CERTIFICATES).resolve("authority");
   }
@@ -94,6 +109,7 @@ public record ClusterDirectory(Path path) {
       boolean tls,
       Function<Member, Map<String, String>> settings)
       throws IOException {
+    checkNoUnfinishedRestore();
     if (!listMemberIds().isEmpty()) {
       throw new CommandException(
           ExitCode.IN_USE, path + " already holds a cluster; nothing was changed");

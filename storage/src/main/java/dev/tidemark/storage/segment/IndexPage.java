@@ -96,10 +96,15 @@ final class IndexPage {
     return (long) WORDS.getAcquire(getEntries(), getEntryOffset(oid) + Long.BYTES);
   }
 
-  /** Writes the address first, so that a reader who sees the TID also sees its record. */
+  /**
+   * Writes the address first, so that a reader who sees the TID also sees its record. A {@code tid}
+   * of 0 removes an existing entry.
+   */
   void putEntry(long oid, long tid, long address) {
     if (getTid(oid) == 0) {
       entryCount++;
+    } else if (tid == 0) {
+      entryCount--;
     }
     WORDS.setRelease(getEntries(), getEntryOffset(oid) + Long.BYTES, address);
     WORDS.setRelease(getEntries(), getEntryOffset(oid), tid);

@@ -1,5 +1,9 @@
 package dev.tidemark.storage.segment;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.Objects;
+import java.util.NavigableSet;
 import dev.tidemark.storage.segment.IndexChunk.Pointer;
 import java.lang.foreign.Arena;
 import java.util.Collection;
@@ -11,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The {@link IndexPage}s that have entries. Reads take no lock; the write lock guards changes. */
 final class ObjectIndex {
   private final Map<Long, IndexPage> pages = new ConcurrentHashMap<>();
+  private final NavigableSet<Long> pageNumbers = new ConcurrentSkipListSet<>();
   private final IndexFiles files;
   private final Arena arena;
   private volatile long unsavedUpdateCount;
@@ -22,6 +27,7 @@ final class ObjectIndex {
       boolean dense = state.entryCount() > IndexPage.SLOT_COUNT / 2;
       pages.put((long) state.number(), new IndexPage(state, dense, files, arena));
     }
+    pageNumbers.addAll(pages.keySet());
   }
 
   /** Returns null if no object near {@code oid} has ever existed. */
@@ -39,6 +45,27 @@ final class ObjectIndex {
     return page == null ? RecordAddress.NONE : page.getAddress(oid);
   }
 
+  /** Returns the lowest {@code maxCount} OIDs in {@code [firstOid, endOid)} that have an entry. */
+  long[] listOids(long firstOid, long endOid, int maxCount) {
+    LongArrayList oids = new LongArrayList();
+    for (long number : pageNumbers.tailSet(firstOid >>> IndexPage.SLOT_BITS)) {
+      long pageFirstOid = number << IndexPage.SLOT_BITS;
+      if (pageFirstOid >= endOid || oids.size() == maxCount) {
+        break;
+      }
+      IndexPage page = Objects.requireNonNull(pages.get(number));
+      long pageEndOid = Math.min(endOid, pageFirstOid + IndexPage.SLOT_COUNT);
+      for (long oid = Math.max(firstOid, pageFirstOid);
+          oid < pageEndOid && oids.size() < maxCount;
+          oid++) {
+        if (page.getTid(oid) != 0) {
+          oids.add(oid);
+        }
+      }
+    }
+    return oids.toLongArray();
+  }
+
   @SuppressWarnings("NonAtomicVolatileUpdate") // The write lock admits one writer.
   void putEntry(long oid, long tid, long address) {
     IndexPage page = findPage(oid);
@@ -48,6 +75,7 @@ final class ObjectIndex {
       int number = (int) (oid >>> IndexPage.SLOT_BITS);
       page = new IndexPage(new IndexPage.State(number, 0, 0, Pointer.NONE), dense, files, arena);
       pages.put((long) number, page);
+      pageNumbers.add((long) number);
     }
     page.putEntry(oid, tid, address);
     unsavedUpdateCount++;

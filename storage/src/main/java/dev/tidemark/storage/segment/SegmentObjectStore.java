@@ -154,6 +154,50 @@ public final class SegmentObjectStore implements ObjectStore {
   }
 
   @Override
+  public long[] listOids(long firstOid, long endOid, int maxCount) {
+    return store.index.listOids(firstOid, endOid, maxCount);
+  }
+
+  /**
+   * Makes each object's version at {@code targetTid} current again, with its original TID, and
+   * removes the objects that were created later. {@link #getLastTid} does not change. Afterwards
+   * only current versions are readable, so this is for a store that no server has open.
+   *
+   * @throws DamagedRecordException if a version at {@code targetTid} is damaged or reclaimed
+   */
+  public void rewindTo(long targetTid) {
+    Invariant.check(
+        targetTid >= store.horizonTid, "the target is retained", targetTid, store.horizonTid);
+    long[] oids = listOids(0, Long.MAX_VALUE, IndexPage.SLOT_COUNT);
+    while (oids.length > 0) {
+      for (long oid : oids) {
+        if (Math.abs(getCurrentTid(oid)) > targetTid) {
+          reinstateVersion(load(oid, targetTid));
+        }
+      }
+      oids = listOids(oids[oids.length - 1] + 1, Long.MAX_VALUE, IndexPage.SLOT_COUNT);
+    }
+  }
+
+  private void reinstateVersion(Version version) {
+    long oid = version.oid();
+    store.writeLock.lock();
+    try {
+      store.checkFailure();
+      if (version.startTid() == 0) {
+        store.replaceEntry(oid, 0, store.index.getAddress(oid), RecordAddress.NONE);
+      } else {
+        appendRecord(
+            RecordHeader.createHeader(
+                oid, version.startTid(), version.envelope(), RecordAddress.LOST, RecordAddress.NONE),
+            version.envelope());
+      }
+    } finally {
+      store.writeLock.unlock();
+    }
+  }
+
+  @Override
   public long estimateLoadBytes(long oid, long snapshotTid) {
     return reader.estimateVersionBytes(oid, snapshotTid);
   }

@@ -1,5 +1,6 @@
 package dev.tidemark.storage.segment;
 
+import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -58,6 +59,32 @@ final class SegmentObjectStoreTest extends ObjectStoreContract {
               store.sync();
               return store.getSizeBytes() < maxBytes;
             });
+  }
+
+  @Test
+  void rewindRestoresOriginalTidsAndRemovesLaterObjects() {
+    long laterOid = 1L << 38;
+    store.apply(1, createWrites(1, 10));
+    store.apply(2, createWrites(2, 20));
+    store.apply(3, createWrites(3, 30));
+    store.apply(4, List.of(new Write(3, Write.BLIND, null)));
+    store.apply(5, createWrites(1, 11));
+    store.apply(6, List.of(new Write(2, Write.BLIND, null)));
+    store.apply(7, createWrites(laterOid, 40));
+    store.sync();
+
+    ((SegmentObjectStore) store).rewindTo(4);
+    store.sync();
+    openAfterCrash(directory);
+
+    assertThat(store.listOids(0, Long.MAX_VALUE, 9)).containsExactly(1, 2, 3);
+    assertThat(LongStream.of(1, 2, 3, laterOid).map(store::getCurrentTid))
+        .containsExactly(1L, 2L, -4L, 0L);
+    assertThat(store.load(1, 7).envelope()).isEqualTo(createWrites(1, 10).getFirst().envelope());
+    assertThat(store.load(2, 7).envelope()).isEqualTo(createWrites(2, 20).getFirst().envelope());
+    store.apply(8, createWrites(laterOid, 41));
+    assertThat(store.load(laterOid, 7).startTid()).isZero();
+    assertThat(store.getCurrentTid(laterOid)).isEqualTo(8);
   }
 
   @Test
