@@ -1,6 +1,5 @@
 package dev.tidemark.cli;
 
-import dev.tidemark.operations.archive.Archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.awaitility.Awaitility.await;
@@ -8,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
+import dev.tidemark.operations.archive.Archive;
 import dev.tidemark.protocol.Tids;
 import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.protocol.transport.FreePorts;

@@ -16,7 +16,16 @@ class UnitsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"5s, PT5S", "250 MS, PT0.25S", "1.5h, PT90M", "30d, PT720H", "1m, PT1M", "2H, PT2H", ".5s, PT0.5S", "5\u00a0s, PT5S"})
+  @CsvSource({
+    "5s, PT5S",
+    "250 MS, PT0.25S",
+    "1.5h, PT90M",
+    "30d, PT720H",
+    "1m, PT1M",
+    "2H, PT2H",
+    ".5s, PT0.5S",
+    "5\u00a0s, PT5S"
+  })
   void parsesDurations(String text, Duration expected) {
     assertThat(Units.parseDuration(text)).isEqualTo(expected);
     assertThat(Units.parseDuration(Units.formatDuration(expected))).isEqualTo(expected);

@@ -1,13 +1,9 @@
 package dev.tidemark.operations.archive;
 
-import dev.tidemark.operations.Progress;
-import dev.tidemark.operations.Parallel;
-import tools.jackson.databind.node.ObjectNode;
-import java.nio.file.NoSuchFileException;
-import java.util.List;
-import java.util.Set;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import dev.tidemark.operations.Parallel;
+import dev.tidemark.operations.Progress;
 import dev.tidemark.protocol.io.DurableFiles;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
@@ -20,9 +16,12 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.Spliterators;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -39,6 +38,7 @@ import tools.jackson.databind.MappingIterator;
 import tools.jackson.databind.SequenceWriter;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.cbor.CBORMapper;
 
 /**
@@ -109,11 +109,6 @@ public final class Archive implements AutoCloseable {
 
   public boolean hasManifest() {
     return Files.exists(resolve(MANIFEST));
-  }
-
-  /** Reads a manifest of {@code currentFormat}, or of version 1 if that has the same fields. */
-  public <M> M readManifest(Class<M> type, String currentFormat) throws IOException {
-    return readManifest(type, currentFormat, _ -> {});
   }
 
   /**

@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param data null for a delete
  */
 public record ArchivedObject(
-    @JsonProperty(required = true) long oid, @JsonProperty(required = true) @JsonSetter(nulls = Nulls.SET) byte @Nullable [] data, long[] references) {
+    @JsonProperty(required = true) long oid,
+    @JsonProperty(required = true) @JsonSetter(nulls = Nulls.SET) byte @Nullable [] data,
+    long[] references) {
   public ArchivedObject {
     Objects.requireNonNull(references, "references");
   }

@@ -57,10 +57,7 @@ final class BackupWriter {
 
   /** Brings the backup up to every commit saved before this call. */
   BackupManifest update() throws IOException {
-    BackupManifest manifest =
-        archive.hasManifest()
-            ? archive.readManifest(BackupManifest.class, BackupManifest.FORMAT)
-            : null;
+    BackupManifest manifest = archive.hasManifest() ? BackupManifest.readFrom(archive) : null;
     // The pin keeps the commits made during a long copy available one by one.
     try (ReadTransaction pin = cluster.pinLatest()) {
       if (manifest == null || manifest.baseFiles().isEmpty()) {
@@ -135,7 +132,13 @@ final class BackupWriter {
   private static BackupManifest createManifest(
       List<ArchiveFile> baseFiles, long firstTid, Location end) {
     return new BackupManifest(
-        BackupManifest.FORMAT, baseFiles, List.of(), firstTid, end.position(), end.nextOid());
+        BackupManifest.FORMAT,
+        baseFiles,
+        List.of(),
+        firstTid,
+        end.position(),
+        end.nextOid(),
+        Tids.fromInstant(Instant.now()));
   }
 
   private BackupManifest addIncrements(BackupManifest manifest) throws IOException {
@@ -177,7 +180,8 @@ final class BackupWriter {
             increments,
             manifest.firstTid(),
             location.position(),
-            location.nextOid());
+            location.nextOid(),
+            Tids.fromInstant(Instant.now()));
     archive.writeManifest(updated);
     if (extended != null) {
       Files.delete(archive.resolve(extended.file().name()));

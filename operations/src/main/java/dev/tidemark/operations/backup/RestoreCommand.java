@@ -11,7 +11,6 @@ import dev.tidemark.server.config.PrivateFiles;
 import dev.tidemark.server.node.ClusterDirectory;
 import dev.tidemark.server.node.DirectoryLock;
 import dev.tidemark.server.node.NewClusterOptions;
-import dev.tidemark.server.node.StateDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -66,7 +65,7 @@ public final class RestoreCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (Archive archive = Archive.openForReading(input)) {
-      BackupManifest manifest = archive.readManifest(BackupManifest.class, BackupManifest.FORMAT);
+      BackupManifest manifest = BackupManifest.readFrom(archive);
       long targetTid =
           target == null ? manifest.position().tid() : findTargetTid(archive, target.strip());
       StateRestorer restorer = new StateRestorer(archive, manifest, targetTid);

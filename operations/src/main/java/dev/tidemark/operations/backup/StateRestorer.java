@@ -14,19 +14,17 @@ import dev.tidemark.protocol.io.DurableFiles;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.node.StateDirectory;
-import dev.tidemark.server.state.ReplicatedState;
-import dev.tidemark.storage.ChangeLog;
-import dev.tidemark.storage.FileChangeLog;
+import dev.tidemark.server.state.DataEnd;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.segment.SegmentObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 
-/** Builds a server's state at one TID of a backup, as the start of a new epoch. */
+/** Builds a server's state at one TID of a backup, as the start of a new cluster. */
 final class StateRestorer {
   private final Archive archive;
   private final BackupManifest manifest;
@@ -59,31 +57,30 @@ final class StateRestorer {
       store.sync();
       lastCommitTid = store.getLastTid();
     }
-    long startTid =
-        Math.max(
-            Tids.fromInstant(Instant.now()),
-            Math.max(lastCommitTid, manifest.position().tid()) + 1);
-    try (ChangeLog changeLog = FileChangeLog.open(state.getChangesDirectory(), startTid)) {
-      changeLog.sync();
-    }
-    state.writeCheckpoint(
-        ReplicatedState.createRestored(
-            manifest.position().databaseId(),
-            UUID.randomUUID(),
+    state.startNewCluster(
+        getBase().readCheckpoint(manifest.position().databaseId()),
+        new DataEnd(
+            targetTid,
             lastCommitTid,
-            startTid,
-            manifest.nextOid()));
+            manifest.position().tid(),
+            manifest.nextOid(),
+            Instant.EPOCH.plus(manifest.updateTimeMicros(), ChronoUnit.MICROS)));
+  }
+
+  private StateDirectory getBase() {
+    return new StateDirectory(archive.resolve(BackupManifest.BASE_DIRECTORY));
   }
 
   private void copyObjectFiles(StateDirectory state) throws IOException {
-    Path source =
-        new StateDirectory(archive.resolve(BackupManifest.BASE_DIRECTORY)).getObjectsDirectory();
+    Path source = getBase().getObjectsDirectory();
     Progress progress = new Progress("Restoring", manifest.baseFiles().size());
     for (ArchiveFile file : manifest.baseFiles()) {
       Path path = archive.resolve(file.name());
       if (path.startsWith(source)) {
         archive.verify(file);
         DurableFiles.copyFile(path, state.getObjectsDirectory().resolve(source.relativize(path)));
+      } else if (path.equals(getBase().getCheckpointFile())) {
+        archive.verify(file);
       }
       progress.advance(1);
     }
@@ -118,7 +115,7 @@ final class StateRestorer {
       } catch (RuntimeException failure) {
         long lastTid = increment.lastTid();
         increment =
-            archive.readManifest(BackupManifest.class, BackupManifest.FORMAT).increments().stream()
+            BackupManifest.readFrom(archive).increments().stream()
                 .filter(later -> later.afterTid() == listed.afterTid() && later.lastTid() > lastTid)
                 .findFirst()
                 .orElseThrow(() -> failure);

@@ -1,7 +1,9 @@
 package dev.tidemark.operations.transfer;
 
+import dev.tidemark.operations.archive.Archive;
 import dev.tidemark.operations.archive.ArchiveFile;
 import dev.tidemark.protocol.HistoryPosition;
+import java.io.IOException;
 import java.util.List;
 
 /**
@@ -15,6 +17,10 @@ public record ExportManifest(
 
   /** The existing objects among the OIDs of one part, in ascending order; parts are in order. */
   public record Part(long snapshotTid, long objectCount, ArchiveFile file) {}
+
+  public static ExportManifest readFrom(Archive archive) throws IOException {
+    return archive.readManifest(ExportManifest.class, FORMAT, _ -> {});
+  }
 
   int getExpectedPartCount() {
     return Math.toIntExact(Math.ceilDiv(nextOid, OIDS_PER_PART));

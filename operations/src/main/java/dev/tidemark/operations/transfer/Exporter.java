@@ -54,10 +54,7 @@ final class Exporter {
   }
 
   ExportManifest run() throws IOException {
-    ExportManifest previous =
-        archive.hasManifest()
-            ? archive.readManifest(ExportManifest.class, ExportManifest.FORMAT)
-            : null;
+    ExportManifest previous = archive.hasManifest() ? ExportManifest.readFrom(archive) : null;
     if (previous != null && previous.isComplete()) {
       throw new CommandException(ExitCode.IN_USE, "The directory already holds a complete export");
     }

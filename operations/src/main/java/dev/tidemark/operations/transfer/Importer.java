@@ -41,7 +41,7 @@ final class Importer {
 
   /** Returns how many objects this run created. */
   long run() throws IOException {
-    ExportManifest manifest = archive.readManifest(ExportManifest.class, ExportManifest.FORMAT);
+    ExportManifest manifest = ExportManifest.readFrom(archive);
     if (!manifest.isComplete()) {
       throw new CommandException(
           ExitCode.USAGE, "The export is incomplete; run 'tidemark export' again to finish it");

@@ -1,6 +1,5 @@
 package dev.tidemark.operations.archive;
 
-import java.nio.charset.StandardCharsets;
 import dev.tidemark.operations.backup.BackupManifest;
 import dev.tidemark.operations.transfer.ExportManifest;
 import dev.tidemark.protocol.HistoryPosition;
@@ -9,6 +8,7 @@ import dev.tidemark.server.command.CommandException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -51,13 +51,11 @@ public final class ArchiveFuzzer {
     try (Archive archive = Archive.openForReading(DIRECTORY)) {
       switch (kind) {
         case 0 ->
-            archive
-                .readManifest(BackupManifest.class, BackupManifest.FORMAT)
+            BackupManifest.readFrom(archive)
                 .increments()
                 .forEach(increment -> Objects.requireNonNull(increment.file()));
         case 1 ->
-            archive
-                .readManifest(ExportManifest.class, ExportManifest.FORMAT)
+            ExportManifest.readFrom(archive)
                 .parts()
                 .forEach(part -> Objects.requireNonNull(part.file()));
         case 2 ->
@@ -88,7 +86,8 @@ public final class ArchiveFuzzer {
               List.of(new BackupManifest.Increment(1, 5, true, file)),
               1,
               position,
-              10));
+              10,
+              5));
       seeds.add(readSeed(0, MANIFEST));
       archive.writeManifest(
           new ExportManifest(

@@ -149,7 +149,7 @@ class BackupIntegrityTest {
 
   private BackupManifest readManifest() throws IOException {
     try (Archive archive = Archive.openForReading(backup)) {
-      return archive.readManifest(BackupManifest.class, BackupManifest.FORMAT);
+      return BackupManifest.readFrom(archive);
     }
   }
 

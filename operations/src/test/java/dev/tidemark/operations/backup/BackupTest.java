@@ -81,7 +81,7 @@ class BackupTest {
     StateDirectory state = new StateDirectory(directory.resolve("restored"));
 
     try (Archive archive = Archive.openForReading(directory.resolve("backup"))) {
-      BackupManifest manifest = archive.readManifest(BackupManifest.class, BackupManifest.FORMAT);
+      BackupManifest manifest = BackupManifest.readFrom(archive);
       storeText(TidemarkClient.ROOT_OID, "during the restore");
       assertThat(runBackup()).isZero();
       new StateRestorer(archive, manifest, targetTid).restoreInto(state);

@@ -1,14 +1,14 @@
 package dev.tidemark.server.command;
 
-import picocli.CommandLine.ParseResult;
-import java.nio.charset.StandardCharsets;
 import dev.tidemark.protocol.Units;
 import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.TypeConversionException;
 import picocli.CommandLine.UnmatchedArgumentException;
 

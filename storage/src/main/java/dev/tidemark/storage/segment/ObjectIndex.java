@@ -1,15 +1,15 @@
 package dev.tidemark.storage.segment;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.Objects;
-import java.util.NavigableSet;
 import dev.tidemark.storage.segment.IndexChunk.Pointer;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.foreign.Arena;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link IndexPage}s that have entries. Reads take no lock; the write lock guards changes. */

@@ -189,7 +189,11 @@ public final class SegmentObjectStore implements ObjectStore {
       } else {
         appendRecord(
             RecordHeader.createHeader(
-                oid, version.startTid(), version.envelope(), RecordAddress.LOST, RecordAddress.NONE),
+                oid,
+                version.startTid(),
+                version.envelope(),
+                RecordAddress.LOST,
+                RecordAddress.NONE),
             version.envelope());
       }
     } finally {
