@@ -319,7 +319,7 @@ class DiskFaultTest {
     }
   }
 
-  /** Flips a bit in the stored copy of an object, whose random bytes no store can compress. */
+  /** Flips bits in the stored copy of an object, whose random bytes no store can compress. */
   private static void damageObject(LocalCluster cluster, int serverIndex, int objectIndex)
       throws IOException {
     damageFiles(cluster.getDataDirectory(serverIndex).resolve("state/objects"), objectIndex);
@@ -333,6 +333,7 @@ class DiskFaultTest {
       int offset = new String(bytes, StandardCharsets.ISO_8859_1).indexOf(pattern);
       if (offset >= 0) {
         bytes[offset] ^= 1;
+        bytes[offset + 5000] ^= 1; // The log's parity repairs one block.
         Files.write(file, bytes);
         damagedCount++;
       }

@@ -5,11 +5,10 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Objects;
 
-/** File operations whose effect survives a power loss once they return. */
+/** Operations on {@link Disk#SYSTEM} whose effect survives a power loss once they return. */
 public final class DurableFiles {
   /** The suffix of the file that {@link #replaceFile} writes first; a crash may leave it behind. */
   public static final String TEMPORARY_SUFFIX = ".tmp";
@@ -23,12 +22,7 @@ public final class DurableFiles {
 
   /** Creates or replaces {@code file}. A crash leaves either the old or the new content. */
   public static void replaceFile(Path file, byte[] content) throws IOException {
-    FullDisks.writeWhenSpace(
-        file,
-        () -> {
-          replaceFile(file, channel -> writeFully(channel, ByteBuffer.wrap(content), 0));
-          return file;
-        });
+    Disk.SYSTEM.replaceFile(file, content);
   }
 
   /** Like {@link #replaceFile(Path, byte[])}, for content that is written in pieces. */
@@ -48,20 +42,12 @@ public final class DurableFiles {
 
   /** Renames a synced file or directory, replacing a file at {@code target}. */
   public static void moveAtomically(Path source, Path target) throws IOException {
-    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
-    syncDirectory(getParent(target));
-    if (!getParent(source).equals(getParent(target))) {
-      syncDirectory(getParent(source));
-    }
+    Disk.SYSTEM.renameDurably(source, target);
   }
 
   /** Creates {@code directory} and its missing parents. */
   public static void createDirectories(Path directory) throws IOException {
-    if (!Files.isDirectory(directory)) {
-      createDirectories(getParent(directory));
-      Files.createDirectories(directory);
-      syncDirectory(getParent(directory));
-    }
+    Disk.SYSTEM.createDirectories(directory);
   }
 
   /** Makes earlier creations, renames and deletions in {@code directory} durable. */
@@ -95,10 +81,6 @@ public final class DurableFiles {
       offset += byteCount;
     }
     return true;
-  }
-
-  private static Path getParent(Path path) {
-    return Objects.requireNonNull(path.toAbsolutePath().getParent(), "path has no parent");
   }
 
   /** Copies {@code source} to the new file {@code target}, creating its directories. */

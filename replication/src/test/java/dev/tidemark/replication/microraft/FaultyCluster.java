@@ -4,6 +4,7 @@ import static dev.tidemark.replication.LogCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.tidemark.protocol.io.Disk;
 import dev.tidemark.replication.LogCluster;
 import dev.tidemark.replication.LogCluster.Node;
 import dev.tidemark.replication.LogCluster.State;
@@ -180,6 +181,10 @@ final class FaultyCluster implements AutoCloseable {
       int offset = new String(content, StandardCharsets.ISO_8859_1).indexOf(pattern);
       if (offset >= 0) {
         content[offset] ^= 1;
+        // A standalone server would repair that from the parity block in front of the record.
+        if (getNodes().size() == 1) {
+          content[offset - Disk.BLOCK_BYTES + 1] ^= 1;
+        }
         Files.write(file, content, StandardOpenOption.WRITE);
         count++;
       }

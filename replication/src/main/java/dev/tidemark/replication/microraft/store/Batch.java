@@ -21,6 +21,13 @@ public record Batch(long previousIndex, int previousTerm, long commitIndex, List
     return entries.isEmpty() ? previousTerm : entries.getLast().term();
   }
 
+  /** Returns the term of the entry at {@code index}, from {@code previousIndex} to the last. */
+  int getTerm(long index) {
+    return index == previousIndex
+        ? previousTerm
+        : entries.get((int) (index - previousIndex - 1)).term();
+  }
+
   public int getEncodedBytes() {
     int bytes = HEADER_BYTES;
     for (Entry entry : entries) {
@@ -33,8 +40,8 @@ public record Batch(long previousIndex, int previousTerm, long commitIndex, List
   Batch slice(long firstIndex, long maxIndex) {
     int start = (int) (firstIndex - 1 - previousIndex);
     int end = (int) (Math.min(maxIndex, getLastIndex()) - previousIndex);
-    int term = start == 0 ? previousTerm : entries.get(start - 1).term();
-    return new Batch(firstIndex - 1, term, commitIndex, entries.subList(start, end));
+    return new Batch(
+        firstIndex - 1, getTerm(firstIndex - 1), commitIndex, entries.subList(start, end));
   }
 
   public void writeTo(ByteBuf output) {

@@ -1,23 +1,20 @@
 package dev.tidemark.replication.microraft.store;
 
-import dev.tidemark.protocol.io.DurableFiles;
+import dev.tidemark.protocol.io.Disk;
+import dev.tidemark.protocol.io.Disk.OpenFlag;
+import dev.tidemark.protocol.io.DiskFile;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.OpenOption;
+import java.nio.channels.ClosedChannelException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.util.Collections;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Direct, synchronous I/O of checksummed records. Each record starts a new block, so a torn write
@@ -28,51 +25,21 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class Blocks {
-  static final int BLOCK_BYTES = 4096;
+  private static final Logger LOG = LoggerFactory.getLogger(Blocks.class);
+
+  static final int BLOCK_BYTES = Disk.BLOCK_BYTES;
   static final int RECORD_HEADER_BYTES = 16;
 
-  /** Version 2 stores a segment's batches as {@link StampedRecords}. */
-  private static final int FORMAT_VERSION = 2;
+  /** {@link Segment} says how the versions differ. */
+  static final int FORMAT_VERSION = 3;
 
-  private static final OpenOption DIRECT = findDirectOption();
+  private static final int MIN_FORMAT_VERSION = 2;
 
   private Blocks() {}
 
-  /** The JDK exports this option, but naming it draws a warning that cannot be suppressed. */
-  private static OpenOption findDirectOption() {
-    try {
-      return (OpenOption)
-          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("The module jdk.unsupported is required for direct I/O", e);
-    }
-  }
-
   /** Opens a file whose writes are durable on return. */
-  static FileChannel openFile(Path path, OpenOption... additionalOptions) throws IOException {
-    Set<OpenOption> options = new HashSet<>(List.of(additionalOptions));
-    Collections.addAll(
-        options, StandardOpenOption.READ, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
-    return openDirect(path, options);
-  }
-
-  /** Creates a file that the caller fills and then syncs once. */
-  static FileChannel openFillFile(Path path) throws IOException {
-    return openDirect(
-        path, new HashSet<>(List.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE)));
-  }
-
-  /** Bypasses the page cache, unless the file system does not support that. */
-  private static FileChannel openDirect(Path path, Set<OpenOption> options) throws IOException {
-    if (BLOCK_BYTES % Files.getFileStore(path.toAbsolutePath().getParent()).getBlockSize() == 0) {
-      options.add(DIRECT);
-      try {
-        return FileChannel.open(path, options);
-      } catch (IOException | UnsupportedOperationException _) {
-        options.remove(DIRECT);
-      }
-    }
-    return FileChannel.open(path, options);
+  static DiskFile openForWriting(Disk disk, Path path) throws IOException {
+    return disk.openFile(path, OpenFlag.WRITE, OpenFlag.DIRECT, OpenFlag.SYNC);
   }
 
   static ByteBuffer allocateBuffer(int bytes) {
@@ -90,13 +57,18 @@ final class Blocks {
     return (long) magic << 32 | FORMAT_VERSION;
   }
 
-  /** Writes one record through {@code buffer} and returns its padded size. */
-  static int writeRecord(
-      FileChannel file, long offset, ByteBuffer buffer, long tag, Consumer<ByteBuf> bodyWriter)
+  /** Writes one record through {@code buffer}. */
+  static void writeRecord(
+      DiskFile file, long offset, ByteBuffer buffer, long tag, Consumer<ByteBuf> bodyWriter)
       throws IOException {
+    int paddedBytes = encodePaddedRecord(buffer, tag, bodyWriter);
+    file.writeFully(buffer.limit(paddedBytes), offset);
+  }
+
+  /** Puts one record and its padding at the start of {@code buffer} and returns their size. */
+  static int encodePaddedRecord(ByteBuffer buffer, long tag, Consumer<ByteBuf> bodyWriter) {
     int end = encodeRecord(buffer, tag, bodyWriter);
     MemorySegment.ofBuffer(buffer).asSlice(end, roundUp(end) - end).fill((byte) 0);
-    DurableFiles.writeFully(file, buffer.limit(roundUp(end)), offset);
     return roundUp(end);
   }
 
@@ -110,15 +82,42 @@ final class Blocks {
     return end;
   }
 
-  /** Fills {@code buffer} with up to {@code bytes} bytes, fewer at the end of the file. */
-  static void readBlocks(FileChannel file, long offset, ByteBuffer buffer, int bytes)
+  /**
+   * Fills {@code buffer} with up to {@code bytes} bytes, fewer at the end of the file. An
+   * unreadable block reads as zeros. Returns the length of the prefix that has no such block.
+   */
+  static int readBlocks(DiskFile file, long offset, ByteBuffer buffer, int bytes)
       throws IOException {
-    buffer.clear().limit(bytes);
-    int count;
-    do {
-      count = file.read(buffer, offset + buffer.position());
-    } while (count > 0 && count % BLOCK_BYTES == 0 && buffer.hasRemaining());
-    buffer.flip();
+    if (tryRead(file, offset, buffer.clear().limit(bytes))) {
+      return buffer.flip().limit();
+    }
+    int length = Math.clamp(file.getSizeBytes() - offset, 0, bytes);
+    int readableBytes = length;
+    for (int start = 0; start < length; start += BLOCK_BYTES) {
+      if (!tryRead(file, offset + start, buffer.slice(start, BLOCK_BYTES))) {
+        buffer.put(start, new byte[BLOCK_BYTES]);
+        readableBytes = Math.min(readableBytes, start);
+      }
+    }
+    buffer.position(0).limit(length);
+    return readableBytes;
+  }
+
+  private static boolean tryRead(DiskFile file, long offset, ByteBuffer buffer)
+      throws ClosedChannelException {
+    try {
+      file.readFully(buffer, offset);
+      return true;
+    } catch (ClosedChannelException e) {
+      throw e;
+    } catch (IOException e) {
+      LOG.warn(
+          "Cannot read {} bytes of a log file at offset {}: {}",
+          buffer.limit(),
+          offset,
+          e.getMessage());
+      return false;
+    }
   }
 
   /** Returns the unpadded size that the record at {@code start} claims, or 0 for another tag. */
@@ -140,18 +139,23 @@ final class Blocks {
         buffer.slice(start + RECORD_HEADER_BYTES, (int) bytes - RECORD_HEADER_BYTES));
   }
 
-  /** Reads a one-block header; null if it is not intact. Refuses a later format version. */
-  static @Nullable ByteBuf readHeader(FileChannel file, long offset, ByteBuffer buffer, int magic)
+  /** Reads a one-block header; null if it is not intact. Refuses an unknown format version. */
+  static @Nullable ByteBuf readHeader(DiskFile file, long offset, ByteBuffer buffer, int magic)
       throws IOException {
     readBlocks(file, offset, buffer, BLOCK_BYTES);
     if (buffer.limit() < RECORD_HEADER_BYTES || buffer.getInt(8) != magic) {
       return null;
     }
     ByteBuf body = findBody(buffer, 0, buffer.getLong(8));
-    if (body != null && getFormatVersion(buffer) > FORMAT_VERSION) {
+    int version = getFormatVersion(buffer);
+    if (body != null && (version < MIN_FORMAT_VERSION || version > FORMAT_VERSION)) {
       throw new IOException(
-          "The log has format version %s, but this server reads only versions up to %s"
-              .formatted(getFormatVersion(buffer), FORMAT_VERSION));
+          "The log has format version "
+              + version
+              + ", but this server reads only versions "
+              + MIN_FORMAT_VERSION
+              + " to "
+              + FORMAT_VERSION);
     }
     return body;
   }

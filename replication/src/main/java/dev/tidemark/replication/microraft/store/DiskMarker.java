@@ -1,16 +1,16 @@
 package dev.tidemark.replication.microraft.store;
 
-import dev.tidemark.protocol.io.DurableFiles;
+import dev.tidemark.protocol.io.Disk;
+import dev.tidemark.protocol.io.Disk.OpenFlag;
+import dev.tidemark.protocol.io.DiskFile;
 import dev.tidemark.replication.LogSettings;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -38,21 +38,25 @@ final class DiskMarker implements AutoCloseable {
   private static final Set<PosixFilePermission> OWNER_ONLY =
       PosixFilePermissions.fromString("rwx------");
 
+  private final Disk disk;
   private final @Nullable Path path;
   private final Path logDirectory;
   private final ByteBuffer header = ByteBuffer.allocateDirect(HEADER_BYTES);
-  private @Nullable FileChannel file;
+  private @Nullable DiskFile file;
 
-  DiskMarker(Path markerDirectory, LogSettings settings) {
+  /** Keeps no marker if {@code markerDirectory} is null. */
+  DiskMarker(Disk disk, @Nullable Path markerDirectory, LogSettings settings) {
+    this.disk = disk;
     logDirectory = settings.directory().toAbsolutePath();
     path =
-        prepareDirectory(markerDirectory)
+        markerDirectory != null
             ? markerDirectory.resolve(settings.databaseId() + "-" + settings.memberId() + SUFFIX)
             : null;
     header.putLong(0, FORMAT_VERSION);
   }
 
-  private static boolean prepareDirectory(Path directory) {
+  /** Creates {@code directory} on {@link Disk#SYSTEM}, and returns whether it can hold markers. */
+  static boolean prepareDirectory(Path directory) {
     try {
       Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(OWNER_ONLY));
       if (!Set.of("tmpfs", "ramfs").contains(Files.getFileStore(directory).type())) {
@@ -79,7 +83,7 @@ final class DiskMarker implements AutoCloseable {
   private static void deleteStaleMarkers(Path directory) throws IOException {
     try (var markers = Files.newDirectoryStream(directory, "*" + SUFFIX)) {
       for (Path marker : markers) {
-        ByteBuffer content = readMarker(marker);
+        ByteBuffer content = readMarker(Disk.SYSTEM, marker);
         if (content != null) {
           String owner = StandardCharsets.UTF_8.decode(content.position(HEADER_BYTES)).toString();
           if (Files.notExists(Path.of(owner))) {
@@ -90,9 +94,9 @@ final class DiskMarker implements AutoCloseable {
     }
   }
 
-  private static @Nullable ByteBuffer readMarker(Path marker) throws IOException {
+  private static @Nullable ByteBuffer readMarker(Disk disk, Path marker) throws IOException {
     try {
-      ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(marker));
+      ByteBuffer content = ByteBuffer.wrap(disk.readFile(marker));
       return content.limit() > HEADER_BYTES && content.getLong(0) == FORMAT_VERSION
           ? content
           : null;
@@ -104,7 +108,7 @@ final class DiskMarker implements AutoCloseable {
   /** Returns whether a disk with these counters holds every write that the marker has counted. */
   boolean provesDisk(long incarnation, long stateWriteCounter, long logWriteCounter)
       throws IOException {
-    ByteBuffer content = path == null ? null : readMarker(path);
+    ByteBuffer content = path == null ? null : readMarker(disk, path);
     return content != null
         && content.getLong(8) == incarnation
         && content.getLong(16) <= stateWriteCounter
@@ -120,14 +124,18 @@ final class DiskMarker implements AutoCloseable {
 
   /** Returns the index of the last membership that was committed since the reboot, or 0. */
   long readMembersIndex() throws IOException {
-    ByteBuffer content = path == null ? null : readMarker(path);
+    ByteBuffer content = path == null ? null : readMarker(disk, path);
     return content == null ? 0 : content.getLong(32);
   }
 
   /** Stops publishing the counters, and returns whether there was a marker. */
   synchronized boolean deleteMarker() throws IOException {
     close();
-    return path != null && Files.deleteIfExists(path);
+    if (path == null || !disk.fileExists(path)) {
+      return false;
+    }
+    disk.deleteFile(path);
+    return true;
   }
 
   /** Publishes the counters from now on. */
@@ -136,9 +144,9 @@ final class DiskMarker implements AutoCloseable {
       byte[] owner = logDirectory.toString().getBytes(StandardCharsets.UTF_8);
       ByteBuffer content = ByteBuffer.allocate(HEADER_BYTES + owner.length);
       content.put(header.putLong(8, incarnation).clear()).put(owner).flip();
-      file = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-      DurableFiles.writeFully(file, content, 0);
-      file.truncate(content.limit());
+      file = disk.openFile(path, OpenFlag.WRITE, OpenFlag.CREATE);
+      file.writeFully(content, 0);
+      file.truncateFile(content.limit());
     }
   }
 
@@ -157,7 +165,7 @@ final class DiskMarker implements AutoCloseable {
   private void writeCounter(int offset, long counter) throws IOException {
     header.putLong(offset, counter);
     if (file != null) {
-      DurableFiles.writeFully(file, header.clear(), 0);
+      file.writeFully(header.clear(), 0);
     }
   }
 

@@ -1,18 +1,15 @@
 package dev.tidemark.replication.microraft.store;
 
-import dev.tidemark.protocol.io.DurableFiles;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.store.StateFile.DiskStatus;
 import java.io.IOException;
-import java.nio.file.FileStore;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +23,14 @@ public final class DurableLog implements AutoCloseable {
   private static final int MIN_SEGMENT_BYTES = 64 << 10;
   private static final int MAX_SEGMENT_BYTES = 32 << 20;
   private static final long MAX_UNWRITTEN_BYTES = 32 << 20;
+
+  /** Holds the files of a damaged log until the other servers have verified this one. */
+  private static final String DAMAGED_DIRECTORY = "damaged";
+
+  /**
+   * Holds the files of a damaged log from before a forced recovery. Only an operator deletes it.
+   */
+  private static final String DISCARDED_DIRECTORY = "discarded";
 
   /** A forced membership outranks the terms that the lost members may have reached. */
   private static final int FORCED_TERM_INCREMENT = 1_000;
@@ -41,7 +46,7 @@ public final class DurableLog implements AutoCloseable {
   }
 
   private final LogSettings settings;
-  private final FileStore fileStore;
+  private final LogEnvironment environment;
   private final DiskMarker marker;
   private final StateFile stateFile;
   private final SegmentFiles files;
@@ -50,30 +55,32 @@ public final class DurableLog implements AutoCloseable {
   private final List<Entry> unsubmittedEntries = new ArrayList<>();
   private boolean verifiedAtStart;
   private boolean trustedAtStart;
-  private boolean markedVerified;
+  private volatile boolean markedVerified;
   private boolean unprovenSoleVoter;
 
   /** Locks the directory. {@link #recover} or {@link #forceMembers} must follow. */
   public DurableLog(LogSettings settings, Path markerDirectory, Listener listener)
       throws IOException {
+    this(settings, LogEnvironment.createSystem(markerDirectory, settings), listener);
+  }
+
+  public DurableLog(LogSettings settings, LogEnvironment environment, Listener listener)
+      throws IOException {
     this.settings = settings;
-    DurableFiles.createDirectories(settings.directory());
-    fileStore = Files.getFileStore(settings.directory());
-    marker = new DiskMarker(markerDirectory, settings);
-    stateFile = new StateFile(settings, marker);
+    this.environment = environment;
+    environment.disk().createDirectories(settings.directory());
+    marker = new DiskMarker(environment.markerDisk(), environment.markerDirectory(), settings);
+    stateFile = new StateFile(environment.disk(), settings, marker);
     int segmentBytes =
         Math.clamp(settings.retainedBytes() / 16, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
     try {
-      files = new SegmentFiles(settings.directory(), Blocks.roundUp(segmentBytes));
+      files = new SegmentFiles(environment, settings.directory(), Blocks.roundUp(segmentBytes));
     } catch (IOException e) {
       stateFile.close();
       throw e;
     }
-    String threadName = "tidemark-log-writer-" + settings.memberId();
-    writer = new LogWriter(files, stateFile, marker, listener, threadName);
+    writer = new LogWriter(environment, files, stateFile, marker, listener, this::isSoleVoter);
   }
-
-  private record Scan(boolean intact, boolean hasPartialBatch, long writeCounter) {}
 
   /**
    * Reads the log from {@code checkpoint} on and opens it for appends. A damaged log keeps its
@@ -84,7 +91,7 @@ public final class DurableLog implements AutoCloseable {
       throw createDivergedException();
     }
     boolean isNew = files.getList().segments().isEmpty() && stateFile.getSegmentSequence() == 0;
-    Scan scan = scanSegments(checkpoint);
+    LogScan scan = scanSegments(checkpoint, point -> isSoleVoter(point.members()));
     boolean isEmpty = tail.getLastIndex() == 0;
     DiskStatus diskStatus = isEmpty ? DiskStatus.JOINING : stateFile.getDiskStatus();
     if (isNew && settings.bootstrap()) {
@@ -98,9 +105,11 @@ public final class DurableLog implements AutoCloseable {
     }
     if (!scan.intact() && !isNew) {
       LOG.warn(
-          "The log in {} is damaged after index {}; the other servers will supply the rest",
+          "The log in {} is damaged after index {}; the other servers will supply the rest."
+              + " Until then its files are kept in {}",
           settings.directory(),
-          tail.getLastIndex());
+          tail.getLastIndex(),
+          files.preserveFiles(settings.directory().resolve(DAMAGED_DIRECTORY)));
     }
     boolean proven =
         scan.intact()
@@ -117,7 +126,7 @@ public final class DurableLog implements AutoCloseable {
       unprovenSoleVoter = isSoleVoter && diskStatus == DiskStatus.MEMBER;
       stateFile.saveDiskStatus(
           diskStatus == DiskStatus.TRUSTED ? DiskStatus.MEMBER : diskStatus,
-          new SecureRandom().nextLong());
+          environment.random().nextLong());
       if (marker.deleteMarker() && !isEmpty) {
         LOG.warn(
             "The log in {} lacks writes that this machine made: it was rolled back or damaged",
@@ -130,7 +139,7 @@ public final class DurableLog implements AutoCloseable {
     }
   }
 
-  private void checkSoleVoterLog(Scan scan, LogPosition checkpoint, DiskStatus diskStatus)
+  private void checkSoleVoterLog(LogScan scan, LogPosition checkpoint, DiskStatus diskStatus)
       throws IOException {
     long lastIndex = tail.getLastIndex();
     if (diskStatus == DiskStatus.JOINING && !isSoleVoter(settings.initialMembers())) {
@@ -170,29 +179,10 @@ public final class DurableLog implements AutoCloseable {
         index, Math.toIntExact(Math.max(checkpoint.term(), 1)), index, members, RejoinNonces.EMPTY);
   }
 
-  private Scan scanSegments(LogPosition checkpoint) throws IOException {
-    SegmentList list = files.getList();
-    CommitPoint start = list.findCommitPoint(checkpoint.index());
-    if (start == null) {
-      return new Scan(false, false, 0);
-    }
-    // A write that the process did not outlive may be readable and yet not durable.
-    DurableFiles.syncFile(list.segments().getLast().path());
-    tail.resetTo(start);
-    try (LogReader reader = createReader()) {
-      Batch batch;
-      while ((batch = reader.readBatch(tail.getLastIndex() + 1, Long.MAX_VALUE)) != null) {
-        batch.entries().forEach(tail::appendEntry);
-        tail.commitThrough(Math.min(batch.commitIndex(), batch.getLastIndex()));
-        tail.evictEntries(Long.MAX_VALUE, Long.MAX_VALUE);
-      }
-      boolean hasLastSegment =
-          list.segments().getLast().sequence() >= stateFile.getSegmentSequence();
-      return new Scan(
-          hasLastSegment && reader.isAtEndOfLog(),
-          reader.hasPartialBatch(),
-          reader.getWriteCounter());
-    }
+  private LogScan scanSegments(LogPosition checkpoint, Predicate<CommitPoint> hasFixedMembers)
+      throws IOException {
+    return LogScan.scanSegments(
+        files, tail, checkpoint, stateFile.getSegmentSequence(), hasFixedMembers);
   }
 
   private void openForAppends(boolean startsLog) throws IOException {
@@ -204,13 +194,18 @@ public final class DurableLog implements AutoCloseable {
       files.prepareSpareFile();
     }
     writer.continueAfter(tail, startsLog);
-    writer.start();
   }
 
   /** Commits every intact entry, replaces the membership and trusts the disk. */
   public void forceMembers(LogPosition checkpoint, List<Member> members) throws IOException {
-    scanSegments(checkpoint);
+    LogScan scan = scanSegments(checkpoint, _ -> true);
     boolean startsLog = tail.getLastIndex() < Math.max(checkpoint.index(), 1);
+    if (!scan.intact() || scan.hasPartialBatch()) {
+      LOG.warn(
+          "The log is damaged after index {}. Its files, with any later records, are kept in {}",
+          tail.getLastIndex(),
+          files.preserveFiles(settings.directory().resolve(DISCARDED_DIRECTORY)));
+    }
     if (startsLog) {
       tail.resetTo(createFoundingPoint(checkpoint, members));
     }
@@ -308,7 +303,7 @@ public final class DurableLog implements AutoCloseable {
   public void markUnverified() throws IOException {
     markedVerified = false;
     marker.deleteMarker();
-    stateFile.saveDiskStatus(stateFile.getDiskStatus(), new SecureRandom().nextLong());
+    stateFile.saveDiskStatus(stateFile.getDiskStatus(), environment.random().nextLong());
   }
 
   public StateFile getStateFile() {
@@ -365,7 +360,7 @@ public final class DurableLog implements AutoCloseable {
 
   public void awaitDurable() throws IOException {
     submitEntries();
-    writer.awaitIdle();
+    writer.flushEntries();
   }
 
   public void commitThrough(long index) {
@@ -402,11 +397,14 @@ public final class DurableLog implements AutoCloseable {
   }
 
   public long getUsableBytes() throws IOException {
-    return fileStore.getUsableSpace();
+    return environment.disk().getUsableBytes(settings.directory());
   }
 
   /** Prepares files for future segments. Blocks; one background thread calls it. */
   public void maintainSpareFiles() throws IOException {
+    if (markedVerified) {
+      environment.disk().deleteTree(settings.directory().resolve(DAMAGED_DIRECTORY));
+    }
     files.maintainSpareFiles();
   }
 

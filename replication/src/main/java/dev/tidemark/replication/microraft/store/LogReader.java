@@ -1,13 +1,13 @@
 package dev.tidemark.replication.microraft.store;
 
-import io.netty.buffer.ByteBuf;
+import static dev.tidemark.protocol.io.Disk.BLOCK_BYTES;
+
+import dev.tidemark.replication.microraft.store.Segment.StoredBatch;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,15 +15,10 @@ import org.jspecify.annotations.Nullable;
  * a seek scans one segment. One thread at a time may use it.
  */
 public final class LogReader implements AutoCloseable {
-  private static final int READ_AHEAD_BYTES = 1 << 20;
-
   private final SegmentFiles files;
   private @Nullable ByteBuffer buffer;
-  private long bufferOffset;
-  private @Nullable Segment segment;
-  private @Nullable FileChannel file;
-  private @Nullable Batch batch;
-  private long nextOffset;
+  private @Nullable SegmentCursor cursor;
+  private @Nullable StoredBatch current;
 
   LogReader(SegmentFiles files) {
     this.files = files;
@@ -59,115 +54,77 @@ public final class LogReader implements AutoCloseable {
   /** Returns the rest of the batch that holds {@code firstIndex}, or null if there is none. */
   @Nullable Batch readBatch(long firstIndex, long maxIndex) throws IOException {
     SegmentList list = files.getList();
-    int position = list.findPosition(firstIndex);
+    StoredBatch stored = findBatch(list, firstIndex);
+    return stored == null
+        ? null
+        : stored
+            .batch()
+            .slice(firstIndex, Math.min(maxIndex, list.getEndIndex(list.findPosition(firstIndex))));
+  }
+
+  /** Returns the whole record that holds {@code index}, even if earlier ones are damaged. */
+  @Nullable StoredBatch findBatch(SegmentList list, long index) throws IOException {
+    int position = list.findPosition(index);
     if (position < 0) {
       return null;
     }
-    Segment expected = list.segments().get(position);
-    if (!expected.equals(segment) || batch == null || firstIndex <= batch.previousIndex()) {
+    Segment segment = list.segments().get(position);
+    SegmentCursor segmentCursor = cursor;
+    if (segmentCursor == null
+        || !segment.equals(segmentCursor.getSegment())
+        || current == null
+        || index <= current.batch().previousIndex()) {
       close();
+      if (buffer == null) {
+        buffer = Blocks.allocateBuffer(BLOCK_BYTES + LogWriter.MAX_RECORD_BYTES);
+      }
       try {
-        file = Blocks.openFile(expected.path());
+        segmentCursor = new SegmentCursor(files.getDisk(), segment, buffer);
       } catch (NoSuchFileException _) {
         return null;
       }
-      segment = expected;
-      nextOffset = Blocks.BLOCK_BYTES;
-      getBuffer().limit(0);
+      cursor = segmentCursor;
     }
-    while (batch == null || batch.getLastIndex() < firstIndex) {
-      ByteBuf body = readRecord(nextOffset, expected);
-      if (body == null) {
+    while (current == null || current.batch().getLastIndex() < index) {
+      StoredBatch next = segmentCursor.readNextBatch();
+      if (next == null) {
         return null;
       }
-      nextOffset +=
-          Blocks.roundUp(
-              (int) expected.getStoredBytes(Blocks.RECORD_HEADER_BYTES + body.readableBytes()));
-      batch = Batch.readFrom(body);
+      current = next;
     }
-    return firstIndex <= batch.previousIndex()
-        ? null
-        : batch.slice(firstIndex, Math.min(maxIndex, list.getEndIndex(position)));
+    return index <= current.batch().previousIndex() ? null : current;
   }
 
   /**
-   * After {@link #readBatch} has found no batch, returns whether the log ends there. A bad batch is
-   * a torn write unless all of its sectors were written or, since only one write is in flight at a
-   * time, another batch follows.
+   * After {@link #readBatch} has not found {@code index}, returns whether the log ends before it.
    */
-  boolean isAtEndOfLog() throws IOException {
-    if (file == null || segment == null || !segment.equals(files.getList().segments().getLast())) {
-      return false;
-    }
-    ByteBuffer blocks = getBuffer();
-    fillBuffer(nextOffset, blocks.capacity());
-    if (segment.stamped() && StampedRecords.hasAllSectors(blocks, segment.salt())) {
-      return false;
-    }
-    for (long offset = nextOffset + Blocks.BLOCK_BYTES;
-        offset < file.size();
-        offset += Blocks.BLOCK_BYTES) {
-      if (offset < bufferOffset || offset >= bufferOffset + blocks.limit()) {
-        fillBuffer(offset, READ_AHEAD_BYTES);
-      }
-      if (Blocks.getRecordBytes(blocks, (int) (offset - bufferOffset), segment.salt()) > 0) {
-        return false;
-      }
-    }
-    return true;
+  boolean isEndOfLog(long index) throws IOException {
+    return cursor != null
+        && cursor.getSegment().equals(files.getList().segments().getLast())
+        && index - 1
+            == (current == null
+                ? cursor.getSegment().previousIndex()
+                : current.batch().getLastIndex())
+        && cursor.isAtEndOfWrites();
   }
 
   /** After {@link #readBatch} has found no batch, returns whether a part of one is there. */
   boolean hasPartialBatch() throws IOException {
-    if (segment == null || !segment.stamped()) {
-      return false;
-    }
-    fillBuffer(nextOffset, getBuffer().capacity());
-    return StampedRecords.hasAnySector(getBuffer(), segment.salt());
+    return cursor != null && cursor.hasPartialBatch();
   }
 
   /** Returns the write counter after the last batch that was read. */
   long getWriteCounter() {
-    return segment == null ? 0 : segment.getWriteCounter(nextOffset);
-  }
-
-  private @Nullable ByteBuf readRecord(long offset, Segment current) throws IOException {
-    ByteBuffer blocks = getBuffer();
-    if (offset >= bufferOffset && offset < bufferOffset + blocks.limit()) {
-      ByteBuf body = current.findBody(blocks, (int) (offset - bufferOffset));
-      if (body != null) {
-        return body;
-      }
-    }
-    // The buffer ends within the record, or it was filled before the record was written.
-    fillBuffer(offset, READ_AHEAD_BYTES);
-    long recordBytes = current.getStoredBytes(Blocks.getRecordBytes(blocks, 0, current.salt()));
-    if (recordBytes > READ_AHEAD_BYTES && recordBytes <= blocks.capacity()) {
-      fillBuffer(offset, Blocks.roundUp((int) recordBytes));
-    }
-    return current.findBody(blocks, 0);
-  }
-
-  private void fillBuffer(long offset, int bytes) throws IOException {
-    Blocks.readBlocks(Objects.requireNonNull(file), offset, getBuffer(), bytes);
-    bufferOffset = offset;
-  }
-
-  private ByteBuffer getBuffer() {
-    if (buffer == null) {
-      buffer = Blocks.allocateBuffer(LogWriter.MAX_RECORD_BYTES);
-    }
-    return buffer;
+    return cursor == null ? 0 : cursor.getWriteCounter();
   }
 
   /** Closes the current file. A later read opens it again. */
   @Override
   public void close() throws IOException {
-    segment = null;
-    batch = null;
-    if (file != null) {
-      file.close();
-      file = null;
+    current = null;
+    if (cursor != null) {
+      cursor.close();
+      cursor = null;
     }
   }
 }

@@ -1,13 +1,14 @@
 package dev.tidemark.replication.microraft.store;
 
 import dev.tidemark.protocol.Invariant;
+import dev.tidemark.protocol.io.DiskFile;
 import dev.tidemark.protocol.io.FullDisks;
+import dev.tidemark.replication.Member;
 import dev.tidemark.replication.ReplicatedLog;
+import dev.tidemark.replication.microraft.store.Segment.StoredBatch;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -15,14 +16,17 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Writes queued entries on its own thread, one synchronous write per batch, so that a slow disk
- * never delays a heartbeat. The methods belong to the Raft thread, which touches the files only
- * while the writer is idle. {@link DurableLog#getApplicableIndex} bounds the queue.
+ * Writes queued entries in steps on an executor, one synchronous write per batch, so that a slow
+ * disk never delays a heartbeat. A caller that needs the entries durable runs the steps itself, so
+ * it never depends on the executor. The methods belong to the Raft thread, which touches the files
+ * only while the queue is empty. {@link DurableLog#getApplicableIndex} bounds the queue.
  */
 final class LogWriter implements AutoCloseable {
   static final int MAX_RECORD_BYTES =
@@ -36,42 +40,47 @@ final class LogWriter implements AutoCloseable {
   private final StateFile stateFile;
   private final DiskMarker marker;
   private final DurableLog.Listener listener;
-  private final SecureRandom random = new SecureRandom();
-  private final ByteBuffer buffer = Blocks.allocateBuffer(MAX_RECORD_BYTES);
-  private final Thread thread;
+  private final LogEnvironment environment;
+  private final Predicate<List<Member>> needsParity;
+  private final ByteBuffer buffer = Blocks.allocateBuffer(Blocks.BLOCK_BYTES + MAX_RECORD_BYTES);
+
+  /** Held for a whole step. Taken before this object's monitor. */
+  private final ReentrantLock stepLock = new ReentrantLock();
 
   // Guarded by this. An entry leaves the queue once it is durable.
   private final Deque<Entry> queue = new ArrayDeque<>();
   private CommitPoint commitPoint = CommitPoint.EMPTY;
   private @Nullable Throwable failure;
+  private boolean scheduled;
   private boolean closed;
 
-  // Owned by the writer thread while the queue is not empty, else by the Raft thread.
-  private @Nullable FileChannel file;
+  // Guarded by stepLock while the queue is not empty, else owned by the Raft thread.
+  private @Nullable DiskFile file;
   private long offset;
   private int durableTerm;
-  private long nextReportNanos = System.nanoTime();
+  private long nextReportNanos;
+  private long controlIndex;
   private CommitPoint durablePoint = CommitPoint.EMPTY;
   private RejoinNonces durableNonces = RejoinNonces.EMPTY;
 
   private volatile long durableIndex;
   private final AtomicLong queuedBytes = new AtomicLong();
 
+  /** A segment gets parity if {@code needsParity} accepts the members at its start. */
   LogWriter(
+      LogEnvironment environment,
       SegmentFiles files,
       StateFile stateFile,
       DiskMarker marker,
       DurableLog.Listener listener,
-      String threadName) {
+      Predicate<List<Member>> needsParity) {
+    this.environment = environment;
     this.files = files;
     this.stateFile = stateFile;
     this.marker = marker;
     this.listener = listener;
-    this.thread = Thread.ofPlatform().name(threadName).daemon().unstarted(this::writeBatches);
-  }
-
-  void start() {
-    thread.start();
+    this.needsParity = needsParity;
+    nextReportNanos = environment.nanoClock().getAsLong();
   }
 
   long getDurableIndex() {
@@ -82,21 +91,35 @@ final class LogWriter implements AutoCloseable {
     return queuedBytes.get();
   }
 
-  synchronized void submitEntries(List<Entry> entries, CommitPoint point) {
-    for (Entry entry : entries) {
-      queue.addLast(entry);
-      queuedBytes.addAndGet(entry.getEncodedBytes());
+  void submitEntries(List<Entry> entries, CommitPoint point) {
+    synchronized (this) {
+      for (Entry entry : entries) {
+        queue.addLast(entry);
+        queuedBytes.addAndGet(entry.getEncodedBytes());
+      }
+      commitPoint = point;
+      if (scheduled || closed) {
+        return;
+      }
+      scheduled = true;
     }
-    commitPoint = point;
-    notifyAll();
+    environment.writerExecutor().execute(this::runScheduledStep);
   }
 
-  synchronized void awaitIdle() throws IOException {
-    while (!queue.isEmpty() && failure == null) {
-      awaitChange();
+  /** Writes the queued entries on the calling thread, after the write in flight. */
+  void flushEntries() throws IOException {
+    stepLock.lock();
+    try {
+      while (hasWork()) {
+        runStep();
+      }
+    } finally {
+      stepLock.unlock();
     }
-    if (failure != null) {
-      throw new IOException("An earlier write to the log failed", failure);
+    synchronized (this) {
+      if (failure != null) {
+        throw new IOException("An earlier write to the log failed", failure);
+      }
     }
   }
 
@@ -104,12 +127,14 @@ final class LogWriter implements AutoCloseable {
   void continueAfter(LogTail tail, boolean startsLog) throws IOException {
     CommitPoint end = tail.getLatestPoint();
     durableNonces = end.nonces();
+    controlIndex = end.index();
     startSegment(end.index(), end.term(), tail.getCommitPoint(), startsLog);
   }
 
   /** Durably replaces all entries with {@code point}. The writer must be idle. */
   void restartAt(CommitPoint point) throws IOException {
     durableNonces = point.nonces();
+    controlIndex = point.index();
     startSegment(point.index(), point.term(), point, true);
   }
 
@@ -121,11 +146,18 @@ final class LogWriter implements AutoCloseable {
     Path path = files.takeFile();
     Segment segment =
         new Segment(
-            path, lastSequence + 1, random.nextLong(), startsLog, previousIndex, point, true);
+            path,
+            Blocks.FORMAT_VERSION,
+            lastSequence + 1,
+            environment.random().nextLong(),
+            startsLog,
+            previousIndex,
+            needsParity.test(point.members()),
+            point);
     if (file != null) {
       file.close();
     }
-    FileChannel opened = Blocks.openFile(path);
+    DiskFile opened = Blocks.openForWriting(environment.disk(), path);
     file = opened;
     FullDisks.writeWhenSpace(
         path,
@@ -135,7 +167,7 @@ final class LogWriter implements AutoCloseable {
         });
     stateFile.saveSegmentSequence(segment.sequence());
     files.addSegment(segment);
-    offset = Blocks.BLOCK_BYTES;
+    offset = segment.getFirstRecordOffset();
     marker.recordLogWrite(segment.getWriteCounter(offset));
     durablePoint = point;
     durableTerm = previousTerm;
@@ -143,42 +175,54 @@ final class LogWriter implements AutoCloseable {
     listener.onSpareFileTaken();
   }
 
-  private void writeBatches() {
-    try {
-      while (true) {
-        List<Entry> entries;
-        CommitPoint point;
-        synchronized (this) {
-          while (queue.isEmpty() && !closed) {
-            awaitChange();
-          }
-          if (closed) {
-            return;
-          }
-          entries = peekEntries();
-          point = commitPoint;
-        }
-        long startNanos = System.nanoTime();
-        writeBatch(new Batch(durableIndex, durableTerm, point.index(), entries), point);
-        reportIfSlow(startNanos);
-        synchronized (this) {
-          entries.forEach(_ -> queuedBytes.addAndGet(-queue.removeFirst().getEncodedBytes()));
-          notifyAll();
-        }
-        listener.onDurable();
+  private void runScheduledStep() {
+    runStep();
+    synchronized (this) {
+      scheduled = hasWork();
+      if (!scheduled) {
+        return;
       }
+    }
+    environment.writerExecutor().execute(this::runScheduledStep);
+  }
+
+  private synchronized boolean hasWork() {
+    return !queue.isEmpty() && failure == null && !closed;
+  }
+
+  /** Writes one batch, if there is one. */
+  private void runStep() {
+    stepLock.lock();
+    try {
+      List<Entry> entries;
+      CommitPoint point;
+      synchronized (this) {
+        if (!hasWork()) {
+          return;
+        }
+        entries = peekEntries();
+        point = commitPoint;
+      }
+      long startNanos = environment.nanoClock().getAsLong();
+      writeBatch(new Batch(durableIndex, durableTerm, point.index(), entries), point);
+      reportIfSlow(startNanos);
+      synchronized (this) {
+        entries.forEach(_ -> queuedBytes.addAndGet(-queue.removeFirst().getEncodedBytes()));
+      }
+      listener.onDurable();
     } catch (IOException | RuntimeException | Error e) {
       synchronized (this) {
         failure = e;
-        notifyAll();
       }
       listener.onWriteFailure(e);
+    } finally {
+      stepLock.unlock();
     }
   }
 
   /** Tells a slow disk from the other causes of slow commits, at most once a second. */
   private void reportIfSlow(long startNanos) {
-    long endNanos = System.nanoTime();
+    long endNanos = environment.nanoClock().getAsLong();
     if (endNanos - startNanos >= SLOW_WRITE_NANOS && endNanos - nextReportNanos >= 0) {
       nextReportNanos = endNanos + TimeUnit.SECONDS.toNanos(1);
       LOG.warn(
@@ -189,9 +233,11 @@ final class LogWriter implements AutoCloseable {
 
   /** Returns the first queued entry and as many more as fit in the buffer and the segment. */
   private List<Entry> peekEntries() {
+    long segmentBytes =
+        files.getSegmentBytes() - offset - files.getList().segments().getLast().getParityBytes();
     long freeBytes =
-        StampedRecords.getCapacity(Math.min(MAX_RECORD_BYTES, files.getSegmentBytes() - offset));
-    freeBytes -= Blocks.RECORD_HEADER_BYTES + Batch.HEADER_BYTES;
+        StampedRecords.getCapacity(Math.min(MAX_RECORD_BYTES, segmentBytes))
+            - Segment.RECORD_OVERHEAD_BYTES;
     List<Entry> entries = new ArrayList<>();
     for (Entry entry : queue) {
       freeBytes -= entry.getEncodedBytes();
@@ -209,24 +255,25 @@ final class LogWriter implements AutoCloseable {
         "entries are written in order",
         batch.entries().getFirst().index(),
         durableIndex);
-    if (offset > Blocks.BLOCK_BYTES
-        && offset
-                + StampedRecords.getStoredBytes(
-                    Blocks.RECORD_HEADER_BYTES + batch.getEncodedBytes())
-            > files.getSegmentBytes()) {
+    Segment last = files.getList().segments().getLast();
+    int recordBytes = Segment.RECORD_OVERHEAD_BYTES + batch.getEncodedBytes() - Batch.HEADER_BYTES;
+    if (offset > last.getFirstRecordOffset()
+        && offset + last.getPaddedBytes(recordBytes) > files.getSegmentBytes()) {
       startSegment(durableIndex, durableTerm, durablePoint, false);
     }
     Segment segment = files.getList().segments().getLast();
-    FileChannel current = Objects.requireNonNull(file);
+    DiskFile current = Objects.requireNonNull(file);
     offset +=
         FullDisks.writeWhenSpace(
             segment.path(),
             () ->
-                StampedRecords.writeRecord(
-                    current, offset, buffer, segment.salt(), batch::writeTo));
+                segment.writeBatch(current, offset, buffer, new StoredBatch(controlIndex, batch)));
     marker.recordLogWrite(segment.getWriteCounter(offset));
     for (Entry entry : batch.entries()) {
       durableNonces = durableNonces.advanceTo(entry);
+      if (entry.kind() != Entry.Kind.COMMAND) {
+        controlIndex = entry.index();
+      }
     }
     if (point.index() <= batch.getLastIndex()) {
       durablePoint = point;
@@ -244,30 +291,19 @@ final class LogWriter implements AutoCloseable {
     durableIndex = batch.getLastIndex();
   }
 
-  @SuppressWarnings("WaitNotInLoop") // The callers loop.
-  private void awaitChange() {
-    try {
-      wait();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new IllegalStateException("Interrupted while waiting for the log writer", e);
-    }
-  }
-
   /** Finishes the write in flight and drops the other queued entries, as a crash would. */
   @Override
   public void close() throws IOException {
     synchronized (this) {
       closed = true;
-      notifyAll();
     }
+    stepLock.lock();
     try {
-      thread.join();
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-    }
-    if (file != null) {
-      file.close();
+      if (file != null) {
+        file.close();
+      }
+    } finally {
+      stepLock.unlock();
     }
   }
 }

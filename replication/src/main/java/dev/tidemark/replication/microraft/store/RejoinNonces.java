@@ -49,7 +49,7 @@ public record RejoinNonces(Map<Integer, Long> noncesById) {
     return ByteBufUtil.getBytes(output);
   }
 
-  /** Reads the rest of {@code input}, which is empty in the first release's formats. */
+  /** Reads the rest of {@code input}. */
   static RejoinNonces readFrom(ByteBuf input) {
     Map<Integer, Long> result = new HashMap<>();
     while (input.isReadable()) {

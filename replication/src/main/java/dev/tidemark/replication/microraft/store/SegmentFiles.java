@@ -1,22 +1,24 @@
 package dev.tidemark.replication.microraft.store;
 
-import dev.tidemark.protocol.io.DurableFiles;
+import dev.tidemark.protocol.io.Disk;
+import dev.tidemark.protocol.io.Disk.FileStatus;
+import dev.tidemark.protocol.io.Disk.OpenFlag;
+import dev.tidemark.protocol.io.DiskFile;
 import dev.tidemark.protocol.io.FullDisks;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,31 +31,63 @@ final class SegmentFiles {
   private static final int FILL_CHUNK_BYTES = 256 << 10;
   private static final long MAX_SURPLUS_NANOS = TimeUnit.SECONDS.toNanos(60);
 
+  private final Disk disk;
+  private final RandomGenerator random;
+  private final LongSupplier nanoClock;
   private final Path directory;
   private final int segmentBytes;
   private final Deque<Path> spareFiles = new ArrayDeque<>();
 
   /** Files are reused in turn, so their own ages would never show a surplus. */
-  private long lastWithoutSurplusNanos = System.nanoTime();
+  private long lastWithoutSurplusNanos;
 
   private volatile SegmentList list;
 
-  SegmentFiles(Path directory, int segmentBytes) throws IOException {
+  SegmentFiles(LogEnvironment environment, Path directory, int segmentBytes) throws IOException {
     this.directory = directory;
     this.segmentBytes = segmentBytes;
-    List<Path> paths;
-    try (Stream<Path> files = Files.list(directory)) {
-      paths = files.filter(path -> path.getFileName().toString().startsWith(PREFIX)).toList();
-    }
+    disk = environment.disk();
+    random = environment.random();
+    nanoClock = environment.nanoClock();
+    lastWithoutSurplusNanos = nanoClock.getAsLong();
+    List<Path> paths = listSegmentFiles();
     List<Segment> found = new ArrayList<>();
     ByteBuffer buffer = Blocks.allocateBuffer(Blocks.BLOCK_BYTES);
     for (Path path : paths) {
-      Optional.ofNullable(Segment.readHeader(path, buffer)).ifPresent(found::add);
+      Optional.ofNullable(Segment.readHeader(disk, path, buffer)).ifPresent(found::add);
     }
     list = SegmentList.linkSegments(found);
-    Set<Path> unusedPaths = new HashSet<>(paths);
+    Set<Path> unusedPaths = new LinkedHashSet<>(paths);
     list.segments().forEach(segment -> unusedPaths.remove(segment.path()));
     unusedPaths.forEach(this::addSpareFile);
+  }
+
+  private List<Path> listSegmentFiles() throws IOException {
+    return disk.listDirectory(directory).stream()
+        .filter(path -> path.getFileName().toString().startsWith(PREFIX))
+        .toList();
+  }
+
+  /**
+   * Links every segment file into a new directory below {@code parent}, and returns it. A linked
+   * file is never reused, so the records that a recovery drops stay there.
+   */
+  Path preserveFiles(Path parent) throws IOException {
+    Path target = parent.resolve(createRandomName());
+    disk.createDirectories(target);
+    for (Path path : listSegmentFiles()) {
+      disk.createLink(target.resolve(path.getFileName()), path);
+    }
+    disk.syncDirectory(target);
+    return target;
+  }
+
+  Disk getDisk() {
+    return disk;
+  }
+
+  Path getDirectory() {
+    return directory;
   }
 
   SegmentList getList() {
@@ -66,11 +100,18 @@ final class SegmentFiles {
 
   /** Returns a spare file or, if writes have outrun {@link #prepareSpareFile}, an empty one. */
   Path takeFile() throws IOException {
-    Path spare;
-    synchronized (this) {
-      spare = spareFiles.pollFirst();
+    for (Path spare = pollSpareFile(); spare != null; spare = pollSpareFile()) {
+      FileStatus status = disk.findStatus(spare);
+      if (status != null && status.linkCount() == 1) {
+        return spare;
+      }
+      disk.deleteFile(spare);
     }
-    return spare != null ? spare : FullDisks.writeWhenSpace(directory, () -> createFile(0));
+    return FullDisks.writeWhenSpace(directory, () -> createFile(0));
+  }
+
+  private synchronized @Nullable Path pollSpareFile() {
+    return spareFiles.pollFirst();
   }
 
   synchronized void addSegment(Segment segment) {
@@ -109,7 +150,7 @@ final class SegmentFiles {
     }
     Path surplus = takeSurplusFile();
     if (surplus != null) {
-      Files.delete(surplus);
+      disk.deleteFile(surplus);
     }
   }
 
@@ -126,26 +167,30 @@ final class SegmentFiles {
   }
 
   private synchronized @Nullable Path takeSurplusFile() {
-    long nowNanos = System.nanoTime();
+    long nowNanos = nanoClock.getAsLong();
     if (spareFiles.size() <= SPARE_COUNT) {
       lastWithoutSurplusNanos = nowNanos;
     }
     return nowNanos - lastWithoutSurplusNanos > MAX_SURPLUS_NANOS ? spareFiles.removeFirst() : null;
   }
 
+  private String createRandomName() {
+    return new UUID(random.nextLong(), random.nextLong()).toString();
+  }
+
   private Path createFile(int bytes) throws IOException {
-    Path path = directory.resolve(PREFIX + UUID.randomUUID());
-    try (FileChannel file = Blocks.openFillFile(path)) {
+    Path path = directory.resolve(PREFIX + createRandomName());
+    try (DiskFile file = disk.openFile(path, OpenFlag.WRITE, OpenFlag.CREATE, OpenFlag.DIRECT)) {
       ByteBuffer zeros = Blocks.allocateBuffer(Math.min(bytes, FILL_CHUNK_BYTES));
       for (long offset = 0; offset < bytes; offset += zeros.capacity()) {
-        DurableFiles.writeFully(file, zeros.clear(), offset);
+        file.writeFully(zeros.clear(), offset);
       }
-      file.force(true);
+      file.syncFile();
     } catch (IOException e) {
-      Files.deleteIfExists(path);
+      disk.deleteFile(path);
       throw e;
     }
-    DurableFiles.syncDirectory(directory);
+    disk.syncDirectory(directory);
     return path;
   }
 }

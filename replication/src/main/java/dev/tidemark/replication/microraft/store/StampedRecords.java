@@ -1,11 +1,10 @@
 package dev.tidemark.replication.microraft.store;
 
-import dev.tidemark.protocol.io.DurableFiles;
+import static dev.tidemark.protocol.io.Disk.SECTOR_BYTES;
+
 import io.netty.buffer.ByteBuf;
-import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +19,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class StampedRecords {
-  private static final int SECTOR_BYTES = 512;
-  private static final int PART_BYTES = SECTOR_BYTES - Long.BYTES;
+  static final int PART_BYTES = SECTOR_BYTES - Long.BYTES;
 
   /** Damage may hit a stamp too. Other data is this close to a random salt once in 3 billion. */
   private static final int MAX_FLIPPED_STAMP_BITS = 8;
@@ -38,10 +36,8 @@ final class StampedRecords {
     return storedBytes / SECTOR_BYTES * PART_BYTES;
   }
 
-  /** Writes one record through {@code buffer} and returns its padded size. */
-  static int writeRecord(
-      FileChannel file, long offset, ByteBuffer buffer, long salt, Consumer<ByteBuf> bodyWriter)
-      throws IOException {
+  /** Puts one record and its padding at the start of {@code buffer}. Returns its sector count. */
+  static int encodeRecord(ByteBuffer buffer, long salt, Consumer<ByteBuf> bodyWriter) {
     int recordBytes = Blocks.encodeRecord(buffer, salt, bodyWriter);
     int sectorCount = Math.ceilDiv(recordBytes, PART_BYTES);
     int paddedBytes = Blocks.roundUp(sectorCount * SECTOR_BYTES);
@@ -52,26 +48,29 @@ final class StampedRecords {
       MemorySegment.copy(memory, (long) sector * PART_BYTES, memory, start, PART_BYTES);
       buffer.putLong(start + PART_BYTES, sector == sectorCount - 1 ? ~salt : salt);
     }
-    DurableFiles.writeFully(file, buffer.limit(paddedBytes), offset);
-    return paddedBytes;
+    return sectorCount;
   }
 
   /** Returns the body of the record at {@code start}, or null unless it is complete and intact. */
   static @Nullable ByteBuf findBody(ByteBuffer buffer, int start, long salt) {
     long storedBytes = getStoredBytes(Blocks.getRecordBytes(buffer, start, salt));
-    if (storedBytes > buffer.limit() - start) {
-      return null;
-    }
-    byte[] record = new byte[(int) getCapacity(storedBytes)];
-    for (int sector = 0; sector < storedBytes / SECTOR_BYTES; sector++) {
-      buffer.get(start + sector * SECTOR_BYTES, record, sector * PART_BYTES, PART_BYTES);
-    }
-    return Blocks.findBody(ByteBuffer.wrap(record), 0, salt);
+    return storedBytes > buffer.limit() - start
+        ? null
+        : Blocks.findBody(removeStamps(buffer, start, (int) storedBytes / SECTOR_BYTES), 0, salt);
   }
 
-  /** Returns whether {@code buffer} starts with every sector of a record, intact or not. */
-  static boolean hasAllSectors(ByteBuffer buffer, long salt) {
-    for (int start = 0; start + SECTOR_BYTES <= buffer.limit(); start += SECTOR_BYTES) {
+  /** Returns the record parts of {@code sectorCount} sectors from {@code start}. */
+  static ByteBuffer removeStamps(ByteBuffer buffer, int start, int sectorCount) {
+    byte[] record = new byte[sectorCount * PART_BYTES];
+    for (int sector = 0; sector < sectorCount; sector++) {
+      buffer.get(start + sector * SECTOR_BYTES, record, sector * PART_BYTES, PART_BYTES);
+    }
+    return ByteBuffer.wrap(record);
+  }
+
+  /** Returns whether every sector of a record, intact or not, follows {@code start}. */
+  static boolean hasAllSectors(ByteBuffer buffer, int start, long salt) {
+    for (; start + SECTOR_BYTES <= buffer.limit(); start += SECTOR_BYTES) {
       long stamp = buffer.getLong(start + PART_BYTES);
       if (!matchesStamp(stamp, salt)) {
         return matchesStamp(stamp, ~salt);
@@ -83,12 +82,17 @@ final class StampedRecords {
   /** Returns whether {@code buffer} holds a sector of some record. */
   static boolean hasAnySector(ByteBuffer buffer, long salt) {
     for (int start = 0; start + SECTOR_BYTES <= buffer.limit(); start += SECTOR_BYTES) {
-      long stamp = buffer.getLong(start + PART_BYTES);
-      if (matchesStamp(stamp, salt) || matchesStamp(stamp, ~salt)) {
+      if (hasStamp(buffer, start, salt)) {
         return true;
       }
     }
     return false;
+  }
+
+  /** Returns whether the sector at {@code start} was written as a part of some record. */
+  static boolean hasStamp(ByteBuffer buffer, int start, long salt) {
+    long stamp = buffer.getLong(start + PART_BYTES);
+    return matchesStamp(stamp, salt) || matchesStamp(stamp, ~salt);
   }
 
   private static boolean matchesStamp(long actual, long expected) {

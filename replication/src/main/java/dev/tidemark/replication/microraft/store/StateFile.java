@@ -1,12 +1,12 @@
 package dev.tidemark.replication.microraft.store;
 
-import dev.tidemark.protocol.io.DurableFiles;
+import dev.tidemark.protocol.io.Disk;
+import dev.tidemark.protocol.io.Disk.OpenFlag;
+import dev.tidemark.protocol.io.DiskFile;
 import dev.tidemark.replication.LogSettings;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.UUID;
 
@@ -35,7 +35,7 @@ public final class StateFile implements AutoCloseable {
 
   private static final List<DiskStatus> DISK_STATUSES = List.of(DiskStatus.values());
 
-  private final FileChannel file;
+  private final DiskFile file;
   private final LogSettings settings;
   private final DiskMarker marker;
   private final ByteBuffer buffer = Blocks.allocateBuffer(Blocks.BLOCK_BYTES);
@@ -47,15 +47,21 @@ public final class StateFile implements AutoCloseable {
   private DiskStatus diskStatus = DiskStatus.JOINING;
   private volatile boolean selfVerified;
 
-  StateFile(LogSettings settings, DiskMarker marker) throws IOException {
+  StateFile(Disk disk, LogSettings settings, DiskMarker marker) throws IOException {
     this.settings = settings;
     this.marker = marker;
-    file = Blocks.openFile(settings.directory().resolve("state"), StandardOpenOption.CREATE);
+    file =
+        disk.openFile(
+            settings.directory().resolve("state"),
+            OpenFlag.WRITE,
+            OpenFlag.CREATE,
+            OpenFlag.DIRECT,
+            OpenFlag.SYNC);
     try {
-      if (file.tryLock() == null) {
+      if (!file.tryLock()) {
         throw new IOException("Another process uses the log directory " + settings.directory());
       }
-      DurableFiles.syncDirectory(settings.directory());
+      disk.syncDirectory(settings.directory());
       readBlock(0);
       readBlock(1);
     } catch (IOException | RuntimeException e) {

@@ -3,6 +3,7 @@ package dev.tidemark.replication.microraft.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.protocol.io.Disk;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -92,7 +94,7 @@ class DurableLogTest {
     appendEntries(2, 1, 100);
     Path segment = findNewestSegment();
     byte[] content = Files.readAllBytes(segment);
-    System.arraycopy(content, 2 * BLOCK, content, 3 * BLOCK, 40);
+    System.arraycopy(content, 3 * BLOCK, content, 4 * BLOCK, 40);
     Files.write(segment, content);
     reopenLog();
     assertThat(readTerms()).hasSize(2);
@@ -101,13 +103,15 @@ class DurableLogTest {
 
   @Test
   void isUnverifiedAfterDamageToAnyAcknowledgedBatch() throws IOException {
-    for (int block : new int[] {3, 2, 0}) {
+    for (int block : new int[] {4, 3, 0}) {
       long lastIndex = log.getDurableIndex();
       appendEntries(3, 1, 100);
-      flipBit(findNewestSegment(), block * BLOCK + 20);
+      Path segment = findNewestSegment();
+      flipBit(segment, block * BLOCK + 20);
+      flipBit(segment, BLOCK + 20); // The second copy of the header.
       reopenLog();
       assertThat(log.isVerifiedAtStart()).isFalse();
-      assertThat(log.getDurableIndex()).isEqualTo(lastIndex + Math.max(0, block - 1));
+      assertThat(log.getDurableIndex()).isEqualTo(lastIndex + Math.max(0, block - 2));
       log.markVerified();
     }
   }
@@ -218,7 +222,15 @@ class DurableLogTest {
   }
 
   private Path findNewestSegment() throws IOException {
-    return new SegmentFiles(directory, BLOCK).getList().segments().getLast().path();
+    return new SegmentFiles(
+            new LogEnvironment(
+                Disk.SYSTEM, Disk.SYSTEM, null, Runnable::run, new Random(), () -> 0),
+            directory,
+            BLOCK)
+        .getList()
+        .segments()
+        .getLast()
+        .path();
   }
 
   private static void flipBit(Path file, int offset) throws IOException {

@@ -1,164 +1,154 @@
 package dev.tidemark.replication.microraft.store;
 
+import static dev.tidemark.protocol.io.Disk.BLOCK_BYTES;
+import static dev.tidemark.protocol.io.Disk.SECTOR_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.protocol.io.MemoryDisk;
 import dev.tidemark.replication.LogPosition;
-import dev.tidemark.replication.LogSettings;
-import dev.tidemark.replication.Member;
-import dev.tidemark.replication.microraft.MicroRaftLog;
+import dev.tidemark.replication.ReplicatedLog;
 import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.UUID;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A sole voter must drop a torn last record, and refuse one that was damaged after its write. */
+/** A standalone server must rebuild or refuse a damaged last record, and may drop a torn one. */
 class LastRecordTest {
-  private static final int SECTOR_BYTES = 512;
-  private static final int SECTOR_COUNT = 10;
-  private static final int PAYLOAD_BYTES = 4_900;
   private static final long LAST_INDEX = 3;
 
-  /** The last record follows the segment's header and a record of two blocks. */
-  private static final int RECORD_OFFSET = 3 * Blocks.BLOCK_BYTES;
+  /** The last record follows two header blocks, and a record with one block of each kind. */
+  private static final int PARITY_OFFSET = 4 * BLOCK_BYTES;
 
-  @TempDir Path directory;
-  private final UUID databaseId = UUID.randomUUID();
-  private final Map<Path, byte[]> intactFiles = new HashMap<>();
+  private static final int DATA_OFFSET = PARITY_OFFSET + BLOCK_BYTES;
+
+  private SimulatedLog simulation;
+  private MemoryDisk disk;
   private Path segment;
 
-  @BeforeEach
-  void writeLog() throws IOException {
-    try (DurableLog log = openLog(true)) {
-      log.recover(LogPosition.START);
-      log.markVerified();
-      for (long index = LAST_INDEX - 1; index <= LAST_INDEX; index++) {
-        byte[] payload = new byte[PAYLOAD_BYTES];
-        new SplittableRandom(index).nextBytes(payload);
-        log.appendEntry(new Entry(index, 1, Entry.Kind.COMMAND, payload));
-        log.awaitDurable();
+  @ParameterizedTest
+  @ValueSource(ints = {100, 4_900, 13_000})
+  void rebuildsAnyLostRunOfOneBlockAfterReboot(int payloadBytes) throws IOException {
+    writeLog(payloadBytes);
+    simulation.rebootMachine();
+    MemoryDisk.Image intact = disk.takeImage();
+    SplittableRandom random = new SplittableRandom(1);
+    for (int offset = PARITY_OFFSET; offset < DATA_OFFSET + payloadBytes; offset += SECTOR_BYTES) {
+      for (int lostBytes : new int[] {SECTOR_BYTES, BLOCK_BYTES}) {
+        disk.restoreImage(intact);
+        byte[] replacement = new byte[lostBytes];
+        if (random.nextBoolean()) {
+          random.nextBytes(replacement);
+        }
+        disk.damageBytes(segment, offset, replacement);
+
+        checkRecoversLastRecord();
       }
     }
-    for (Path file : listFiles()) {
-      intactFiles.put(file, Files.readAllBytes(file));
-    }
-    segment = new SegmentFiles(directory, Blocks.BLOCK_BYTES).getList().segments().getLast().path();
   }
 
-  @AfterEach
-  void clearMarker() throws IOException {
-    Files.deleteIfExists(
-        MicroRaftLog.getDefaultMarkerDirectory().resolve(databaseId + "-0.marker"));
+  @Test
+  void rebuildsLargestRecordAndKeepsItAtLaterStarts() throws IOException {
+    writeLog(100);
+    simulation.commitCommand(ReplicatedLog.MAX_ENTRY_BYTES);
+    simulation.rebootMachine();
+    disk.damageBytes(
+        simulation.listSegments().getLast().path(), 3 * BLOCK_BYTES, new byte[BLOCK_BYTES]);
+
+    for (int start = 0; start < 2; start++) {
+      assertThat(simulation.recoverLog(LogPosition.START)).isEqualTo(LAST_INDEX + 1);
+      simulation.checkCommands(2);
+    }
   }
 
   /** The offsets are in the checksum, the length, the tag, and the first to the last sector. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 4, 7, 8, 20, 503, 512, 4096, 4940})
-  void refusesFlippedBitAfterReboot(int offset) throws IOException {
-    clearMarker();
-    byte[] content = intactFiles.get(segment).clone();
-    content[RECORD_OFFSET + offset] ^= 1;
+  @ValueSource(ints = {0, 4, 7, 8, 20, 503, 504, 512, 4096, 4940})
+  void repairsFlippedBitAfterReboot(int offset) throws IOException {
+    writeLog(4_900);
+    simulation.rebootMachine();
+    flipBit(DATA_OFFSET + offset);
 
-    assertThatThrownBy(() -> recoverWith(content)).hasMessageContaining("tidemark member recover");
+    checkRecoversLastRecord();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, BLOCK_BYTES, PARITY_OFFSET, DATA_OFFSET, DATA_OFFSET + BLOCK_BYTES})
+  void survivesUnreadableBlock(int offset) throws IOException {
+    writeLog(4_900);
+    simulation.rebootMachine();
+    disk.markUnreadable(segment, offset, BLOCK_BYTES);
+
+    checkRecoversLastRecord();
   }
 
   @Test
-  void refusesFlippedBitsInBothDataAndStamp() throws IOException {
-    clearMarker();
-    byte[] content = intactFiles.get(segment).clone();
-    content[RECORD_OFFSET + 100] ^= 1;
-    content[RECORD_OFFSET + SECTOR_BYTES - 1] ^= (byte) 0xff;
+  void refusesUnreadableBlocksThatExceedTheParity() throws IOException {
+    writeLog(4_900);
+    simulation.rebootMachine();
+    disk.markUnreadable(segment, DATA_OFFSET, 2 * BLOCK_BYTES);
 
-    assertThatThrownBy(() -> recoverWith(content)).hasMessageContaining("missing or damaged");
+    checkRefusesStart();
   }
 
   @Test
-  void refusesLostSectorThatTheMarkerHasCounted() {
-    byte[] content = intactFiles.get(segment).clone();
-    System.arraycopy(new byte[SECTOR_BYTES], 0, content, RECORD_OFFSET, SECTOR_BYTES);
+  void refusesFlippedBitsThatExceedTheParity() throws IOException {
+    writeLog(4_900);
+    simulation.rebootMachine();
+    flipBit(DATA_OFFSET + 100);
+    flipBit(DATA_OFFSET + BLOCK_BYTES + 200);
 
-    assertThatThrownBy(() -> recoverWith(content)).hasMessageContaining("missing or damaged");
+    checkRefusesStart();
+  }
+
+  @Test
+  void refusesLostBlocksThatTheMarkerHasCounted() throws IOException {
+    writeLog(4_900);
+    disk.damageBytes(segment, DATA_OFFSET, new byte[2 * BLOCK_BYTES]);
+
+    checkRefusesStart();
+  }
+
+  @Test
+  void dropsTornWriteThatExceedsTheParity() throws IOException {
+    writeLog(4_900);
+    simulation.rebootMachine();
+    disk.damageBytes(segment, DATA_OFFSET, new byte[BLOCK_BYTES + SECTOR_BYTES]);
+
+    assertThat(simulation.recoverLog(LogPosition.START)).isEqualTo(LAST_INDEX - 1);
   }
 
   @Test
   void acceptsSnapshotFromBeforeTheLastWrite() throws IOException {
-    byte[] content = intactFiles.get(segment).clone();
-    Arrays.fill(content, RECORD_OFFSET, content.length, (byte) 0);
+    writeLog(4_900);
+    MemoryDisk.Image snapshot = disk.takeImage();
+    simulation.commitCommand(100);
+    disk.restoreImage(snapshot);
 
-    assertThat(recoverWith(content)).isEqualTo(LAST_INDEX - 1);
+    checkRecoversLastRecord();
   }
 
-  /** A disk may write the sectors in any order. A reused file has other data where it did not. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void dropsTornWrite(boolean reusedFile) throws IOException {
-    clearMarker();
-    SplittableRandom random = new SplittableRandom(1);
-    for (int round = 0; round < 3 * SECTOR_COUNT; round++) {
-      byte[] content = intactFiles.get(segment).clone();
-      for (int sector = 0; sector < SECTOR_COUNT; sector++) {
-        if (sector == round % SECTOR_COUNT || (round >= SECTOR_COUNT && random.nextBoolean())) {
-          byte[] previous = new byte[SECTOR_BYTES];
-          if (reusedFile) {
-            random.nextBytes(previous);
-          }
-          int offset = RECORD_OFFSET + sector * SECTOR_BYTES;
-          System.arraycopy(previous, 0, content, offset, SECTOR_BYTES);
-        }
-      }
-
-      assertThat(recoverWith(content)).isEqualTo(LAST_INDEX - 1);
-    }
-    assertThat(recoverWith(intactFiles.get(segment))).isEqualTo(LAST_INDEX);
+  private void writeLog(int lastPayloadBytes) throws IOException {
+    simulation = new SimulatedLog(1, 1, 64 << 10);
+    disk = simulation.disk;
+    simulation.commitCommand(100);
+    simulation.commitCommand(lastPayloadBytes);
+    segment = simulation.listSegments().getLast().path();
   }
 
-  /** Returns the last index of the original log with {@code content} as its segment. */
-  private long recoverWith(byte[] content) throws IOException {
-    for (Path file : listFiles()) {
-      Files.delete(file);
-    }
-    for (Map.Entry<Path, byte[]> file : intactFiles.entrySet()) {
-      Files.write(file.getKey(), file.getKey().equals(segment) ? content : file.getValue());
-    }
-    try (DurableLog log = openLog(false)) {
-      log.recover(LogPosition.START);
-      return log.getDurableIndex();
-    }
+  private void flipBit(int offset) throws IOException {
+    disk.damageBytes(segment, offset, new byte[] {(byte) (disk.readFile(segment)[offset] ^ 1)});
   }
 
-  private DurableLog openLog(boolean bootstrap) throws IOException {
-    LogSettings settings =
-        new LogSettings(
-            directory,
-            databaseId,
-            0,
-            List.of(new Member(0, "client:1", "peer:1", true)),
-            InetSocketAddress.createUnresolved("unused", 1),
-            Duration.ofSeconds(1),
-            0,
-            bootstrap,
-            null);
-    return new DurableLog(
-        settings, MicroRaftLog.getDefaultMarkerDirectory(), new DurableLog.Listener() {});
+  private void checkRecoversLastRecord() throws IOException {
+    assertThat(simulation.recoverLog(LogPosition.START)).isEqualTo(LAST_INDEX);
+    simulation.checkCommands(2);
   }
 
-  private List<Path> listFiles() throws IOException {
-    try (Stream<Path> files = Files.list(directory)) {
-      return files.toList();
-    }
+  private void checkRefusesStart() {
+    assertThatThrownBy(() -> simulation.recoverLog(LogPosition.START))
+        .hasMessageContaining("missing or damaged");
   }
 }

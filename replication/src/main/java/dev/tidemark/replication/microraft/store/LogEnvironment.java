@@ -1,0 +1,54 @@
+package dev.tidemark.replication.microraft.store;
+
+import dev.tidemark.protocol.io.Disk;
+import dev.tidemark.replication.LogSettings;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything outside a {@link DurableLog} that it uses, so that a simulation can supply it.
+ *
+ * @param markerDisk storage that a reboot clears and that no rollback of {@code disk} affects
+ * @param markerDirectory an existing directory of {@code markerDisk}, or null to keep no marker
+ * @param writerExecutor runs the steps of the {@link LogWriter}, each of which waits for one write
+ * @param random supplies salts, file names and incarnations, to the steps too
+ */
+public record LogEnvironment(
+    Disk disk,
+    Disk markerDisk,
+    @Nullable Path markerDirectory,
+    Executor writerExecutor,
+    RandomGenerator random,
+    LongSupplier nanoClock) {
+  private static final long WRITER_IDLE_SECONDS = 10;
+
+  /** Returns real files and one writer thread, which ends when it is idle. */
+  static LogEnvironment createSystem(Path markerDirectory, LogSettings settings) {
+    ThreadPoolExecutor writer =
+        new ThreadPoolExecutor(
+            1,
+            1,
+            WRITER_IDLE_SECONDS,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform()
+                .name("tidemark-log-writer-" + settings.memberId())
+                .daemon()
+                .factory());
+    writer.allowCoreThreadTimeOut(true);
+    return new LogEnvironment(
+        Disk.SYSTEM,
+        Disk.SYSTEM,
+        DiskMarker.prepareDirectory(markerDirectory) ? markerDirectory : null,
+        writer,
+        new SecureRandom(),
+        System::nanoTime);
+  }
+}
