@@ -107,7 +107,9 @@ final class StatusCommand implements Callable<Integer> {
             server.lagEntries(),
             status.clientCount(),
             Units.formatBytes(status.storeBytes()),
-            Units.formatBytes(status.historyBytes()),
+            Units.formatBytes(status.historyBytes())
+                + ", "
+                + Units.formatDuration(Duration.ofSeconds(status.historySeconds())),
             Units.formatBytes(status.freeDiskBytes()),
             Units.formatDuration(Duration.ofSeconds(status.uptimeSeconds())));
       }

@@ -187,12 +187,20 @@ public sealed interface Message {
 
   /**
    * Between servers: asks the primary to log {@code nonce}. The server that then applies it holds
-   * every commit saved before it asked. Answered by {@link Done} once proposed.
+   * every commit saved before it asked. Answered by {@link BarrierProposed}.
    *
    * @param availableBytes the disk space that commits may still take on the sender; {@code
    *     Long.MAX_VALUE} if it is no voter
+   * @param wallMicros the sender's wall clock
+   * @param clusterMicros the sender's estimate of the cluster's time, or 0 if it has none
    */
-  record Barrier(int memberId, long nonce, long oldestSnapshotTid, long availableBytes)
+  record Barrier(
+      int memberId,
+      long nonce,
+      long oldestSnapshotTid,
+      long availableBytes,
+      long wallMicros,
+      long clusterMicros)
       implements PrimaryRequest {}
 
   /** The vote holds its locks for {@code timeoutMillis} more. */
@@ -220,6 +228,9 @@ public sealed interface Message {
   record OutcomeUnknown() implements PrimaryReply {}
 
   record OidBlock(long firstOid, int count) implements PrimaryReply {}
+
+  /** {@code clusterMicros} is the cluster's time on the primary, or 0 if it is unknown. */
+  record BarrierProposed(long clusterMicros) implements PrimaryReply {}
 
   record Done(long requiredTid) implements PrimaryReply {}
 

@@ -3,7 +3,10 @@ package dev.tidemark.protocol;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 
-/** Converts between TIDs and times. A TID is at least its commit's microseconds since 1970. */
+/**
+ * Converts between TIDs and times. A TID is at least its commit's microseconds since 1970, if the
+ * cluster knew the time. It may be far higher, so {@link CommitTime} dates a commit.
+ */
 public final class Tids {
   private Tids() {}
 

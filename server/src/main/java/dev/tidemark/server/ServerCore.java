@@ -8,6 +8,7 @@ import dev.tidemark.protocol.transport.Scheduler;
 import dev.tidemark.replication.LogListener;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.Member;
+import dev.tidemark.server.commit.ClusterClock;
 import dev.tidemark.server.commit.CommitContext;
 import dev.tidemark.server.commit.ConflictStatistics;
 import dev.tidemark.server.commit.PrimaryRouter;
@@ -82,9 +83,12 @@ public final class ServerCore {
     Supplier<ReplicatedState> state = stateMachine::getState;
     Executor catchUpExecutor = scheduler.guard(environment.catchUpExecutor());
     barriers = new Barriers(scheduler, environment.random().nextLong(), this::sendBarrier);
+    ClusterClock clock =
+        new ClusterClock(
+            environment.clock(), scheduler::getNanos, environment.memberId(), this::listVoterIds);
     commitContext =
         new CommitContext(
-            settings, environment, scheduler, catchUpExecutor, state, counters, conflicts);
+            settings, environment, scheduler, catchUpExecutor, state, clock, counters, conflicts);
     router = new PrimaryRouter(commitContext, () -> barriers.request(true));
     maintenance =
         new Maintenance(
@@ -236,15 +240,19 @@ public final class ServerCore {
 
   private void sendBarrier(long nonce) {
     int memberId = environment.memberId();
-    boolean voter =
-        environment.log().getMembers().stream()
-            .anyMatch(member -> member.id() == memberId && member.voter());
+    boolean voter = listVoterIds().contains(memberId);
     router.submitBarrier(
         new Barrier(
             memberId,
             nonce,
             findMinimum(SessionGroup::getPinnedTid),
-            voter ? commitContext.getAvailableBytes() : Long.MAX_VALUE));
+            voter ? commitContext.getAvailableBytes() : Long.MAX_VALUE,
+            commitContext.clock().getWallMicros(),
+            commitContext.clock().getClusterMicros()));
+  }
+
+  private List<Integer> listVoterIds() {
+    return environment.log().getMembers().stream().filter(Member::voter).map(Member::id).toList();
   }
 
   private long findMinimum(ToLongFunction<SessionGroup> tid) {

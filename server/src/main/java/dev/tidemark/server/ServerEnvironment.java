@@ -20,7 +20,7 @@ import java.util.random.RandomGenerator;
  * @param loadExecutor runs loads that wait for the disk
  * @param catchUpExecutor runs change log reads; its thread count is their share of the server
  * @param maintenanceExecutor runs checkpoints and change log compaction; it needs two threads
- * @param clock only makes TIDs resemble timestamps; no promise depends on it
+ * @param clock the wall clock, an input to TIDs and commit times; no promise depends on it
  * @param random must differ between starts; used on {@code commitScheduler} and at construction
  * @param failureHandler stops the server
  */

@@ -39,7 +39,7 @@ public record ServerSettings(
 
   public static final ServerSettings DEFAULTS =
       new ServerSettings(
-          Duration.ofHours(1),
+          Duration.ofHours(25),
           Duration.ofHours(6),
           Duration.ofSeconds(15),
           Duration.ofHours(25),
@@ -53,4 +53,22 @@ public record ServerSettings(
           1L << 30,
           8 << 20,
           ReplicatedLog.MAX_ENTRY_BYTES / 4);
+
+  ServerSettings withHistoryRetention(Duration retention) {
+    return new ServerSettings(
+        retention,
+        maxSnapshotAge,
+        pinGrace,
+        exactChangeRetention,
+        summaryRetention,
+        commitIdLifetime,
+        voteTimeout,
+        reservationTimeout,
+        maxFanOutDelay,
+        checkpointInterval,
+        checkpointBytes,
+        minFreeBytes,
+        changeTailBytes,
+        maxInlineCommitBytes);
+  }
 }

@@ -71,7 +71,9 @@ final class ScriptedServer {
             });
     core =
         new ServerCore(
-            ServerSettings.DEFAULTS, environment, ReplicatedState.createEmpty(new UUID(1, 2)));
+            ServerSettings.DEFAULTS.withHistoryRetention(Duration.ofHours(1)),
+            environment,
+            ReplicatedState.createEmpty(new UUID(1, 2)));
     core.start();
     core.onLeaderChanged(term, SELF);
     runDueTasks();

@@ -84,6 +84,7 @@ public final class AbsenceCommand extends ScenarioCommand {
   @Override
   void configureCluster(LocalClusterBuilder builder, ClusterOptions options) {
     if (expireExact) {
+      builder.setting("history.retention", SHORT_RETENTION.toSeconds() + "s");
       builder.setting("changes.exact_retention", SHORT_RETENTION.toSeconds() + "s");
     }
     options.configure(builder);

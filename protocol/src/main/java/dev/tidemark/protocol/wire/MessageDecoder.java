@@ -11,6 +11,7 @@ import dev.tidemark.protocol.Message.AllocateOids;
 import dev.tidemark.protocol.Message.Audit;
 import dev.tidemark.protocol.Message.AuditResult;
 import dev.tidemark.protocol.Message.Barrier;
+import dev.tidemark.protocol.Message.BarrierProposed;
 import dev.tidemark.protocol.Message.ChangeSummary;
 import dev.tidemark.protocol.Message.Changes;
 import dev.tidemark.protocol.Message.Conflict;
@@ -99,7 +100,10 @@ final class MessageDecoder {
       case QUERY_OUTCOME -> new QueryOutcome(in.getCommitId());
       case RESERVE -> new Reserve(in.getLong(), in.getLongs(MAX_ELEMENTS));
       case ALLOCATE_OIDS -> new AllocateOids(in.getInt(), in.getLong());
-      case BARRIER -> new Barrier(in.getInt(), in.getLong(), in.getLong(), in.getLong());
+      case BARRIER ->
+          new Barrier(
+              in.getInt(), in.getLong(), in.getLong(), in.getLong(), in.getLong(), in.getLong());
+      case BARRIER_PROPOSED -> new BarrierProposed(in.getLong());
       case VOTED -> new Voted(in.getLong());
       case SAVED -> new Saved(in.getLong());
       case CONFLICT -> {

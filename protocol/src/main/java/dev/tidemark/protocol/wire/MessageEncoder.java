@@ -9,6 +9,7 @@ import dev.tidemark.protocol.Message.AllocateOids;
 import dev.tidemark.protocol.Message.Audit;
 import dev.tidemark.protocol.Message.AuditResult;
 import dev.tidemark.protocol.Message.Barrier;
+import dev.tidemark.protocol.Message.BarrierProposed;
 import dev.tidemark.protocol.Message.Bulk;
 import dev.tidemark.protocol.Message.ChangeSummary;
 import dev.tidemark.protocol.Message.Changes;
@@ -121,7 +122,11 @@ final class MessageEncoder {
               .putInt(m.memberId())
               .putLong(m.nonce())
               .putLong(m.oldestSnapshotTid())
-              .putLong(m.availableBytes());
+              .putLong(m.availableBytes())
+              .putLong(m.wallMicros())
+              .putLong(m.clusterMicros());
+      case BarrierProposed m ->
+          out.putEnum(MessageType.BARRIER_PROPOSED).putLong(m.clusterMicros());
       case Voted m -> out.putEnum(MessageType.VOTED).putLong(m.timeoutMillis());
       case Conflict m ->
           out.putEnum(MessageType.CONFLICT)

@@ -13,6 +13,7 @@ import dev.tidemark.protocol.Message.AllocateOids;
 import dev.tidemark.protocol.Message.Audit;
 import dev.tidemark.protocol.Message.AuditResult;
 import dev.tidemark.protocol.Message.Barrier;
+import dev.tidemark.protocol.Message.BarrierProposed;
 import dev.tidemark.protocol.Message.ChangeSummary;
 import dev.tidemark.protocol.Message.Changes;
 import dev.tidemark.protocol.Message.Conflict;
@@ -90,7 +91,8 @@ public final class SampleMessages {
         new QueryOutcome(commitId),
         new Reserve(1, oids),
         new AllocateOids(1, 2),
-        new Barrier(1, 2, 3, 4),
+        new Barrier(1, 2, 3, 4, 5, 6),
+        new BarrierProposed(7),
         new Voted(2000),
         new Saved(1),
         new Conflict(oids, tids, true, 12),

@@ -15,6 +15,7 @@ public record CommitContext(
     Scheduler scheduler,
     Executor catchUpExecutor,
     Supplier<ReplicatedState> state,
+    ClusterClock clock,
     ServerCounters counters,
     ConflictStatistics conflicts) {
 

@@ -6,6 +6,7 @@ import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message.Abort;
 import dev.tidemark.protocol.Message.AllocateOids;
 import dev.tidemark.protocol.Message.Barrier;
+import dev.tidemark.protocol.Message.BarrierProposed;
 import dev.tidemark.protocol.Message.Done;
 import dev.tidemark.protocol.Message.Finish;
 import dev.tidemark.protocol.Message.OidBlock;
@@ -55,9 +56,7 @@ final class CommitCoordinator implements PrimaryEndpoint {
     this.term = term;
     this.context = context;
     this.scheduler = context.scheduler();
-    this.proposer =
-        new Proposer(
-            term, context.environment(), scheduler, context.settings().maxInlineCommitBytes());
+    this.proposer = new Proposer(term, context);
     this.votes = new Votes(context, proposer, diskBudget);
     this.lastTickNanos = scheduler.getNanos();
     this.horizonPolicy = new HorizonPolicy(context.settings(), lastTickNanos);
@@ -88,7 +87,7 @@ final class CommitCoordinator implements PrimaryEndpoint {
       case AllocateOids allocation -> allocateOids(allocation, reply);
       case Barrier barrier -> {
         logBarrier(barrier);
-        reply.accept(new Done(0));
+        reply.accept(new BarrierProposed(context.clock().getClusterMicros()));
       }
     }
   }
@@ -172,6 +171,9 @@ final class CommitCoordinator implements PrimaryEndpoint {
     long nowNanos = scheduler.getNanos();
     horizonPolicy.pin(barrier.oldestSnapshotTid(), nowNanos);
     diskBudget.recordReport(barrier.memberId(), barrier.availableBytes(), nowNanos);
+    context
+        .clock()
+        .recordReading(barrier.memberId(), barrier.wallMicros(), barrier.clusterMicros());
     proposer.propose(new Command.Confirm(barrier.memberId(), barrier.nonce()), null);
   }
 
@@ -188,6 +190,7 @@ final class CommitCoordinator implements PrimaryEndpoint {
     long horizonTid =
         horizonPolicy.computeHorizon(
             timeline,
+            context.state().get().getHorizonTid(),
             environment.store().getHistoryBytes(),
             environment.diskSpace().get(),
             nowNanos);

@@ -5,12 +5,21 @@ import dev.tidemark.server.ServerSettings;
 import dev.tidemark.server.state.Timeline;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Decides how much history a primary keeps. The commit scheduler owns it. */
+/**
+ * Decides how much history a primary keeps. Under disk pressure it gives up the oldest history
+ * gradually, so that it stops as soon as enough space is reclaimed. The commit scheduler owns it.
+ */
 final class HorizonPolicy {
   private static final int MAX_HISTORY_PERCENT_OF_DISK = 25;
-  private static final Duration RETENTION_UNDER_DISK_PRESSURE = Duration.ofSeconds(10);
+  private static final Duration MIN_RETENTION = Duration.ofSeconds(10);
+
+  /** Each tick under disk pressure drops this fraction of the history: half of it in 140 s. */
+  private static final int SHORTENING_DIVISOR = 200;
 
   private record Pin(long reportNanos, long tid) {}
 
@@ -18,6 +27,9 @@ final class HorizonPolicy {
 
   /** A sliding minimum: both the times and the TIDs ascend. */
   private final Deque<Pin> pins = new ArrayDeque<>();
+
+  /** Null unless the disk is under pressure. */
+  private @Nullable Duration shortenedRetention;
 
   /** A new primary knows no pins, so it holds everything until the servers have reported. */
   HorizonPolicy(ServerSettings settings, long nowNanos) {
@@ -32,18 +44,31 @@ final class HorizonPolicy {
     pins.add(new Pin(nowNanos, snapshotTid));
   }
 
-  long computeHorizon(Timeline timeline, long historyBytes, DiskSpace disk, long nowNanos) {
+  /** Returns the successor of {@code horizonTid}. Call it once a second. */
+  long computeHorizon(
+      Timeline timeline, long horizonTid, long historyBytes, DiskSpace disk, long nowNanos) {
     while (!pins.isEmpty()
         && nowNanos - pins.getFirst().reportNanos() > settings.pinGrace().toNanos()) {
       pins.removeFirst();
     }
-    long retainedTid = timeline.getTidBefore(settings.historyRetention());
+    long pinnedTid =
+        Math.max(
+            pins.isEmpty() ? Long.MAX_VALUE : pins.getFirst().tid(),
+            timeline.getTidBefore(settings.maxSnapshotAge()));
+    Duration retention = settings.historyRetention();
     if (historyBytes > disk.totalBytes() / 100 * MAX_HISTORY_PERCENT_OF_DISK
         || disk.freeBytes() < 4 * settings.minFreeBytes()) {
-      retainedTid = Math.max(retainedTid, timeline.getTidBefore(RETENTION_UNDER_DISK_PRESSURE));
+      Duration previous =
+          shortenedRetention == null ? timeline.getAge(horizonTid) : shortenedRetention;
+      // While a pin holds the horizon, more shortening would take effect at once when it ends.
+      boolean pinned = timeline.getTidBefore(previous) > pinnedTid;
+      Duration next = pinned ? previous : previous.minus(previous.dividedBy(SHORTENING_DIVISOR));
+      retention =
+          Collections.min(List.of(retention, Collections.max(List.of(next, MIN_RETENTION))));
+      shortenedRetention = retention;
+    } else {
+      shortenedRetention = null;
     }
-    long pinnedTid = pins.isEmpty() ? Long.MAX_VALUE : pins.getFirst().tid();
-    return Math.min(
-        retainedTid, Math.max(pinnedTid, timeline.getTidBefore(settings.maxSnapshotAge())));
+    return Math.min(timeline.getTidBefore(retention), pinnedTid);
   }
 }

@@ -3,6 +3,7 @@ package dev.tidemark.server.commit;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message.Barrier;
+import dev.tidemark.protocol.Message.BarrierProposed;
 import dev.tidemark.protocol.Message.PrimaryReply;
 import dev.tidemark.protocol.Message.PrimaryRequest;
 import dev.tidemark.protocol.Message.Refused;
@@ -82,7 +83,14 @@ public final class PrimaryRouter {
   public void submitBarrier(Barrier barrier) {
     PrimaryEndpoint current = endpoint;
     if (current != null && current.isReady()) {
-      current.submit(barrier, _ -> {});
+      long sentNanos = scheduler.getNanos();
+      current.submit(
+          barrier,
+          reply -> {
+            if (reply instanceof BarrierProposed(long primaryMicros) && !isPrimary()) {
+              context.clock().adoptPrimaryTime(primaryMicros, sentNanos);
+            }
+          });
     }
   }
 

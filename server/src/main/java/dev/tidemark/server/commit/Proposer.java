@@ -4,16 +4,13 @@ import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.CommitTime;
 import dev.tidemark.protocol.Invariant;
-import dev.tidemark.protocol.Tids;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.protocol.transport.Scheduler;
 import dev.tidemark.replication.ReplicatedLog;
-import dev.tidemark.server.ServerEnvironment;
 import dev.tidemark.server.state.Command;
 import dev.tidemark.server.state.Entry;
 import dev.tidemark.server.state.EntryCodec;
 import dev.tidemark.server.state.WritesEncoder;
-import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,7 +51,7 @@ final class Proposer {
   private final long term;
   private final ReplicatedLog log;
   private final Scheduler scheduler;
-  private final InstantSource clock;
+  private final ClusterClock clock;
   private final int maxInlineBytes;
   private final Queue<Queued> queue = new ArrayDeque<>();
   private final Queue<LargeCommit> largeCommits = new ArrayDeque<>();
@@ -67,12 +64,12 @@ final class Proposer {
   /** The time of the entry that is being built. */
   private CommitTime entryTime = CommitTime.UNKNOWN;
 
-  Proposer(long term, ServerEnvironment environment, Scheduler scheduler, int maxInlineBytes) {
+  Proposer(long term, CommitContext context) {
     this.term = term;
-    this.log = environment.log();
-    this.clock = environment.clock();
-    this.scheduler = scheduler;
-    this.maxInlineBytes = maxInlineBytes;
+    this.log = context.environment().log();
+    this.clock = context.clock();
+    this.scheduler = context.scheduler();
+    this.maxInlineBytes = context.settings().maxInlineCommitBytes();
   }
 
   void proposeEpoch(UUID epochId, long restoredTid, Completion completion) {
@@ -181,7 +178,7 @@ final class Proposer {
 
   private void flush() {
     while (isWindowOpen() && !(queue.isEmpty() && largeCommits.isEmpty())) {
-      entryTime = CommitTime.createExact(Tids.fromInstant(clock.instant()));
+      entryTime = clock.readCommitTime();
       List<Command> commands = new ArrayList<>();
       List<@Nullable Completion> completions = new ArrayList<>();
       for (int size = 0; size < maxInlineBytes && !queue.isEmpty(); ) {

@@ -21,6 +21,7 @@ import java.util.function.Function;
  * @param verified whether it counts toward quorums
  * @param appliedIndex the last entry of the replicated log that it has applied
  * @param horizonTid the oldest readable snapshot
+ * @param historySeconds how far back {@code horizonTid} reaches, not counting downtime
  * @param historyBytes the part of {@code storeBytes} that superseded versions hold
  */
 public record ServerStatus(
@@ -40,6 +41,7 @@ public record ServerStatus(
     int clientCount,
     long storeBytes,
     long historyBytes,
+    long historySeconds,
     long freeDiskBytes,
     long totalDiskBytes,
     List<Member> members) {

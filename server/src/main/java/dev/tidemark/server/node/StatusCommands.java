@@ -58,6 +58,7 @@ final class StatusCommands {
         core.getClientCount(),
         current.getStore().getSizeBytes(),
         current.getStore().getHistoryBytes(),
+        state.getTimeline().getAge(state.getHorizonTid()).toSeconds(),
         disk.freeBytes(),
         disk.totalBytes(),
         node.log().getMembers());

@@ -50,7 +50,7 @@ public final class EntryCodec {
     return out.array();
   }
 
-  static Entry decode(byte[] bytes) {
+  public static Entry decode(byte[] bytes) {
     ByteBuffer in = ByteBuffer.wrap(bytes);
     byte version = in.get();
     Invariant.check(

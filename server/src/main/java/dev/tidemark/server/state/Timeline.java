@@ -3,7 +3,6 @@ package dev.tidemark.server.state;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Maps "this long ago" to a TID without trusting a wall clock, so that a clock jump cannot reclaim
@@ -14,13 +13,12 @@ import java.util.concurrent.TimeUnit;
 public record Timeline(List<Sample> samples) {
   static final Timeline EMPTY = new Timeline(List.of(new Sample(0, 0)));
   private static final int RESOLUTION = 16;
-  private static final long MIN_JUMP_MILLIS = 1_500;
-  private static final Duration JUMP_RETENTION = Duration.ofDays(2);
 
   /** The last TID when the database had this age. */
   public record Sample(long ageMillis, long tid) {}
 
-  Timeline advance(long elapsedMillis, long tid) {
+  /** Returns the timeline after {@code elapsedMillis} more, at whose end {@code tid} is last. */
+  public Timeline advance(long elapsedMillis, long tid) {
     long ageMillis = samples.getLast().ageMillis() + elapsedMillis;
     List<Sample> kept = new ArrayList<>(samples.size() + 1);
     for (int index = 0; index < samples.size(); index++) {
@@ -30,8 +28,7 @@ public record Timeline(List<Sample> samples) {
       }
       long nextAgeMillis = samples.get(index + 1).ageMillis();
       long gapMillis = nextAgeMillis - kept.getLast().ageMillis();
-      if (gapMillis * RESOLUTION > ageMillis - nextAgeMillis
-          || isRecentJump(kept.getLast(), samples.get(index), ageMillis)) {
+      if (gapMillis * RESOLUTION > ageMillis - nextAgeMillis) {
         kept.add(samples.get(index));
       }
     }
@@ -39,11 +36,15 @@ public record Timeline(List<Sample> samples) {
     return new Timeline(kept);
   }
 
-  /** A backup tells from such a sample that a primary's clock has jumped ahead. */
-  private static boolean isRecentJump(Sample previous, Sample sample, long ageMillis) {
-    long tidMillis = TimeUnit.MICROSECONDS.toMillis(sample.tid() - previous.tid());
-    return tidMillis > sample.ageMillis() - previous.ageMillis() + MIN_JUMP_MILLIS
-        && ageMillis - sample.ageMillis() < JUMP_RETENTION.toMillis();
+  /** Returns how far back the history above {@code tid} reaches, without any downtime. */
+  public Duration getAge(long tid) {
+    Sample newest = samples.getFirst();
+    for (Sample sample : samples) {
+      if (sample.tid() <= tid) {
+        newest = sample;
+      }
+    }
+    return Duration.ofMillis(samples.getLast().ageMillis() - newest.ageMillis());
   }
 
   /** Returns a TID that had been applied at least {@code duration} ago, or 0. */

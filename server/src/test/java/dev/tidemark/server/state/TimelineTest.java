@@ -19,18 +19,4 @@ class TimelineTest {
           .isBetween(seconds, seconds * 107 / 100);
     }
   }
-
-  @Test
-  void keepsTheFirstSampleAfterTheClockHasJumpedAhead() {
-    Timeline timeline = Timeline.EMPTY;
-    long tid = 0;
-    for (long second = 1; second <= 3600; second++) {
-      tid = Math.max(tid + 1, (second == 1001 ? second + 5 : second) * 1_000_000);
-      timeline = timeline.advance(1000, tid);
-    }
-
-    assertThat(timeline.samples())
-        .contains(new Timeline.Sample(1_001_000, 1_006_000_000))
-        .hasSizeLessThan(200);
-  }
 }

@@ -15,6 +15,18 @@ final class HistoryMeter {
   private long sampledBytes;
   private long expiredBytes;
 
+  /** The history that existed when the store was opened, which has no samples of its own. */
+  private final Sample initial;
+
+  private long firstHorizonTid;
+
+  HistoryMeter(long lastTid, long historyBytes) {
+    initial = new Sample(lastTid, historyBytes);
+    samples.add(initial);
+    totalBytes = historyBytes;
+    sampledBytes = historyBytes;
+  }
+
   void addBytes(long tid, long supersededBytes) {
     totalBytes += supersededBytes;
     if (totalBytes - sampledBytes > Math.max(MIN_SAMPLE_BYTES, getHistoryBytes() / 1024)) {
@@ -24,6 +36,12 @@ final class HistoryMeter {
   }
 
   void expireBytes(long horizonTid, long lastTid) {
+    firstHorizonTid = firstHorizonTid == 0 ? horizonTid : firstHorizonTid;
+    if (firstHorizonTid < horizonTid && horizonTid < initial.tid()) {
+      // Assumes an even write rate. Otherwise disk pressure would last until all of it expired.
+      double fraction = (double) (horizonTid - firstHorizonTid) / (initial.tid() - firstHorizonTid);
+      expiredBytes = (long) (fraction * initial.totalBytes());
+    }
     while (!samples.isEmpty() && samples.getFirst().tid() <= horizonTid) {
       expiredBytes = samples.removeFirst().totalBytes();
     }

@@ -23,7 +23,7 @@ final class StoreState implements AutoCloseable {
   final SegmentTable segments;
   final IndexFiles indexFiles;
   final ObjectIndex index;
-  final HistoryMeter history = new HistoryMeter();
+  final HistoryMeter history;
 
   /** Receives new versions. */
   final SegmentWriter hotWriter;
@@ -41,7 +41,7 @@ final class StoreState implements AutoCloseable {
     this.directory = directory;
     this.settings = settings;
     lastTid = manifest.lastTid();
-    history.addBytes(lastTid, manifest.historyBytes());
+    history = new HistoryMeter(lastTid, manifest.historyBytes());
     segments = new SegmentTable(directory, settings.minSegmentBytes(), manifest);
     indexFiles = new IndexFiles(directory, manifest.indexFileSizes());
     index = new ObjectIndex(manifest.pages(), indexFiles, arena);

@@ -183,6 +183,7 @@ final class SimulatedConsensus {
       if (proposedTerm != term) {
         simulator.count(Coverage.ENTRY_IN_LATER_TERM);
       }
+      simulator.clockMonitor.checkEntry(member.id(), entry);
       uncommitted.add(entry);
       scheduleCommit();
     }

@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 /** A host with a disk and a wall clock, on which a real {@link ServerCore} starts and crashes. */
 final class SimulatedServer {
   private static final long DISK_BYTES = 1L << 40;
-  private static final long EPOCH_MICROS = 1_000_000_000;
 
   /** A server's durable state. */
   record Disk(MemoryObjectStore store, MemoryChangeLog changeLog, byte[] checkpoint) {
@@ -151,11 +150,13 @@ final class SimulatedServer {
 
   void jumpWallClock(long offsetMicros) {
     wallClockOffsetMicros = offsetMicros;
+    simulator.clockMonitor.recordWrongClock(member.id());
   }
 
   private Instant readWallClock() {
     long elapsedMicros = simulator.scenario.wallClockFrozen() ? 0 : simulator.getNanos() / 1000;
-    return Instant.EPOCH.plusNanos(1000 * (EPOCH_MICROS + wallClockOffsetMicros + elapsedMicros));
+    return Instant.EPOCH.plusNanos(
+        1000 * (ClockMonitor.START_MICROS + wallClockOffsetMicros + elapsedMicros));
   }
 
   private ServerEnvironment createEnvironment(SimulatedProcess process, ReplicatedLog log) {

@@ -30,6 +30,7 @@ final class Simulator {
 
   final SeededRandom random;
   final Scenario scenario;
+  final ClockMonitor clockMonitor = new ClockMonitor(this);
 
   private final @Nullable Consumer<String> trace;
   private final PriorityQueue<Event> events = new PriorityQueue<>();

@@ -82,6 +82,10 @@ class OutageTest {
   void cacheOlderThanTheRetainedChangesIsResetExplicitly() {
     Map<String, String> settings =
         Map.of(
+            "history.retention",
+            "1s",
+            "history.pin_grace",
+            "1s",
             "changes.exact_retention",
             "1s",
             "changes.summary_retention",

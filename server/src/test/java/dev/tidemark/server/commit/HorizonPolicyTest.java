@@ -1,0 +1,90 @@
+package dev.tidemark.server.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.server.DiskSpace;
+import dev.tidemark.server.ServerSettings;
+import dev.tidemark.server.state.Timeline;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+/** Each second has one commit, whose TID is that second and which supersedes 1,000 bytes. */
+class HorizonPolicyTest {
+  private static final long DAY_SECONDS = Duration.ofDays(1).toSeconds();
+  private static final long AMPLE_BYTES = 1L << 50;
+
+  private final HorizonPolicy policy = new HorizonPolicy(ServerSettings.DEFAULTS, 0);
+  private Timeline timeline = new Timeline(List.of(new Timeline.Sample(0, 0)));
+  private DiskSpace disk = new DiskSpace(AMPLE_BYTES, AMPLE_BYTES);
+  private long pinnedTid = Long.MAX_VALUE;
+  private long lastTid;
+  private long horizonTid;
+
+  @Test
+  void keepsMoreThanADayByDefault() {
+    runTicks(2 * DAY_SECONDS);
+    assertThat(getHistorySeconds()).isBetween(25 * 3600L, 27 * 3600L);
+  }
+
+  @Test
+  void shortensHistoryOnlyToItsShareOfTheDisk() {
+    runTicks(DAY_SECONDS);
+    long allowedSeconds = DAY_SECONDS / 2;
+    disk = new DiskSpace(AMPLE_BYTES, 4 * 1000 * allowedSeconds);
+    runTicks(10);
+    assertThat(getHistorySeconds()).isGreaterThan(DAY_SECONDS * 9 / 10);
+
+    runTicks(300);
+    for (int tick = 0; tick < DAY_SECONDS; tick++) {
+      runTicks(1);
+      assertThat(getHistorySeconds())
+          .isBetween(allowedSeconds * 9 / 10, allowedSeconds * 108 / 100);
+    }
+  }
+
+  @Test
+  void shortensHistoryWhileFreeSpaceIsLowAndThenLetsItGrow() {
+    runTicks(DAY_SECONDS);
+    disk = new DiskSpace(0, AMPLE_BYTES);
+    runTicks(140);
+    assertThat(getHistorySeconds()).isBetween(DAY_SECONDS * 45 / 100, DAY_SECONDS * 55 / 100);
+    runTicks(3600);
+    assertThat(getHistorySeconds()).isBetween(10L, 12L);
+
+    disk = new DiskSpace(AMPLE_BYTES, AMPLE_BYTES);
+    runTicks(1000);
+    assertThat(getHistorySeconds()).isGreaterThan(1000);
+  }
+
+  @Test
+  void endOfAPinDoesNotDropHistoryAtOnce() {
+    runTicks(3600);
+    pinnedTid = 1;
+    disk = new DiskSpace(0, AMPLE_BYTES);
+    runTicks(1800);
+    assertThat(horizonTid).isLessThanOrEqualTo(pinnedTid);
+
+    pinnedTid = Long.MAX_VALUE;
+    runTicks(20);
+    assertThat(getHistorySeconds()).isGreaterThan(3000);
+  }
+
+  private void runTicks(long tickCount) {
+    for (long tick = 0; tick < tickCount; tick++) {
+      timeline = timeline.advance(1000, ++lastTid);
+      long nowNanos = TimeUnit.SECONDS.toNanos(lastTid);
+      policy.pin(pinnedTid, nowNanos);
+      horizonTid =
+          Math.max(
+              horizonTid,
+              policy.computeHorizon(
+                  timeline, horizonTid, 1000 * getHistorySeconds(), disk, nowNanos));
+    }
+  }
+
+  private long getHistorySeconds() {
+    return lastTid - horizonTid;
+  }
+}
