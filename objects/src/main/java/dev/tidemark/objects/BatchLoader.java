@@ -8,16 +8,20 @@ import java.util.Optional;
  * Loads objects for batch work, past both caches and one bounded request at a time, so that live
  * traffic keeps its cache entries and its share of the connection. One thread uses it at a time.
  */
-final class BatchLoader {
+final class BatchLoader<T> {
   private static final int TARGET_BATCH_BYTES = 1 << 20;
   private static final int MAX_BATCH_BYTES = 16 << 20;
   private static final int MIN_BATCH_SIZE = 1;
   private static final int MAX_BATCH_SIZE = 1024;
 
   private final ObjectSnapshot snapshot;
+  private final Class<T> type;
+  private final TypeFilter filter;
   private int batchSize = 4;
 
-  BatchLoader(ObjectSnapshot snapshot) {
+  BatchLoader(ObjectSnapshot snapshot, Class<T> type, TypeFilter filter) {
+    this.type = type;
+    this.filter = filter;
     this.snapshot = snapshot;
   }
 
@@ -53,12 +57,21 @@ final class BatchLoader {
     return versions;
   }
 
-  /** Returns the object, or empty if it is absent or not a {@code type}. */
-  <T> Optional<T> decode(ObjectVersion version, Class<T> type) {
+  /**
+   * Returns the object, or empty if it is absent or has another type.
+   *
+   * @throws SchemaException if it may have the selected type, but this code version cannot read it
+   */
+  Optional<T> decode(ObjectVersion version) {
     byte[] data = version.data();
-    ObjectCodec codec = snapshot.database.codec;
-    return data != null && codec.isInstance(data, type)
-        ? Optional.of(type.cast(codec.decodeObject(version.oid(), data).value()))
+    return data != null && ObjectCodec.testHeader(version.oid(), data, filter::isSelected)
+        ? Optional.of(type.cast(snapshot.database.codec.decodeObject(version.oid(), data).value()))
         : Optional.empty();
+  }
+
+  /** Returns whether an object that does not have the selected type may have had it. */
+  boolean isRemoved(ObjectVersion version) {
+    byte[] data = version.data();
+    return data == null || ObjectCodec.testHeader(version.oid(), data, filter::wasSelected);
   }
 }

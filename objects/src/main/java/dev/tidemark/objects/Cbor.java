@@ -16,6 +16,22 @@ final class Cbor {
   /** IANA's "identifier" tag. It marks every OID, so code finds references in unknown fields. */
   static final int REFERENCE_TAG = 39;
 
+  /** IANA's "absent value" tag. It marks the null of an empty {@code Optional} of a collection. */
+  static final int ABSENT_TAG = 31;
+
+  /** The classes of stored values that no codec confuses. */
+  enum Kind {
+    NULL,
+    BOOLEAN,
+    INTEGER,
+    FLOAT,
+    TEXT,
+    BYTES,
+    REFERENCE,
+    ARRAY,
+    MAP
+  }
+
   private static final CBORFactory FACTORY =
       CBORFactory.builder()
           .recyclerPool(JsonRecyclerPools.newBoundedPool(256))
@@ -33,6 +49,22 @@ final class Cbor {
     return (CBORGenerator) FACTORY.createGenerator(ObjectWriteContext.empty(), output);
   }
 
+  static Kind getKind(byte[] cbor) {
+    try (CBORParser parser = createParser(cbor)) {
+      return switch (parser.nextToken()) {
+        case VALUE_TRUE, VALUE_FALSE -> Kind.BOOLEAN;
+        case VALUE_NUMBER_INT ->
+            parser.getCurrentTag() == REFERENCE_TAG ? Kind.REFERENCE : Kind.INTEGER;
+        case VALUE_NUMBER_FLOAT -> Kind.FLOAT;
+        case VALUE_STRING -> Kind.TEXT;
+        case VALUE_EMBEDDED_OBJECT -> Kind.BYTES;
+        case START_ARRAY -> Kind.ARRAY;
+        case START_OBJECT -> Kind.MAP;
+        default -> Kind.NULL;
+      };
+    }
+  }
+
   /** Copies the value at the parser's current token and reports each reference in it. */
   static void copyValue(CBORParser parser, CBORGenerator generator, LongConsumer references) {
     int depth = 0;
@@ -41,8 +73,14 @@ final class Cbor {
       if (token == JsonToken.VALUE_NUMBER_INT && parser.getCurrentTag() == REFERENCE_TAG) {
         generator.writeTag(REFERENCE_TAG);
         references.accept(parser.getLongValue());
+      } else if (token == JsonToken.VALUE_NULL && parser.getCurrentTag() == ABSENT_TAG) {
+        generator.writeTag(ABSENT_TAG);
       }
-      generator.copyCurrentEventExact(parser);
+      if (token == JsonToken.VALUE_EMBEDDED_OBJECT) {
+        generator.writeBinary(parser.getBinaryValue());
+      } else {
+        generator.copyCurrentEventExact(parser);
+      }
       depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
     } while (depth > 0 && parser.nextToken() != null);
   }

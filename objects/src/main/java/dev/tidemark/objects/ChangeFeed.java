@@ -15,15 +15,15 @@ import org.jspecify.annotations.Nullable;
  * without entering any cache. One thread uses it at a time.
  *
  * <p>An object that changed several times may appear more than once, with the same value. A deleted
- * object has no type any more, so the deletions of all types appear.
+ * object has no type any more, so the deletions of all types appear. An object that was replaced by
+ * a record of another type appears as deleted.
  */
 public final class ChangeFeed<T> implements AutoCloseable {
   /** A created or changed object, or a deleted one if {@code value} is empty. */
   public record Item<T>(Ref<T> reference, Optional<T> value) {}
 
   private final ObjectSnapshot snapshot;
-  private final BatchLoader loader;
-  private final Class<T> type;
+  private final BatchLoader<T> loader;
   private final LongLinkedOpenHashSet pendingOids = new LongLinkedOpenHashSet();
   private @Nullable Iterator<Change> changes;
 
@@ -32,10 +32,9 @@ public final class ChangeFeed<T> implements AutoCloseable {
 
   private long resumeTid;
 
-  ChangeFeed(ObjectSnapshot snapshot, long afterTid, Class<T> type) {
+  ChangeFeed(ObjectSnapshot snapshot, long afterTid, Class<T> type, TypeFilter filter) {
     this.snapshot = snapshot;
-    this.type = type;
-    loader = new BatchLoader(snapshot);
+    loader = new BatchLoader<>(snapshot, type, filter);
     queuedTid = afterTid;
     resumeTid = afterTid;
   }
@@ -55,8 +54,8 @@ public final class ChangeFeed<T> implements AutoCloseable {
       long[] oids = pendingOids.longStream().limit(loader.getBatchSize()).toArray();
       List<ObjectVersion> versions = loader.loadPrefix(oids);
       for (ObjectVersion version : versions) {
-        Optional<T> value = loader.decode(version, type);
-        if (value.isPresent() || !version.exists()) {
+        Optional<T> value = loader.decode(version);
+        if (value.isPresent() || loader.isRemoved(version)) {
           items.add(new Item<>(new Ref<>(version.oid()), value));
         }
       }

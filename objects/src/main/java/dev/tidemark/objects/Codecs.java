@@ -7,20 +7,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** Derives codecs from Java types. A codec depends on nothing but its type. */
 final class Codecs {
   private static final ValueCodec REFERENCE_CODEC =
       new ValueCodec() {
         @Override
-        public void write(Encoder encoder, Object value, @Nullable Object previous) {
+        public void write(Encoder encoder, Object value) {
           encoder.writeReference(((Ref<?>) value).oid());
         }
 
         @Override
         public Object read(Decoder decoder) {
           return new Ref<>(decoder.readReference());
+        }
+
+        @Override
+        public boolean acceptsKind(Cbor.Kind kind) {
+          return kind == Cbor.Kind.REFERENCE;
         }
       };
 

@@ -1,5 +1,6 @@
 package dev.tidemark.objects;
 
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -16,14 +17,32 @@ import tools.jackson.core.JsonToken;
 final class ContainerCodecs {
   private ContainerCodecs() {}
 
-  /** An array of the elements, in iteration order. */
-  record CollectionCodec(ValueCodec elementCodec, boolean isSet) implements ValueCodec {
+  /** A collection or map, which is stored as a CBOR array and is never null. */
+  sealed interface ArrayCodec extends ValueCodec {
     @Override
-    public void write(Encoder encoder, Object value, @Nullable Object previous) {
-      Collection<?> elements = (Collection<?>) value;
+    default boolean acceptsKind(Cbor.Kind kind) {
+      return kind == Cbor.Kind.ARRAY;
+    }
+
+    /** Version 0.1 stored a null collection, and defined it as empty. */
+    @Override
+    default @Nullable Object readNull(Decoder decoder) {
+      if (decoder.parser.getCurrentTag() == Cbor.ABSENT_TAG) {
+        throw new SchemaException(
+            "the stored value is an empty Optional, which differs from an empty collection. Declare it as an Optional");
+      }
+      return getEmptyValue();
+    }
+  }
+
+  /** An array of the elements, in iteration order. */
+  record CollectionCodec(ValueCodec elementCodec, boolean isSet) implements ArrayCodec {
+    @Override
+    public void write(Encoder encoder, Object value) {
+      Collection<?> elements = isSet ? checkDistinctKeys((Set<?>) value) : (List<?>) value;
       encoder.generator.writeStartArray(elements, elements.size());
       for (Object element : elements) {
-        encoder.writeNullable(elementCodec, element, null);
+        encoder.writeNullable(elementCodec, element);
       }
       encoder.generator.writeEndArray();
     }
@@ -39,7 +58,7 @@ final class ContainerCodecs {
         return Collections.unmodifiableList(elements);
       }
       Set<@Nullable Object> distinctElements = new LinkedHashSet<>(elements);
-      checkDistinct(distinctElements.size(), elements.size());
+      checkDecodedCount(distinctElements.size(), elements.size());
       return Collections.unmodifiableSet(distinctElements);
     }
 
@@ -47,22 +66,33 @@ final class ContainerCodecs {
     public Object getEmptyValue() {
       return isSet ? Set.of() : List.of();
     }
+
+    @Override
+    public Object createUnmodifiableView(Object value) {
+      Collection<?> elements = (Collection<?>) value;
+      if (isContainer(elementCodec)) {
+        List<Object> views = elements.stream().map(elementCodec::createUnmodifiableView).toList();
+        elements = isSet ? new LinkedHashSet<>(views) : views;
+      } else if (isImmutable(value)) {
+        return value;
+      }
+      return isSet
+          ? Collections.unmodifiableSet((Set<?>) elements)
+          : Collections.unmodifiableList((List<?>) elements);
+    }
   }
 
   /** An array of {@code [key, value]} pairs, in iteration order. */
-  record MapCodec(ValueCodec keyCodec, ValueCodec valueCodec) implements ValueCodec {
+  record MapCodec(ValueCodec keyCodec, ValueCodec valueCodec) implements ArrayCodec {
     @Override
-    public void write(Encoder encoder, Object value, @Nullable Object previous) {
+    public void write(Encoder encoder, Object value) {
       Map<?, ?> entries = (Map<?, ?>) value;
+      checkDistinctKeys(entries.keySet());
       encoder.generator.writeStartArray(entries, entries.size());
       for (Map.Entry<?, ?> entry : entries.entrySet()) {
-        Object key = entry.getKey();
         encoder.generator.writeStartArray(entry, 2);
-        encoder.writeNullable(keyCodec, key, null);
-        encoder.writeNullable(
-            valueCodec,
-            entry.getValue(),
-            key != null && previous instanceof Map<?, ?> replaced ? replaced.get(key) : null);
+        encoder.writeNullable(keyCodec, entry.getKey());
+        encoder.writeNullable(valueCodec, entry.getValue());
         encoder.generator.writeEndArray();
       }
       encoder.generator.writeEndArray();
@@ -74,14 +104,13 @@ final class ContainerCodecs {
       Map<@Nullable Object, @Nullable Object> entries = new LinkedHashMap<>();
       int entryCount = 0;
       for (; decoder.advanceToElement(); entryCount++) {
-        decoder.expectToken(JsonToken.START_ARRAY).nextToken();
-        Object key = decoder.readNullable(keyCodec);
-        decoder.parser.nextToken();
-        entries.put(key, decoder.readNullable(valueCodec));
+        decoder.expectToken(JsonToken.START_ARRAY);
+        Object key = readPairElement(decoder, keyCodec);
+        entries.put(key, readPairElement(decoder, valueCodec));
         decoder.parser.nextToken();
         decoder.expectToken(JsonToken.END_ARRAY);
       }
-      checkDistinct(entries.size(), entryCount);
+      checkDecodedCount(entries.size(), entryCount);
       return Collections.unmodifiableMap(entries);
     }
 
@@ -89,16 +118,43 @@ final class ContainerCodecs {
     public Object getEmptyValue() {
       return Map.of();
     }
+
+    @Override
+    public Object createUnmodifiableView(Object value) {
+      Map<?, ?> entries = (Map<?, ?>) value;
+      if (!isContainer(valueCodec)) {
+        return isImmutable(value) ? value : Collections.unmodifiableMap(entries);
+      }
+      Map<@Nullable Object, Object> views = new LinkedHashMap<>();
+      entries.forEach((key, item) -> views.put(key, valueCodec.createUnmodifiableView(item)));
+      return Collections.unmodifiableMap(views);
+    }
+
+    private static @Nullable Object readPairElement(Decoder decoder, ValueCodec codec) {
+      if (!decoder.advanceToElement()) {
+        throw new SchemaException("expected a pair of key and value, found a shorter array");
+      }
+      return decoder.readNullable(codec);
+    }
   }
 
   /** The content, or null if empty. A field can therefore change between T and Optional of T. */
   record OptionalCodec(ValueCodec contentCodec) implements ValueCodec {
     @Override
-    public void write(Encoder encoder, Object value, @Nullable Object previous) {
-      encoder.writeNullable(
-          contentCodec,
-          ((Optional<?>) value).orElse(null),
-          previous instanceof Optional<?> replaced ? replaced.orElse(null) : null);
+    public void write(Encoder encoder, Object value) {
+      Object content = ((Optional<?>) value).orElse(null);
+      if (content instanceof Optional<?> nested && nested.isEmpty()) {
+        throw new SchemaException(
+            "an Optional of an empty Optional would read back as empty. Wrap the inner Optional in a record");
+      }
+      if (content != null) {
+        contentCodec.write(encoder, content);
+        return;
+      }
+      if (acceptsKind(Cbor.Kind.ARRAY)) {
+        encoder.generator.writeTag(Cbor.ABSENT_TAG);
+      }
+      encoder.generator.writeNull();
     }
 
     @Override
@@ -107,38 +163,52 @@ final class ContainerCodecs {
     }
 
     @Override
+    public boolean acceptsKind(Cbor.Kind kind) {
+      return contentCodec.acceptsKind(kind);
+    }
+
+    @Override
     public Object getEmptyValue() {
       return Optional.empty();
     }
+
+    @Override
+    public Object createUnmodifiableView(Object value) {
+      return isContainer(contentCodec)
+          ? ((Optional<?>) value).map(contentCodec::createUnmodifiableView)
+          : value;
+    }
   }
 
-  /** Returns whether {@code value} and the containers in it are the JDK's unmodifiable ones. */
-  static boolean isUnmodifiable(@Nullable Object value) {
-    return switch (value) {
-      case Optional<?> optional -> isUnmodifiable(optional.orElse(null));
-      case Collection<?> elements -> hasUnmodifiableClass(elements) && areUnmodifiable(elements);
-      case Map<?, ?> entries ->
-          hasUnmodifiableClass(entries)
-              && areUnmodifiable(entries.keySet())
-              && areUnmodifiable(entries.values());
-      case null, default -> true;
-    };
+  /** Returns whether {@code value} is a collection or map, but none of the JDK's unmodifiable. */
+  static boolean isModifiable(Object value) {
+    return (value instanceof Collection || value instanceof Map)
+        && !isImmutable(value)
+        && !value.getClass().getName().startsWith("java.util.Collections$Unmodifiable");
   }
 
-  private static boolean areUnmodifiable(Collection<?> elements) {
-    return elements.stream().allMatch(ContainerCodecs::isUnmodifiable);
+  private static boolean isImmutable(Object container) {
+    return container.getClass().getName().startsWith("java.util.ImmutableCollections$");
   }
 
-  private static boolean hasUnmodifiableClass(Object container) {
-    String name = container.getClass().getName();
-    return name.startsWith("java.util.ImmutableCollections$")
-        || name.startsWith("java.util.Collections$Unmodifiable");
+  private static boolean isContainer(ValueCodec codec) {
+    return codec.acceptsKind(Cbor.Kind.ARRAY);
   }
 
-  private static void checkDistinct(int distinctCount, int storedCount) {
+  /** A set that compares by identity or by a comparator, or whose elements changed, can fail. */
+  private static Set<?> checkDistinctKeys(Set<?> keys) {
+    if (keys.size() > 1 && new ObjectOpenHashSet<>(keys).size() != keys.size()) {
+      throw new SchemaException(
+          "the %s has equal elements or keys, so it could not be read back. Remove the duplicates, or use a List"
+              .formatted(keys.getClass().getName()));
+    }
+    return keys;
+  }
+
+  private static void checkDecodedCount(int distinctCount, int storedCount) {
     if (distinctCount != storedCount) {
       throw new SchemaException(
-          "%s stored keys decode to %s distinct values; they differ in a field that this code version lacks"
+          "%s stored elements or keys decode to %s distinct values. Read them as a List, or with the code version that has the fields in which they differ"
               .formatted(storedCount, distinctCount));
     }
   }

@@ -18,6 +18,7 @@ final class Decoder {
   private final List<UnknownFields> unknownFields = new ArrayList<>();
   private boolean immutable = true;
   private int valueCount;
+  private List<Integer> formerTypeHashes = List.of();
 
   private Decoder(CBORParser parser) {
     this.parser = parser;
@@ -30,7 +31,11 @@ final class Decoder {
       Decoder decoder = new Decoder(parser);
       Object value = reader.apply(decoder);
       return new Decoded(
-          value, List.copyOf(decoder.unknownFields), decoder.immutable, decoder.valueCount);
+          value,
+          List.copyOf(decoder.unknownFields),
+          decoder.immutable,
+          decoder.valueCount,
+          decoder.formerTypeHashes);
     } catch (JacksonException e) {
       throw new SchemaException(e.getOriginalMessage(), e);
     }
@@ -38,7 +43,7 @@ final class Decoder {
 
   @Nullable Object readNullable(ValueCodec codec) {
     valueCount++;
-    return parser.hasToken(JsonToken.VALUE_NULL) ? codec.getEmptyValue() : codec.read(this);
+    return parser.hasToken(JsonToken.VALUE_NULL) ? codec.readNull(this) : codec.read(this);
   }
 
   /** Returns the parser after checking its current token. */
@@ -66,6 +71,14 @@ final class Decoder {
     return expectToken(JsonToken.VALUE_STRING).getString();
   }
 
+  /** Reads an integer that is not a reference. */
+  long readLong() {
+    if (parser.getCurrentTag() == Cbor.REFERENCE_TAG) {
+      throw new SchemaException("expected a number, found a reference");
+    }
+    return expectToken(JsonToken.VALUE_NUMBER_INT).getLongValue();
+  }
+
   byte[] readBytes() {
     return expectToken(JsonToken.VALUE_EMBEDDED_OBJECT).getBinaryValue();
   }
@@ -86,9 +99,9 @@ final class Decoder {
     return new Bytes(output.toByteArray());
   }
 
-  /** Reads a value from {@code cbor} as if it stood at the current position. */
-  @Nullable Object readDeferred(ValueCodec codec, Bytes cbor) {
-    Decoded decoded = decode(cbor.array, nested -> Optional.ofNullable(nested.readNullable(codec)));
+  /** Applies {@code reader} to {@code cbor} as if that stood at the current position. */
+  @Nullable Object readDeferred(Bytes cbor, Function<Decoder, @Nullable Object> reader) {
+    Decoded decoded = decode(cbor.array, nested -> Optional.ofNullable(reader.apply(nested)));
     unknownFields.addAll(decoded.unknownFields());
     immutable &= decoded.immutable();
     valueCount += decoded.valueCount();
@@ -96,9 +109,11 @@ final class Decoder {
   }
 
   void attachUnknownFields(Object instance, Map<String, Bytes> values) {
-    UnknownFields fields = new UnknownFields(instance.getClass(), values);
-    fields.attachTo(instance);
-    unknownFields.add(fields);
+    unknownFields.add(UnknownFields.attachFields(instance, values));
+  }
+
+  void setFormerTypeHashes(List<Integer> hashes) {
+    formerTypeHashes = hashes;
   }
 
   void markMutable() {

@@ -2,11 +2,7 @@ package dev.tidemark.objects;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.ByteArrayOutputStream;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.dataformat.cbor.CBORGenerator;
@@ -17,44 +13,50 @@ final class Encoder {
   final CBORGenerator generator;
   private final LongArrayList referencedOids = new LongArrayList();
 
-  /** The replaced value's unknown fields that have not been written yet, with their counts. */
-  private final Map<UnknownFields, Integer> pendingFields = new HashMap<>();
+  /** Null if the replaced value has no unknown fields. */
+  private final @Nullable FieldInheritance inheritance;
 
-  /** The record types with an instance that was written without unknown fields. */
-  private final Set<Class<?>> newInstanceTypes = new HashSet<>();
-
-  private Encoder(CBORGenerator generator) {
+  private Encoder(CBORGenerator generator, @Nullable FieldInheritance inheritance) {
     this.generator = generator;
+    this.inheritance = inheritance;
   }
 
   /**
-   * Encodes {@code value} as the replacement of {@code previous}, whose unknown fields it keeps.
+   * Lets {@code writer} encode {@code value} as the replacement of {@code previous}.
    *
-   * @throws SchemaException if it cannot tell which record those fields belong to
+   * @param isWholeObject false for the value of a map entry
+   * @throws SchemaException if {@code value} would not read back equal, or if it is ambiguous which
+   *     record the unknown fields of {@code previous} belong to
    */
-  static Encoded encode(ValueCodec codec, Object value, @Nullable Decoded previous) {
+  static Encoded encode(
+      Object value, @Nullable Decoded previous, boolean isWholeObject, Consumer<Encoder> writer) {
+    FieldInheritance inheritance =
+        previous == null || previous.unknownFields().isEmpty()
+            ? null
+            : new FieldInheritance(value, previous, isWholeObject);
     ByteArrayOutputStream output = new ByteArrayOutputStream(256);
-    Encoder encoder = new Encoder(Cbor.createGenerator(output));
-    Object previousValue = null;
-    if (previous != null && !previous.unknownFields().isEmpty()) {
-      previousValue = previous.value();
-      previous.unknownFields().forEach(item -> encoder.pendingFields.merge(item, 1, Integer::sum));
-    }
+    Encoder encoder = new Encoder(Cbor.createGenerator(output), inheritance);
     try (CBORGenerator _ = encoder.generator) {
-      codec.write(encoder, value, previousValue);
-    } catch (JacksonException e) {
-      throw new SchemaException(
-          "Cannot encode " + value.getClass().getName() + ": " + e.getOriginalMessage(), e);
+      writer.accept(encoder);
+    } catch (JacksonException | ClassCastException e) {
+      String reason =
+          e instanceof JacksonException cause ? cause.getOriginalMessage() : e.getMessage();
+      throw new SchemaException("Cannot encode " + value.getClass().getName() + ": " + reason, e);
     }
-    encoder.checkNoFieldDropped();
+    if (inheritance != null) {
+      inheritance.checkNoFieldDropped();
+    }
     return new Encoded(output.toByteArray(), encoder.referencedOids.toLongArray());
   }
 
-  void writeNullable(ValueCodec codec, @Nullable Object value, @Nullable Object previous) {
-    if (value == null) {
+  void writeNullable(ValueCodec codec, @Nullable Object value) {
+    if (value != null) {
+      codec.write(this, value);
+    } else if (codec.getEmptyValue() == null) {
       generator.writeNull();
     } else {
-      codec.write(this, value, previous);
+      throw new SchemaException(
+          "a null collection or Optional would read back as empty. Store an empty one, or declare an Optional of the collection");
     }
   }
 
@@ -69,23 +71,14 @@ final class Encoder {
     referencedOids.add(oid);
   }
 
-  /** Writes the unknown fields of {@code instance} and of the record that it replaces. */
-  void writeUnknownFields(Object instance, @Nullable Object previous) {
-    UnknownFields own = UnknownFields.find(instance);
-    UnknownFields inherited = UnknownFields.find(previous);
-    UnknownFields primary = own != null ? own : inherited;
-    if (primary == null) {
-      if (!pendingFields.isEmpty()) {
-        newInstanceTypes.add(instance.getClass());
-      }
+  /** Writes the {@code ownFields} of {@code instance}, or those that it inherits. */
+  void writeUnknownFields(Object instance, @Nullable UnknownFields ownFields) {
+    UnknownFields fields =
+        inheritance == null ? ownFields : inheritance.resolveFields(instance, ownFields);
+    if (fields == null) {
       return;
     }
-    pendingFields.computeIfPresent(primary, (_, count) -> count == 1 ? null : count - 1);
-    Map<String, Bytes> values = new LinkedHashMap<>(primary.values());
-    if (inherited != null) {
-      inherited.values().forEach(values::putIfAbsent);
-    }
-    values.forEach(
+    fields.values.forEach(
         (name, value) -> {
           generator.writeName(name);
           try (CBORParser parser = Cbor.createParser(value.array)) {
@@ -93,19 +86,5 @@ final class Encoder {
             Cbor.copyValue(parser, generator, referencedOids::add);
           }
         });
-  }
-
-  /**
-   * A record with unknown fields that is gone from the value was removed on purpose, unless a new
-   * instance of its type appeared, which may be its modified copy.
-   */
-  private void checkNoFieldDropped() {
-    for (UnknownFields fields : pendingFields.keySet()) {
-      if (newInstanceTypes.contains(fields.type())) {
-        throw new SchemaException(
-            "The write could drop the fields %s, which this version of %s lacks: it replaces a record inside a collection. Write with the newer code, or list the fields in @StoredType(removedFields)"
-                .formatted(fields.values().keySet(), fields.type().getName()));
-      }
-    }
   }
 }

@@ -5,64 +5,19 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Converts a sorted map's values. Nodes hold them encoded, so a write leaves the others intact. */
-interface EntryValueCodec {
+sealed interface EntryValueCodec {
   /** The values of a set. */
-  EntryValueCodec NONE =
-      new EntryValueCodec() {
-        @Override
-        public Encoded encode(Object value, @Nullable TreeEntry previous) {
-          return new Encoded(Encoded.NO_DATA, Encoded.NO_OIDS);
-        }
-
-        @Override
-        public Object decode(TreeEntry entry) {
-          return true;
-        }
-      };
+  EntryValueCodec NONE = new WithoutBytes(false, 0);
 
   /** A reference needs no bytes besides the entry's reference list. */
-  EntryValueCodec REFERENCE =
-      new EntryValueCodec() {
-        @Override
-        public Encoded encode(Object value, @Nullable TreeEntry previous) {
-          return Encoded.ofReference(((Ref<?>) value).oid());
-        }
-
-        @Override
-        public Object decode(TreeEntry entry) {
-          if (entry.value().length > 0 || entry.referencedOids().length == 0) {
-            throw new SchemaException("The stored map value is not a reference");
-          }
-          return new Ref<>(entry.referencedOids()[0]);
-        }
-      };
+  EntryValueCodec REFERENCE = new WithoutBytes(true, 0);
 
   static EntryValueCodec create(Type type) {
-    if (Codecs.getRawType(type) == Ref.class) {
-      return REFERENCE;
-    }
-    ValueCodec codec = Codecs.createCodec(type);
-    return new EntryValueCodec() {
-      @Override
-      public Encoded encode(Object value, @Nullable TreeEntry previous) {
-        boolean mayHaveUnknownFields = previous != null && !(codec instanceof ScalarCodec);
-        return Encoder.encode(
-            codec,
-            value,
-            mayHaveUnknownFields ? decodeEntry(Objects.requireNonNull(previous)) : null);
-      }
-
-      @Override
-      public Object decode(TreeEntry entry) {
-        return decodeEntry(entry).value();
-      }
-
-      private Decoded decodeEntry(TreeEntry entry) {
-        return Decoder.decode(
-            entry.value(), decoder -> Objects.requireNonNull(decoder.readNullable(codec)));
-      }
-    };
+    return Codecs.getRawType(type) == Ref.class ? REFERENCE : new Inline(Codecs.createCodec(type));
   }
+
+  /** Returns the codec for entries whose key is encoded by {@code keyCodec}. */
+  EntryValueCodec withKeyCodec(KeyCodec keyCodec);
 
   /**
    * Encodes {@code value} as the replacement of {@code previous}, whose unknown fields it keeps.
@@ -70,4 +25,65 @@ interface EntryValueCodec {
   Encoded encode(Object value, @Nullable TreeEntry previous);
 
   Object decode(TreeEntry entry);
+
+  /** The length of the entry's reference list tells a set's entry from one with a reference. */
+  record WithoutBytes(boolean isReference, int keyReferenceCount) implements EntryValueCodec {
+    @Override
+    public EntryValueCodec withKeyCodec(KeyCodec keyCodec) {
+      return new WithoutBytes(isReference, keyCodec.referenceCount());
+    }
+
+    @Override
+    public Encoded encode(Object value, @Nullable TreeEntry previous) {
+      return isReference
+          ? Encoded.ofReference(((Ref<?>) value).oid())
+          : new Encoded(Encoded.NO_DATA, Encoded.NO_OIDS);
+    }
+
+    @Override
+    public Object decode(TreeEntry entry) {
+      if (entry.value().length > 0
+          || entry.referencedOids().length != keyReferenceCount + (isReference ? 1 : 0)) {
+        throw new SchemaException(
+            isReference
+                ? "The stored map value is not a reference. Declare the value type that wrote it"
+                : "The stored entry has a value. Declare the collection as a PersistentSortedMap");
+      }
+      return isReference ? new Ref<>(entry.referencedOids()[0]) : true;
+    }
+  }
+
+  /** The value's CBOR. */
+  record Inline(ValueCodec codec) implements EntryValueCodec {
+    @Override
+    public EntryValueCodec withKeyCodec(KeyCodec keyCodec) {
+      return this;
+    }
+
+    @Override
+    public Encoded encode(Object value, @Nullable TreeEntry previous) {
+      Decoded replaced =
+          previous == null || codec instanceof ScalarCodec ? null : decodeEntry(previous);
+      return Encoder.encode(value, replaced, false, encoder -> codec.write(encoder, value));
+    }
+
+    @Override
+    public Object decode(TreeEntry entry) {
+      return decodeEntry(entry).value();
+    }
+
+    private Decoded decodeEntry(TreeEntry entry) {
+      try {
+        if (entry.value().length == 0) {
+          throw new SchemaException("it is a reference, or the collection is a set");
+        }
+        return Decoder.decode(
+            entry.value(),
+            decoder ->
+                Objects.requireNonNull(decoder.readNullable(codec), "it is an empty Optional"));
+      } catch (RuntimeException e) {
+        throw new SchemaException("Cannot decode the map value: " + e.getMessage(), e);
+      }
+    }
+  }
 }

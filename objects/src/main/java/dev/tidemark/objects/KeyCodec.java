@@ -3,6 +3,7 @@ package dev.tidemark.objects;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -21,13 +22,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param layout the scalar types in order; a tree records it to refuse a changed key type
  * @param components the codecs of a record's components; empty for a scalar
+ * @param referenceCount the number of references in every key
  */
 record KeyCodec(
     Class<?> type,
     String layout,
     BiConsumer<KeyWriter, Object> writer,
     Function<KeyReader, Object> reader,
-    List<KeyCodec> components) {
+    List<KeyCodec> components,
+    List<FieldNames> componentNames,
+    int referenceCount) {
   private static final Map<Class<?>, Class<?>> BOXED_TYPES =
       Map.of(
           int.class,
@@ -47,7 +51,7 @@ record KeyCodec(
                   Integer.class,
                   "integer",
                   (output, key) -> output.writeLong(key),
-                  input -> Math.toIntExact(input.readLong())),
+                  input -> ScalarCodec.narrowToInt(input.readLong())),
               createScalar(
                   Boolean.class,
                   "boolean",
@@ -122,6 +126,10 @@ record KeyCodec(
     return output.toEncoded().data();
   }
 
+  boolean isRecord() {
+    return type.isRecord() && type != Ref.class;
+  }
+
   Object decode(byte[] key) {
     return reader.apply(new KeyReader(key));
   }
@@ -149,7 +157,9 @@ record KeyCodec(
           "string",
           (output, key) -> output.writeString(((Enum<?>) key).name()),
           input -> parser.apply(input.readString()),
-          List.of());
+          List.of(),
+          List.of(),
+          0);
     }
     Set<Class<?>> visitedTypes = new HashSet<>(enclosingTypes);
     if (!type.isRecord() || !visitedTypes.add(type)) {
@@ -157,7 +167,7 @@ record KeyCodec(
           type.getName()
               + " cannot be a key. Use String, int, long, double, boolean, Instant, LocalDate, UUID, Bytes, Ref, an enum, or a non-recursive record of those");
     }
-    RecordShape shape = new RecordShape(type);
+    RecordShape shape = RecordShape.getInstance(type);
     List<KeyCodec> components =
         shape.components.stream()
             .map(component -> create(component.getType(), visitedTypes))
@@ -166,18 +176,35 @@ record KeyCodec(
         type,
         components.stream().map(KeyCodec::layout).collect(Collectors.joining(",")),
         (output, key) -> {
-          for (int index = 0; index < components.size(); index++) {
-            components.get(index).write(output, shape.getComponent(key, index));
+          @Nullable Object[] values = shape.getComponents(key);
+          for (int index = 0; index < values.length; index++) {
+            components.get(index).write(output, values[index]);
           }
+          shape.checkReconstructible(key, values);
         },
         input -> {
           @Nullable Object[] values = new Object[components.size()];
           for (int index = 0; index < values.length; index++) {
             values[index] = components.get(index).reader.apply(input);
           }
-          return shape.createInstance(values);
+          return createKey(shape, values);
         },
-        components);
+        components,
+        shape.components.stream().map(FieldNames::fromComponent).toList(),
+        components.stream().mapToInt(KeyCodec::referenceCount).sum());
+  }
+
+  /** A key that its constructor changed would be out of order, and no lookup would find it. */
+  private static Object createKey(RecordShape shape, @Nullable Object[] values) {
+    Object key = shape.createInstance(values);
+    for (int index = 0; index < values.length; index++) {
+      if (!Objects.equals(shape.getField(key, index), values[index])) {
+        throw new SchemaException(
+            "The constructor of %s changes the stored key %s to %s. Build a new collection to change the key type"
+                .formatted(key.getClass().getName(), Arrays.toString(values), key));
+      }
+    }
+    return key;
   }
 
   private static <T> KeyCodec createScalar(
@@ -186,7 +213,13 @@ record KeyCodec(
       BiConsumer<KeyWriter, T> writer,
       Function<KeyReader, Object> reader) {
     return new KeyCodec(
-        type, layout, (output, key) -> writer.accept(output, type.cast(key)), reader, List.of());
+        type,
+        layout,
+        (output, key) -> writer.accept(output, type.cast(key)),
+        reader,
+        List.of(),
+        List.of(),
+        type == Ref.class ? 1 : 0);
   }
 
   /** Maps IEEE 754 bits to a long with the order of {@link Double#compare}, and back. */

@@ -3,25 +3,25 @@ package dev.tidemark.objects;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The registered types, and the stored form of a whole object. Immutable.
- *
- * <pre>
- * tag 55799 (self-described CBOR)  [formatVersion, typeName, {field: value, ...}]
- * </pre>
+ * The registered types, and the stored form of a whole object ({@link ObjectHeader}). Immutable.
  */
-final class ObjectCodec implements ValueCodec {
-  private static final int SELF_DESCRIBED_TAG = 55799;
-  private static final byte[] PREFIX = {(byte) 0xd9, (byte) 0xd9, (byte) 0xf7, (byte) 0x83};
-  private static final int FORMAT_VERSION = 1;
+final class ObjectCodec {
+  private static final ClassValue<ObjectHeader> HEADERS =
+      new ClassValue<>() {
+        @Override
+        protected ObjectHeader computeValue(Class<?> type) {
+          return ObjectHeader.createHeader(type);
+        }
+      };
   private static final List<Class<?>> BUILT_IN_TYPES =
       List.of(
           ObjectSnapshot.Roots.class,
@@ -40,74 +40,87 @@ final class ObjectCodec implements ValueCodec {
     }
   }
 
+  /**
+   * Encodes {@code value} as a new object, or as the replacement of {@code previous}.
+   *
+   * @throws SchemaException if it would not read back equal, or cannot replace {@code previous}
+   */
   Encoded encodeObject(Object value, @Nullable Decoded previous) {
-    return Encoder.encode(this, value, previous);
+    ObjectHeader header = createHeader(value.getClass(), previous);
+    return Encoder.encode(
+        value,
+        previous,
+        true,
+        encoder -> {
+          header.writeHeader(encoder);
+          if (value instanceof TreeNode) {
+            TreeNode.CODEC.write(encoder, value);
+          } else {
+            encoder.generator.writeStartObject();
+            RecordCodec.getInstance(value.getClass()).writeFields(encoder, value, true);
+          }
+          encoder.generator.writeEndArray();
+        });
   }
 
   Decoded decodeObject(long oid, byte[] data) {
     try {
-      if (!isTypedObject(data)) {
+      if (!ObjectHeader.isTypedObject(data)) {
         throw new SchemaException("it was not written as a typed object");
       }
-      return Decoder.decode(data, this::read);
+      return Decoder.decode(data, this::readObject);
     } catch (SchemaException e) {
-      throw new SchemaException("Cannot decode object " + oid + ": " + e.getMessage(), e);
+      throw createDecodingException(oid, e);
     }
   }
 
-  /** Returns whether {@code data} holds a {@code type}, without decoding its fields. */
-  boolean isInstance(byte[] data, Class<?> type) {
-    if (!isTypedObject(data)) {
-      return false;
-    }
-    Class<?> storedType =
-        names.findType((String) Decoder.decode(data, ObjectCodec::readHeader).value());
-    return storedType != null && type.isAssignableFrom(storedType);
+  /** Returns the filter of a scan or feed, or throws unless objects can have {@code type}. */
+  TypeFilter createFilter(Class<?> type) {
+    return new TypeFilter(names, type);
   }
 
-  /** Throws a {@link SchemaException} unless objects can have the type {@code type}. */
-  void checkRegistered(Class<?> type) {
-    if (type.isSealed()) {
-      Arrays.stream(type.getPermittedSubclasses()).forEach(this::checkRegistered);
-    } else {
-      names.getName(type);
+  /** Applies {@code test} to an object's header. Returns false if it is not a typed object. */
+  static boolean testHeader(long oid, byte[] data, Predicate<ObjectHeader> test) {
+    try {
+      return ObjectHeader.isTypedObject(data)
+          && test.test((ObjectHeader) Decoder.decode(data, ObjectHeader::readHeader).value());
+    } catch (SchemaException e) {
+      throw createDecodingException(oid, e);
     }
   }
 
-  @Override
-  public void write(Encoder encoder, Object value, @Nullable Object previous) {
-    encoder.generator.writeTag(SELF_DESCRIBED_TAG);
-    encoder.generator.writeStartArray(value, 3);
-    encoder.generator.writeNumber(FORMAT_VERSION);
-    encoder.generator.writeString(names.getName(value.getClass()));
-    getBodyCodec(value.getClass()).write(encoder, value, previous);
-    encoder.generator.writeEndArray();
-  }
-
-  @Override
-  public Object read(Decoder decoder) {
-    Class<?> type = names.getType(readHeader(decoder));
-    decoder.parser.nextToken();
-    return getBodyCodec(type).read(decoder);
-  }
-
-  private static ValueCodec getBodyCodec(Class<?> type) {
-    return type == TreeNode.class ? TreeNode.CODEC : RecordCodec.getInstance(type);
-  }
-
-  private static boolean isTypedObject(byte[] data) {
-    return data.length > PREFIX.length
-        && Arrays.equals(data, 0, PREFIX.length, PREFIX, 0, PREFIX.length);
-  }
-
-  private static String readHeader(Decoder decoder) {
-    int version = decoder.parser.nextIntValue(-1);
-    if (version != FORMAT_VERSION) {
-      throw new SchemaException(
-          "object format " + version + " is not supported; expected " + FORMAT_VERSION);
+  private ObjectHeader createHeader(Class<?> type, @Nullable Decoded previous) {
+    names.getName(type); // Throws unless it is registered.
+    ObjectHeader header = HEADERS.get(type);
+    if (previous == null) {
+      return header;
     }
-    decoder.parser.nextToken();
-    return decoder.readString();
+    Class<?> previousType = previous.value().getClass();
+    List<Integer> formerHashes = previous.formerTypeHashes();
+    if (previousType != type) {
+      // The type argument of a Ref is erased, so only the two classes can show that it is wrong.
+      if (TypeFilter.streamSealedInterfaces(type)
+          .noneMatch(item -> item.isAssignableFrom(previousType))) {
+        throw new SchemaException(
+            "A %s cannot replace a %s: the reference has the wrong type. To change an object's type, let both implement one sealed interface, or create a new object"
+                .formatted(type.getName(), previousType.getName()));
+      }
+      Stream<Integer> addedHashes =
+          TypeIdentity.getInstance(previousType).streamNames().map(TypeIdentity::hashName);
+      formerHashes = Stream.concat(formerHashes.stream(), addedHashes).distinct().toList();
+    }
+    return formerHashes.isEmpty() ? header : header.withFormerTypes(formerHashes);
+  }
+
+  private Object readObject(Decoder decoder) {
+    ObjectHeader header = ObjectHeader.readHeader(decoder);
+    decoder.setFormerTypeHashes(header.formerTypeHashes());
+    Class<?> type = names.getType(header.typeName());
+    return (type == TreeNode.class ? TreeNode.CODEC : RecordCodec.getInstance(type)).read(decoder);
+  }
+
+  private static SchemaException createDecodingException(long oid, SchemaException cause) {
+    return new SchemaException("Cannot decode object " + oid + ": " + cause.getMessage(), cause);
   }
 
   private void visitType(Type type, Set<Type> visitedTypes) {

@@ -142,13 +142,13 @@ public final class ObjectDatabase {
 
   /** Opens a scan of the objects of {@code type} from {@code position}. Close it when done. */
   public <T> ObjectScan<T> openScan(ScanPosition position, Class<T> type) {
-    codec.checkRegistered(type);
-    return new ObjectScan<>(beginAt(position.snapshotTid()), position, type);
+    TypeFilter filter = codec.createFilter(type);
+    return new ObjectScan<>(beginAt(position.snapshotTid()), position, type, filter);
   }
 
   /** Opens a feed of the objects of {@code type} that changed after {@code tid}, until now. */
   public <T> ChangeFeed<T> changesSince(long tid, Class<T> type) {
-    codec.checkRegistered(type);
-    return new ChangeFeed<>(new ObjectSnapshot(this, client.beginRead()), tid, type);
+    TypeFilter filter = codec.createFilter(type);
+    return new ChangeFeed<>(new ObjectSnapshot(this, client.beginRead()), tid, type, filter);
   }
 }

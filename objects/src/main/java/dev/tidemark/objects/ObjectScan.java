@@ -15,15 +15,13 @@ public final class ObjectScan<T> implements AutoCloseable {
   public record Item<T>(Ref<T> reference, T value) {}
 
   private final ObjectSnapshot snapshot;
-  private final BatchLoader loader;
-  private final Class<T> type;
+  private final BatchLoader<T> loader;
   private ScanPosition position;
 
-  ObjectScan(ObjectSnapshot snapshot, ScanPosition position, Class<T> type) {
+  ObjectScan(ObjectSnapshot snapshot, ScanPosition position, Class<T> type, TypeFilter filter) {
     this.snapshot = snapshot;
     this.position = position;
-    this.type = type;
-    loader = new BatchLoader(snapshot);
+    loader = new BatchLoader<>(snapshot, type, filter);
   }
 
   /**
@@ -39,7 +37,7 @@ public final class ObjectScan<T> implements AutoCloseable {
           loader.loadPrefix(LongStream.range(position.nextOid(), endOid).toArray());
       for (ObjectVersion version : versions) {
         loader
-            .decode(version, type)
+            .decode(version)
             .ifPresent(value -> items.add(new Item<>(new Ref<>(version.oid()), value)));
       }
       position =

@@ -1,6 +1,7 @@
 package dev.tidemark.objects;
 
 import dev.tidemark.client.ObjectVersion;
+import dev.tidemark.client.References;
 import dev.tidemark.client.Transaction;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
@@ -77,7 +78,8 @@ public final class ObjectTransaction extends ObjectSnapshot {
    * Replaces an object. Stored fields that this code version lacks survive.
    *
    * @throws ObjectNotFoundException if the object neither exists nor was allocated here
-   * @throws SchemaException if such a field could be lost
+   * @throws SchemaException if {@code value} would not read back equal, such a field could be lost,
+   *     or the object has a type that shares no sealed interface with {@code value}
    */
   public <T> void set(Ref<T> reference, T value) {
     long oid = reference.oid();
@@ -98,6 +100,10 @@ public final class ObjectTransaction extends ObjectSnapshot {
 
   /** Deletes an object, but neither the objects that it refers to nor the references to it. */
   public void delete(Ref<?> reference) {
+    if (reference.oid() == ROOTS.oid()) {
+      throw new SchemaException(
+          "Object 0 holds the named roots and cannot be deleted. Call removeRoot to remove a name");
+    }
     transaction.delete(reference.oid());
     writeCount++;
   }
@@ -179,13 +185,13 @@ public final class ObjectTransaction extends ObjectSnapshot {
 
   void createAt(long oid, Object value) {
     Encoded encoded = database.codec.encodeObject(value, null);
-    transaction.create(oid, encoded.data(), encoded.referencedOids());
+    transaction.create(oid, encoded.data(), References.of(encoded.referencedOids()));
     writeCount++;
   }
 
   private void storeAt(long oid, Object value, @Nullable Decoded previous) {
     Encoded encoded = database.codec.encodeObject(value, previous);
-    transaction.store(oid, encoded.data(), encoded.referencedOids());
+    transaction.store(oid, encoded.data(), References.of(encoded.referencedOids()));
     writeCount++;
   }
 

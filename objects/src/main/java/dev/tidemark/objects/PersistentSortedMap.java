@@ -26,7 +26,7 @@ public final class PersistentSortedMap<K, V> {
   PersistentSortedMap(Tree tree, KeyCodec keyCodec, EntryValueCodec valueCodec) {
     this.tree = tree;
     this.keyCodec = keyCodec;
-    this.valueCodec = valueCodec;
+    this.valueCodec = valueCodec.withKeyCodec(keyCodec);
   }
 
   /** Creates an empty map whose values are stored inside its leaves. */

@@ -6,15 +6,21 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.SerializableString;
+import tools.jackson.core.io.SerializedString;
 
-/** Stores a record as a CBOR map from field names to values, and keeps the fields it lacks. */
+/**
+ * Stores a record as a CBOR map of its {@link TypeIdentity type ID} and its fields by name, and
+ * keeps the stored fields that it lacks.
+ */
 final class RecordCodec implements ValueCodec {
+  private static final SerializableString ID_FIELD = new SerializedString(TypeIdentity.ID_FIELD);
   private static final ClassValue<RecordCodec> INSTANCES =
       new ClassValue<>() {
         @Override
@@ -23,36 +29,47 @@ final class RecordCodec implements ValueCodec {
         }
       };
 
+  /**
+   * One component.
+   *
+   * @param mayBeMutable whether a constructor can substitute a value with a mutable collection
+   */
   private record Field(
-      String name,
-      List<String> aliases,
+      FieldNames names,
+      SerializableString encodedName,
       ValueCodec codec,
       @Nullable Object defaultValue,
-      boolean isContainer) {}
+      boolean hasExplicitDefault,
+      boolean mayBeMutable) {}
 
   private final Class<?> type;
+  private final TypeIdentity identity;
   private final RecordShape shape;
   private final Map<String, Integer> indexByName = new HashMap<>();
   private final Set<String> removedFields;
 
   /** Resolved on first use, because a record type can contain itself. */
-  private volatile @Nullable List<Field> resolvedFields;
+  private volatile Field @Nullable [] resolvedFields;
 
   private RecordCodec(Class<?> type) {
     this.type = type;
-    shape = new RecordShape(type);
+    identity = TypeIdentity.getInstance(type);
+    shape = RecordShape.getInstance(type);
     StoredType annotation = type.getAnnotation(StoredType.class);
     removedFields = annotation == null ? Set.of() : Set.of(annotation.removedFields());
     Set<String> usedNames = new HashSet<>(removedFields);
+    usedNames.addAll(List.of(TypeIdentity.ID_FIELD, TypeIdentity.NAME_FIELD));
     for (RecordComponent component : shape.components) {
-      String name = getStoredName(component);
+      FieldNames names = FieldNames.fromComponent(component);
       for (String usedName :
-          Stream.concat(Stream.of(name), getAliases(component).stream()).toList()) {
+          Stream.concat(Stream.of(names.name()), names.aliases().stream()).toList()) {
         if (!usedNames.add(usedName)) {
-          throw new SchemaException(type.getName() + " uses the field name " + usedName + " twice");
+          throw new SchemaException(
+              "%s uses the field name %s twice, or that name is reserved"
+                  .formatted(type.getName(), usedName));
         }
       }
-      indexByName.put(name, indexByName.size());
+      indexByName.put(names.name(), indexByName.size());
     }
   }
 
@@ -66,23 +83,39 @@ final class RecordCodec implements ValueCodec {
   }
 
   @Override
-  public void write(Encoder encoder, Object value, @Nullable Object previous) {
+  public void write(Encoder encoder, Object value) {
     encoder.generator.writeStartObject();
-    writeFields(encoder, value, previous);
+    writeFields(encoder, type.cast(value), false);
   }
 
-  /** Writes the fields into an open CBOR map, and closes it. */
-  void writeFields(Encoder encoder, Object value, @Nullable Object previous) {
-    Object replaced = type.isInstance(previous) ? previous : null;
-    List<Field> fields = getFields();
-    for (int index = 0; index < fields.size(); index++) {
-      encoder.generator.writeName(fields.get(index).name());
-      encoder.writeNullable(
-          fields.get(index).codec(),
-          shape.getComponent(value, index),
-          replaced == null ? null : shape.getComponent(replaced, index));
+  /**
+   * Writes the fields into an open CBOR map, and closes it.
+   *
+   * @param isNameStored whether the caller has written the type's stored name
+   */
+  void writeFields(Encoder encoder, Object value, boolean isNameStored) {
+    if (!isNameStored || !identity.hasExplicitName()) {
+      encoder.generator.writeName(ID_FIELD);
+      encoder.generator.writeNumber(identity.id);
     }
-    encoder.writeUnknownFields(value, replaced);
+    Field[] fields = getFields();
+    @Nullable Object[] values = shape.getComponents(value);
+    for (int index = 0; index < fields.length; index++) {
+      Field field = fields[index];
+      Object component = values[index];
+      encoder.generator.writeName(field.encodedName());
+      try {
+        encoder.writeNullable(field.codec(), component);
+      } catch (SchemaException | ClassCastException e) {
+        throw createFieldException(field, e);
+      }
+      if (component != null && field.mayBeMutable()) {
+        values[index] = field.codec().createUnmodifiableView(component);
+      }
+    }
+    shape.checkReconstructible(value, values);
+    encoder.writeUnknownFields(
+        value, shape.mayHaveUnknownFields ? UnknownFields.find(value) : null);
     encoder.generator.writeEndObject();
   }
 
@@ -94,30 +127,43 @@ final class RecordCodec implements ValueCodec {
 
   /** Reads the remaining fields of an open CBOR map. */
   Object readFields(Decoder decoder) {
-    List<Field> fields = getFields();
-    @Nullable Object[] values = new Object[fields.size()];
-    boolean[] present = new boolean[fields.size()];
-    Map<String, Bytes> unknownValues = new LinkedHashMap<>();
+    Field[] fields = getFields();
+    @Nullable Object[] values = new Object[fields.length];
+    boolean[] present = new boolean[fields.length];
+    Map<String, Bytes> unknownValues = null;
     for (String name; (name = decoder.parser.nextName()) != null; ) {
       decoder.parser.nextToken();
       Integer index = indexByName.get(name);
       if (index != null) {
         present[index] = true;
-        values[index] = readField(decoder, fields.get(index));
+        values[index] = readField(decoder, fields[index]);
+      } else if (name.equals(TypeIdentity.ID_FIELD)) {
+        identity.checkId(decoder.readLong());
+      } else if (name.equals(TypeIdentity.NAME_FIELD)) {
+        identity.checkName(decoder.readString());
       } else if (removedFields.contains(name)) {
         decoder.parser.skipChildren();
       } else {
+        if (unknownValues == null) {
+          unknownValues = new LinkedHashMap<>();
+        }
         unknownValues.put(name, decoder.readRawValue());
       }
     }
+    if (unknownValues != null) {
+      readAliases(decoder, unknownValues, values, present);
+    }
     for (int index = 0; index < values.length; index++) {
       if (!present[index]) {
-        values[index] = readAbsentField(decoder, fields.get(index), unknownValues);
+        if (unknownValues != null) {
+          checkNotRenamed(fields[index], unknownValues);
+        }
+        values[index] = fields[index].defaultValue();
       }
     }
     Object instance = shape.createInstance(values);
     checkImmutable(decoder, instance, values);
-    if (!unknownValues.isEmpty()) {
+    if (unknownValues != null && !unknownValues.isEmpty()) {
       decoder.attachUnknownFields(instance, unknownValues);
     }
     return instance;
@@ -127,41 +173,78 @@ final class RecordCodec implements ValueCodec {
     try {
       return decoder.readNullable(field.codec());
     } catch (RuntimeException e) {
-      String reason =
-          e instanceof JacksonException cause ? cause.getOriginalMessage() : e.getMessage();
-      throw new SchemaException(type.getSimpleName() + "." + field.name() + ": " + reason, e);
+      throw createFieldException(field, e);
     }
   }
 
-  private static @Nullable Object readAbsentField(
-      Decoder decoder, Field field, Map<String, Bytes> unknownValues) {
-    for (String alias : field.aliases()) {
-      Bytes value = unknownValues.remove(alias);
-      if (value != null) {
-        return decoder.readDeferred(field.codec(), value);
-      }
-    }
-    return field.defaultValue();
-  }
-
-  /** A compact constructor may have replaced a decoded collection with a mutable copy. */
-  @SuppressWarnings("ReferenceEquality")
-  private void checkImmutable(Decoder decoder, Object instance, @Nullable Object[] values) {
-    List<Field> fields = getFields();
-    for (int index = 0; index < values.length; index++) {
-      if (fields.get(index).isContainer()) {
-        Object component = shape.getComponent(instance, index);
-        if (component != values[index] && !ContainerCodecs.isUnmodifiable(component)) {
-          decoder.markMutable();
+  /**
+   * Moves the fields that are stored under an alias from {@code unknownValues} to {@code values}.
+   */
+  private void readAliases(
+      Decoder decoder,
+      Map<String, Bytes> unknownValues,
+      @Nullable Object[] values,
+      boolean[] present) {
+    Field[] fields = getFields();
+    for (int index = 0; index < fields.length; index++) {
+      Field field = fields[index];
+      for (String alias : field.names().aliases()) {
+        Bytes cbor = unknownValues.remove(alias);
+        if (cbor == null) {
+          continue;
+        }
+        Object value = decoder.readDeferred(cbor, nested -> readField(nested, field));
+        if (!present[index]) {
+          present[index] = true;
+          values[index] = value;
+        } else if (!Objects.equals(value, values[index])) {
+          throw new SchemaException(
+              "%s has different stored values under its alias %s and another of its names. Move the obsolete name to @StoredType(removedFields)"
+                  .formatted(getQualifiedName(field), alias));
         }
       }
     }
   }
 
-  private List<Field> getFields() {
-    List<Field> fields = resolvedFields;
+  /** An absent field beside an unknown one that it could hold may be that field, renamed. */
+  private void checkNotRenamed(Field field, Map<String, Bytes> unknownValues) {
+    if (field.hasExplicitDefault()) {
+      return;
+    }
+    unknownValues.forEach(
+        (name, value) -> {
+          if (field.codec().acceptsKind(Cbor.getKind(value.array))) {
+            throw new SchemaException(
+                "%1$s is absent, and the stored record has the unknown field %2$s of a compatible type. If the component was renamed, annotate it with @StoredField(name = \"%2$s\"); otherwise set @StoredField(defaultValue or defaultToEmpty), or list %2$s in @StoredType(removedFields)"
+                    .formatted(getQualifiedName(field), name));
+          }
+        });
+  }
+
+  /** The constructor may have replaced a decoded value with one that has a mutable collection. */
+  @SuppressWarnings("ReferenceEquality")
+  private void checkImmutable(Decoder decoder, Object instance, @Nullable Object[] values) {
+    Field[] fields = getFields();
+    for (int index = 0; index < values.length; index++) {
+      if (fields[index].mayBeMutable()) {
+        Object component = shape.getField(instance, index);
+        if (component != values[index]) {
+          RecordShape.visitValues(
+              component,
+              value -> {
+                if (ContainerCodecs.isModifiable(value)) {
+                  decoder.markMutable();
+                }
+              });
+        }
+      }
+    }
+  }
+
+  private Field[] getFields() {
+    Field[] fields = resolvedFields;
     if (fields == null) {
-      fields = shape.components.stream().map(this::createField).toList();
+      fields = shape.components.stream().map(this::createField).toArray(Field[]::new);
       resolvedFields = fields;
     }
     return fields;
@@ -172,32 +255,36 @@ final class RecordCodec implements ValueCodec {
       ValueCodec codec = Codecs.createCodec(component.getGenericType());
       StoredField annotation = component.getAnnotation(StoredField.class);
       Object defaultValue = codec.getEmptyValue();
+      boolean hasExplicitDefault = annotation != null && annotation.defaultToEmpty();
       if (annotation != null && !annotation.defaultValue().isEmpty()) {
-        if (!(codec instanceof ScalarCodec scalar)) {
-          throw new SchemaException("defaultValue applies only to scalar and enum types");
+        if (!(codec instanceof ScalarCodec scalar) || hasExplicitDefault) {
+          throw new SchemaException(
+              "defaultValue applies only to scalar and enum types, and excludes defaultToEmpty");
         }
         defaultValue = scalar.textParser().apply(annotation.defaultValue());
+        hasExplicitDefault = true;
       }
-      boolean isContainer =
-          Set.<Class<?>>of(List.class, Set.class, Map.class, Optional.class)
-              .contains(component.getType());
+      FieldNames names = FieldNames.fromComponent(component);
       return new Field(
-          getStoredName(component), getAliases(component), codec, defaultValue, isContainer);
+          names,
+          new SerializedString(names.name()),
+          codec,
+          defaultValue,
+          hasExplicitDefault,
+          !(codec instanceof ScalarCodec) && component.getType() != Ref.class);
     } catch (RuntimeException e) {
       throw new SchemaException(
           type.getName() + "." + component.getName() + ": " + e.getMessage(), e);
     }
   }
 
-  private static String getStoredName(RecordComponent component) {
-    StoredField annotation = component.getAnnotation(StoredField.class);
-    return annotation == null || annotation.name().isEmpty()
-        ? component.getName()
-        : annotation.name();
+  private SchemaException createFieldException(Field field, RuntimeException cause) {
+    String reason =
+        cause instanceof JacksonException e ? e.getOriginalMessage() : cause.getMessage();
+    return new SchemaException(getQualifiedName(field) + ": " + reason, cause);
   }
 
-  private static List<String> getAliases(RecordComponent component) {
-    StoredField annotation = component.getAnnotation(StoredField.class);
-    return annotation == null ? List.of() : List.of(annotation.aliases());
+  private String getQualifiedName(Field field) {
+    return type.getSimpleName() + "." + field.names().name();
   }
 }

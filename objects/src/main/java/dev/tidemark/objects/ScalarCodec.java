@@ -21,6 +21,7 @@ import tools.jackson.dataformat.cbor.CBORGenerator;
  * @param textParser reads {@link StoredField#defaultValue}
  */
 record ScalarCodec(
+    Cbor.Kind kind,
     BiConsumer<CBORGenerator, Object> writer,
     Function<Decoder, Object> reader,
     Function<String, Object> textParser,
@@ -33,7 +34,7 @@ record ScalarCodec(
   }
 
   @Override
-  public void write(Encoder encoder, Object value, @Nullable Object previous) {
+  public void write(Encoder encoder, Object value) {
     writer.accept(encoder.generator, value);
   }
 
@@ -47,11 +48,26 @@ record ScalarCodec(
     return emptyValue;
   }
 
+  @Override
+  public @Nullable Object readNull(Decoder decoder) {
+    if (emptyValue != null) {
+      throw new SchemaException(
+          "the stored value is null or an empty Optional, which a primitive cannot hold. Declare a boxed type or an Optional");
+    }
+    return null;
+  }
+
+  @Override
+  public boolean acceptsKind(Cbor.Kind storedKind) {
+    return storedKind == kind || (kind == Cbor.Kind.FLOAT && storedKind == Cbor.Kind.INTEGER);
+  }
+
   private static Map<Class<?>, ScalarCodec> createCodecs() {
     Map<Class<?>, ScalarCodec> codecs = new HashMap<>();
     codecs.put(
         boolean.class,
         new ScalarCodec(
+            Cbor.Kind.BOOLEAN,
             (generator, value) -> generator.writeBoolean((Boolean) value),
             decoder -> decoder.parser.getBooleanValue(),
             ScalarCodec::parseBoolean,
@@ -59,22 +75,25 @@ record ScalarCodec(
     codecs.put(
         int.class,
         new ScalarCodec(
+            Cbor.Kind.INTEGER,
             (generator, value) -> generator.writeNumber((int) (Integer) value),
-            decoder -> decoder.expectToken(JsonToken.VALUE_NUMBER_INT).getIntValue(),
+            decoder -> narrowToInt(decoder.readLong()),
             Integer::valueOf,
             0));
     codecs.put(
         long.class,
         new ScalarCodec(
+            Cbor.Kind.INTEGER,
             (generator, value) -> generator.writeNumber((long) (Long) value),
-            decoder -> decoder.expectToken(JsonToken.VALUE_NUMBER_INT).getLongValue(),
+            Decoder::readLong,
             Long::valueOf,
             0L));
     codecs.put(
         double.class,
         new ScalarCodec(
+            Cbor.Kind.FLOAT,
             (generator, value) -> generator.writeNumber((double) (Double) value),
-            decoder -> decoder.parser.getDoubleValue(),
+            ScalarCodec::readDouble,
             Double::valueOf,
             0.0));
     Map.of(
@@ -90,22 +109,34 @@ record ScalarCodec(
             (boxed, primitive) -> {
               ScalarCodec codec = Objects.requireNonNull(codecs.get(primitive));
               codecs.put(
-                  boxed, new ScalarCodec(codec.writer, codec.reader, codec.textParser, null));
+                  boxed,
+                  new ScalarCodec(codec.kind, codec.writer, codec.reader, codec.textParser, null));
             });
     codecs.put(
         Bytes.class,
         new ScalarCodec(
+            Cbor.Kind.BYTES,
             (generator, value) -> generator.writeBinary(((Bytes) value).array),
             decoder -> new Bytes(decoder.readBytes()),
             text -> new Bytes(java.util.HexFormat.of().parseHex(text)),
             null));
-    codecs.put(String.class, createTextCodec(Object::toString, text -> text));
-    codecs.put(Instant.class, createTextCodec(Object::toString, Instant::parse));
-    codecs.put(LocalDate.class, createTextCodec(Object::toString, LocalDate::parse));
-    codecs.put(Duration.class, createTextCodec(Object::toString, Duration::parse));
-    codecs.put(UUID.class, createTextCodec(Object::toString, UUID::fromString));
-    codecs.put(BigDecimal.class, createTextCodec(Object::toString, BigDecimal::new));
-    codecs.put(BigInteger.class, createTextCodec(Object::toString, BigInteger::new));
+    codecs.put(
+        String.class,
+        new ScalarCodec(
+            Cbor.Kind.TEXT,
+            (generator, value) -> generator.writeString((String) value),
+            Decoder::readString,
+            text -> text,
+            null));
+    Map.<Class<?>, Function<String, Object>>of(
+            Instant.class, Instant::parse,
+            LocalDate.class, LocalDate::parse,
+            Duration.class, Duration::parse,
+            UUID.class, UUID::fromString,
+            BigDecimal.class, BigDecimal::new,
+            BigInteger.class, BigInteger::new)
+        .forEach(
+            (type, parser) -> codecs.put(type, createTextCodec(type, Object::toString, parser)));
     return Map.copyOf(codecs);
   }
 
@@ -115,6 +146,7 @@ record ScalarCodec(
       constants.put(((Enum<?>) constant).name(), constant);
     }
     return createTextCodec(
+        type,
         value -> ((Enum<?>) value).name(),
         name -> {
           Object constant = constants.get(name);
@@ -126,12 +158,44 @@ record ScalarCodec(
   }
 
   private static ScalarCodec createTextCodec(
-      Function<Object, String> formatter, Function<String, Object> parser) {
+      Class<?> type, Function<Object, String> formatter, Function<String, Object> parser) {
     return new ScalarCodec(
-        (generator, value) -> generator.writeString(formatter.apply(value)),
-        decoder -> parser.apply(decoder.readString()),
+        Cbor.Kind.TEXT,
+        (generator, value) -> generator.writeString(formatter.apply(type.cast(value))),
+        decoder -> {
+          String text = decoder.readString();
+          Object value = parser.apply(text);
+          // The parsers accept several texts per value, such as "007" for 7.
+          if (!formatter.apply(value).equals(text)) {
+            throw new SchemaException(
+                "the stored text \"%s\" would become \"%s\" as a %s. Declare it as a String"
+                    .formatted(text, value, type.getSimpleName()));
+          }
+          return value;
+        },
         parser,
         null);
+  }
+
+  static int narrowToInt(long value) {
+    if (value != (int) value) {
+      throw new SchemaException(
+          "the stored integer " + value + " does not fit an int. Declare it as a long");
+    }
+    return (int) value;
+  }
+
+  private static double readDouble(Decoder decoder) {
+    if (decoder.parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT)) {
+      return decoder.parser.getDoubleValue();
+    }
+    long value = decoder.readLong();
+    // Long.MAX_VALUE rounds up to 2^63, which the cast back to long clamps again.
+    if ((long) (double) value != value || value == Long.MAX_VALUE) {
+      throw new SchemaException(
+          "the stored integer " + value + " has no exact double. Declare it as a long");
+    }
+    return (double) value;
   }
 
   private static Boolean parseBoolean(String text) {

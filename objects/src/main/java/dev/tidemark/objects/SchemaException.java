@@ -5,7 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A Java type cannot be stored, stored data does not fit this code version's types, or a write
- * would drop a field of a newer code version. The operation had no effect.
+ * would not read back equal or could lose a field of another code version. The operation had no
+ * effect.
  */
 public final class SchemaException extends TidemarkException {
   SchemaException(String message) {

@@ -1,6 +1,5 @@
 package dev.tidemark.objects;
 
-import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonToken;
 
 /** Stores a value of a sealed interface as its record, with the type name as the first field. */
@@ -12,16 +11,25 @@ final class SealedCodec implements ValueCodec {
   }
 
   @Override
-  public void write(Encoder encoder, Object value, @Nullable Object previous) {
+  public void write(Encoder encoder, Object value) {
     encoder.generator.writeStartObject();
-    encoder.generator.writeStringProperty(TypeNames.FIELD_NAME, names.getName(value.getClass()));
-    RecordCodec.getInstance(value.getClass()).writeFields(encoder, value, previous);
+    encoder.generator.writeStringProperty(TypeIdentity.NAME_FIELD, names.getName(value.getClass()));
+    RecordCodec.getInstance(value.getClass()).writeFields(encoder, value, true);
   }
 
+  /** A value that was declared as the record itself starts with its type ID instead. */
   @Override
   public Object read(Decoder decoder) {
-    decoder.expectToken(JsonToken.START_OBJECT);
-    decoder.advanceToField(TypeNames.FIELD_NAME);
-    return RecordCodec.getInstance(names.getType(decoder.readString())).readFields(decoder);
+    String firstField = decoder.expectToken(JsonToken.START_OBJECT).nextName();
+    decoder.parser.nextToken();
+    Class<?> type =
+        switch (firstField) {
+          case TypeIdentity.NAME_FIELD -> names.getType(decoder.readString());
+          case TypeIdentity.ID_FIELD -> names.getTypeById(decoder.readLong());
+          case null, default ->
+              throw new SchemaException(
+                  "the stored record does not name its type. Declare it as that record type");
+        };
+    return RecordCodec.getInstance(type).readFields(decoder);
   }
 }

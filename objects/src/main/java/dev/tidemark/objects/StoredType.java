@@ -5,11 +5,14 @@ import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 
-/** Controls how a record type is stored. Without it, the stored name is the simple class name. */
+/**
+ * Controls how a record type is stored. Without {@link #name}, the stored name is the simple class
+ * name, and another class of that simple name cannot read the data.
+ */
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.TYPE)
 public @interface StoredType {
-  /** The stored type name. Set it to the old class name to rename the class. */
+  /** The stored type name. Set it to the old simple name to rename or move the class. */
   String name() default "";
 
   /** Other stored names that are read as this type. */

@@ -6,7 +6,8 @@ import tools.jackson.core.JsonToken;
 
 /**
  * Stores a {@link PersistentSortedMap} or {@link PersistentSortedSet} in a record's field, as
- * {@code {"root": ref, "maxNodeBytes": int, "key": layout}}.
+ * {@code {"root": ref, "maxNodeBytes": int, "key": layout, "keyType": description}}. Version 0.1
+ * stored no description, so such a handle gets one when its record is next written.
  */
 final class TreeHandleCodec implements ValueCodec {
   private final KeyCodec keyCodec;
@@ -21,14 +22,21 @@ final class TreeHandleCodec implements ValueCodec {
   }
 
   @Override
-  public void write(Encoder encoder, Object value, @Nullable Object previous) {
+  public void write(Encoder encoder, Object value) {
     PersistentSortedMap<?, ?> map =
         value instanceof PersistentSortedSet<?> set ? set.map : (PersistentSortedMap<?, ?>) value;
+    if (map.keyCodec.type() != keyCodec.type()) {
+      throw new SchemaException(
+          "the collection's key type is %s, but the component declares %s"
+              .formatted(map.keyCodec.type().getName(), keyCodec.type().getName()));
+    }
     encoder.generator.writeStartObject();
     encoder.generator.writeName("root");
     encoder.writeReference(map.tree.rootOid());
     encoder.generator.writeNumberProperty("maxNodeBytes", map.tree.maxNodeBytes());
-    encoder.generator.writeStringProperty("key", map.keyCodec.layout());
+    encoder.generator.writeStringProperty("key", keyCodec.layout());
+    encoder.generator.writeName("keyType");
+    writeKeyType(encoder, keyCodec);
     encoder.generator.writeEndObject();
   }
 
@@ -41,15 +49,70 @@ final class TreeHandleCodec implements ValueCodec {
     Tree tree = new Tree(rootOid, decoder.parser.getIntValue());
     decoder.advanceToField("key");
     String layout = decoder.readString();
-    decoder.parser.nextToken();
-    decoder.expectToken(JsonToken.END_OBJECT);
     if (!layout.equals(keyCodec.layout())) {
       throw new SchemaException(
           "the stored keys are (%s), but %s is (%s); build a new collection to change the key type"
               .formatted(layout, keyCodec.type().getName(), keyCodec.layout()));
     }
+    if ("keyType".equals(decoder.parser.nextName())) {
+      checkKeyType(decoder, keyCodec);
+      decoder.parser.nextToken();
+    }
+    decoder.expectToken(JsonToken.END_OBJECT);
     return isSet
         ? new PersistentSortedSet<>(new PersistentSortedMap<>(tree, keyCodec, valueCodec))
         : new PersistentSortedMap<>(tree, keyCodec, valueCodec);
+  }
+
+  /**
+   * Describes what a key's bytes omit: null for a scalar, and for a record a map of its type ID and
+   * its components' descriptions by name, in order.
+   */
+  private static void writeKeyType(Encoder encoder, KeyCodec codec) {
+    if (!codec.isRecord()) {
+      encoder.generator.writeNull();
+      return;
+    }
+    encoder.generator.writeStartObject();
+    encoder.generator.writeNumberProperty(
+        TypeIdentity.ID_FIELD, TypeIdentity.getInstance(codec.type()).id);
+    for (int index = 0; index < codec.components().size(); index++) {
+      encoder.generator.writeName(codec.componentNames().get(index).name());
+      writeKeyType(encoder, codec.components().get(index));
+    }
+    encoder.generator.writeEndObject();
+  }
+
+  /** Reads the description that starts at the next token, and compares it with {@code codec}. */
+  private static void checkKeyType(Decoder decoder, KeyCodec codec) {
+    boolean isStoredRecord = decoder.parser.nextToken() == JsonToken.START_OBJECT;
+    if (isStoredRecord != codec.isRecord()) {
+      throw createKeyTypeException(codec, isStoredRecord ? "a record" : "a scalar", "another type");
+    }
+    if (!isStoredRecord) {
+      return;
+    }
+    decoder.advanceToField(TypeIdentity.ID_FIELD);
+    TypeIdentity.getInstance(codec.type()).checkId(decoder.readLong());
+    for (int index = 0; index < codec.components().size(); index++) {
+      String storedName = decoder.parser.nextName();
+      FieldNames names = codec.componentNames().get(index);
+      if (storedName == null || !names.containsName(storedName)) {
+        throw createKeyTypeException(
+            codec, storedName == null ? "no component" : storedName, names.name());
+      }
+      checkKeyType(decoder, codec.components().get(index));
+    }
+    String extraName = decoder.parser.nextName();
+    if (extraName != null) {
+      throw createKeyTypeException(codec, extraName, "no component");
+    }
+  }
+
+  private static SchemaException createKeyTypeException(
+      KeyCodec codec, String stored, String declared) {
+    return new SchemaException(
+        "the stored keys have %s where %s has %s. Annotate a renamed component with @StoredField(name); build a new collection to change the key type"
+            .formatted(stored, codec.type().getName(), declared));
   }
 }

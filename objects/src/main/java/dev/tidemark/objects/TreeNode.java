@@ -164,7 +164,7 @@ record TreeNode(int level, byte[] lowKey, byte @Nullable [] highKey, byte[] data
 
   private static final class NodeCodec implements ValueCodec {
     @Override
-    public void write(Encoder encoder, Object value, @Nullable Object previous) {
+    public void write(Encoder encoder, Object value) {
       TreeNode node = (TreeNode) value;
       CBORGenerator generator = encoder.generator;
       generator.writeStartObject();

@@ -7,9 +7,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A one-to-one table of record types and their stored names. Immutable once filled. */
 final class TypeNames {
-  /** The CBOR map key of a type name. No Java component can have this name. */
-  static final String FIELD_NAME = "@type";
-
   private final Map<String, Class<?>> typeByName = new HashMap<>();
   private final Map<Class<?>, String> nameByType = new HashMap<>();
 
@@ -23,16 +20,9 @@ final class TypeNames {
       throw new SchemaException(
           type.getName() + " is neither a record nor a sealed interface of records");
     }
-    StoredType annotation = type.getAnnotation(StoredType.class);
-    String name =
-        annotation == null || annotation.name().isEmpty()
-            ? type.getSimpleName()
-            : annotation.name();
-    nameByType.put(type, name);
-    addName(name, type);
-    if (annotation != null) {
-      Arrays.stream(annotation.aliases()).forEach(alias -> addName(alias, type));
-    }
+    TypeIdentity identity = TypeIdentity.getInstance(type);
+    nameByType.put(type, identity.name);
+    identity.streamNames().forEach(name -> addName(name, type));
   }
 
   String getName(Class<?> type) {
@@ -55,6 +45,17 @@ final class TypeNames {
           "the stored type " + name + " is not registered in this code version");
     }
     return type;
+  }
+
+  Class<?> getTypeById(long storedId) {
+    for (Class<?> type : nameByType.keySet()) {
+      TypeIdentity identity = TypeIdentity.getInstance(type);
+      if (identity.matchesName(storedId)) {
+        identity.checkId(storedId);
+        return type;
+      }
+    }
+    throw new SchemaException("the stored record is none of " + typeByName.keySet());
   }
 
   private void addName(String name, Class<?> type) {

@@ -58,7 +58,7 @@ class KeyCodecTest {
   void byteOrderEqualsNaturalOrder(long seed) {
     Random random = new Random(seed);
     KeyCodec codec = KeyCodec.create(Key.class);
-    RecordShape shape = new RecordShape(Key.class);
+    RecordShape shape = RecordShape.getInstance(Key.class);
     for (int round = 0; round < 20_000; round++) {
       Key first = createKey(random);
       Key other = createKey(random);
@@ -67,8 +67,7 @@ class KeyCodecTest {
           (Key)
               shape.createInstance(
                   IntStream.range(0, shape.components.size())
-                      .mapToObj(
-                          index -> shape.getComponent(index < sharedCount ? first : other, index))
+                      .mapToObj(index -> shape.getField(index < sharedCount ? first : other, index))
                       .toArray());
       byte[] encoded = codec.encode(first).data();
       assertThat(codec.decode(encoded)).isEqualTo(first);

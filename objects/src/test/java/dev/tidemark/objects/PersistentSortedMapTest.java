@@ -27,6 +27,7 @@ class PersistentSortedMapTest {
 
   record Price(int cents, String currency) {}
 
+  @StoredType(name = "Price")
   record OldPrice(int cents) {}
 
   record Shop(PersistentSortedMap<Key, Price> prices, PersistentSortedSet<Ref<Shop>> partners) {}
@@ -175,7 +176,12 @@ class PersistentSortedMapTest {
             });
     SERVER
         .openDatabase(OldShop.class)
-        .run(tx -> tx.get(new Ref<OldShop>(shop.oid())).prices().put(tx, key, new OldPrice(6)));
+        .run(
+            tx -> {
+              var prices = tx.get(new Ref<OldShop>(shop.oid())).prices();
+              OldPrice original = prices.get(tx, key).orElseThrow();
+              prices.put(tx, key, UnknownFields.copyFields(original, new OldPrice(6)));
+            });
     SERVER
         .openDatabase(Shop.class)
         .read(

@@ -35,6 +35,7 @@ class SchemaEvolutionTest {
     }
   }
 
+  @StoredType(name = "Byline")
   record OldByline(String name) {}
 
   @StoredType(name = "Story", removedFields = "legacyScore")
@@ -47,6 +48,7 @@ class SchemaEvolutionTest {
       List<Ref<NewStory>> related,
       Optional<Double> rating) {}
 
+  @StoredType(name = "Byline")
   record NewByline(String name, Ref<NewStory> profile) {}
 
   enum Status {
@@ -124,7 +126,8 @@ class SchemaEvolutionTest {
             .data();
     assertThat(new CBORMapper().readTree(data).toString())
         .isEqualTo(
-            "[1,\"Story\",{\"title\":\"Tide\",\"byline\":{\"name\":\"Ann\"},\"credits\":[],\"roles\":[],\"legacyScore\":3}]");
+            "[2,\"Story\",{\"title\":\"Tide\",\"byline\":{\"@\":%s,\"name\":\"Ann\"},\"credits\":[],\"roles\":[],\"legacyScore\":3}]"
+                .formatted(TypeIdentity.getInstance(OldByline.class).id));
   }
 
   @Test
@@ -163,9 +166,11 @@ class SchemaEvolutionTest {
             old ->
                 new OldStory(
                     "Ebb",
-                    new OldByline("Anne"),
+                    UnknownFields.copyFields(old.byline(), new OldByline("Anne")),
                     old.credits().reversed(),
-                    Map.of("photo", new OldByline("Rob")),
+                    Map.of(
+                        "photo",
+                        UnknownFields.copyFields(old.roles().get("photo"), new OldByline("Rob"))),
                     1));
     assertThat(NEW.decodeObject(1, rewritten.data()).value())
         .isEqualTo(
@@ -205,7 +210,7 @@ class SchemaEvolutionTest {
     assertThatThrownBy(
             () ->
                 rewriteWithOldCode(
-                    old -> old.withCredits(List.of(new OldByline("Ann"), old.credits().get(1)))))
+                    old -> old.withCredits(List.of(new OldByline("Anne"), old.credits().get(1)))))
         .isInstanceOf(SchemaException.class)
         .hasMessageContainingAll("[profile]", "OldByline");
   }

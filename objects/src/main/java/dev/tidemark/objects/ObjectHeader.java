@@ -1,0 +1,103 @@
+package dev.tidemark.objects;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import tools.jackson.core.JsonToken;
+
+/**
+ * What a stored object says before its fields.
+ *
+ * <pre>
+ * tag 55799  [formatVersion, typeName, {fields}]
+ * tag 55799  [2, typeName, [relatedHash, ...], [formerTypeHash, ...], {fields}]
+ * </pre>
+ *
+ * @param formatVersion 2 if the absence of {@code relatedHashes} means that the type has none
+ * @param relatedHashes tell code that lacks the type whether a scan concerns it; see {@link
+ *     TypeFilter}
+ * @param formerTypeHashes the hashes of the stored names of the other types that this object has
+ *     had
+ */
+record ObjectHeader(
+    int formatVersion,
+    String typeName,
+    List<Integer> relatedHashes,
+    List<Integer> formerTypeHashes) {
+  static final int FIRST_FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
+
+  private static final String BUILT_IN_PREFIX = "tidemark.";
+  private static final int SELF_DESCRIBED_TAG = 55799;
+  private static final byte[] PREFIX = {(byte) 0xd9, (byte) 0xd9, (byte) 0xf7};
+  private static final byte SHORT_ARRAY = (byte) 0x83;
+  private static final byte LONG_ARRAY = (byte) 0x85;
+
+  /** Returns the header of a new object. The built-in types keep the bytes of the first format. */
+  static ObjectHeader createHeader(Class<?> type) {
+    String name = TypeIdentity.getInstance(type).name;
+    return name.startsWith(BUILT_IN_PREFIX)
+        ? new ObjectHeader(FIRST_FORMAT_VERSION, name, List.of(), List.of())
+        : new ObjectHeader(FORMAT_VERSION, name, TypeFilter.getRelatedHashes(type), List.of());
+  }
+
+  static boolean isTypedObject(byte[] data) {
+    return data.length > PREFIX.length + 1
+        && Arrays.equals(data, 0, PREFIX.length, PREFIX, 0, PREFIX.length)
+        && (data[PREFIX.length] == SHORT_ARRAY || data[PREFIX.length] == LONG_ARRAY);
+  }
+
+  /** Reads from the object's first token, and stops at the first token of its fields. */
+  static ObjectHeader readHeader(Decoder decoder) {
+    int version = decoder.parser.nextIntValue(-1);
+    if (version < FIRST_FORMAT_VERSION || version > FORMAT_VERSION) {
+      throw new SchemaException(
+          "object format %s is not supported; expected %s or %s"
+              .formatted(version, FIRST_FORMAT_VERSION, FORMAT_VERSION));
+    }
+    decoder.parser.nextToken();
+    String name = decoder.readString();
+    return decoder.parser.nextToken() == JsonToken.START_ARRAY
+        ? new ObjectHeader(version, name, readHashes(decoder), readHashes(decoder))
+        : new ObjectHeader(version, name, List.of(), List.of());
+  }
+
+  boolean isBuiltIn() {
+    return typeName.startsWith(BUILT_IN_PREFIX);
+  }
+
+  ObjectHeader withFormerTypes(List<Integer> hashes) {
+    return new ObjectHeader(formatVersion, typeName, relatedHashes, hashes);
+  }
+
+  /** Opens the object's array. The caller writes the fields and closes it. */
+  void writeHeader(Encoder encoder) {
+    boolean hasHashes = !relatedHashes.isEmpty() || !formerTypeHashes.isEmpty();
+    encoder.generator.writeTag(SELF_DESCRIBED_TAG);
+    encoder.generator.writeStartArray(this, hasHashes ? 5 : 3);
+    encoder.generator.writeNumber(formatVersion);
+    encoder.generator.writeString(typeName);
+    if (hasHashes) {
+      writeHashes(encoder, relatedHashes);
+      writeHashes(encoder, formerTypeHashes);
+    }
+  }
+
+  private static void writeHashes(Encoder encoder, List<Integer> hashes) {
+    encoder.generator.writeStartArray(hashes, hashes.size());
+    for (int hash : hashes) {
+      encoder.generator.writeNumber(hash);
+    }
+    encoder.generator.writeEndArray();
+  }
+
+  private static List<Integer> readHashes(Decoder decoder) {
+    decoder.expectToken(JsonToken.START_ARRAY);
+    List<Integer> hashes = new ArrayList<>();
+    while (decoder.advanceToElement()) {
+      hashes.add(decoder.parser.getIntValue());
+    }
+    decoder.parser.nextToken();
+    return hashes;
+  }
+}
