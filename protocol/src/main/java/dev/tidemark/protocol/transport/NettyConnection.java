@@ -1,5 +1,6 @@
 package dev.tidemark.protocol.transport;
 
+import io.netty.channel.ChannelHandler;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Goodbye;
@@ -38,6 +39,7 @@ import org.slf4j.LoggerFactory;
  */
 // Channel operations report failure through exceptionCaught and the close future.
 @SuppressWarnings("FutureReturnValueIgnored")
+@ChannelHandler.Sharable // Only for replaceChannel.
 final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyConnection.class);
 
@@ -57,7 +59,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   private static final AtomicLong NEXT_REFUSAL_LOG_NANOS = new AtomicLong(System.nanoTime());
 
-  private final Channel channel;
   private final Scheduler scheduler;
   private final String remoteAddress;
   private final FrameReader reader;
@@ -65,6 +66,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private final Function<Connection, ConnectionHandler> acceptor;
   private final long stallTimeoutNanos;
 
+  private Channel channel;
   private @Nullable ConnectionHandler handler;
   private Role remoteRole = Role.READ;
   private ByteBuf input = Unpooled.EMPTY_BUFFER;
@@ -95,9 +97,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   /** Joins the registered channel's pipeline. */
   void attach() {
-    channel.pipeline().addLast(this);
-    // Closing can complete inside a call from the handler, so the event is a separate task.
-    channel.closeFuture().addListener(_ -> scheduler.execute(this::reportClosed));
+    joinPipeline(channel);
     scheduler.schedule(
         stallTimeoutNanos,
         () -> {
@@ -108,6 +108,34 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
                     + " ms");
           }
         });
+  }
+
+  /** Continues on a registered channel after the previous one has failed to connect. */
+  void replaceChannel(Channel replacement) {
+    Channel failed = channel;
+    channel = replacement;
+    replacement.config().setAutoRead(reading);
+    joinPipeline(replacement);
+    failed.close();
+  }
+
+  boolean isAborted() {
+    return closeReason != null;
+  }
+
+  private void joinPipeline(Channel joined) {
+    joined.pipeline().addLast(this);
+    // Closing can complete inside a call from the handler, so the event is a separate task.
+    joined
+        .closeFuture()
+        .addListener(
+            _ ->
+                scheduler.execute(
+                    () -> {
+                      if (joined.equals(channel)) {
+                        reportClosed();
+                      }
+                    }));
   }
 
   void createHandler() {

@@ -161,9 +161,7 @@ public final class NettyTransport implements Connector, AutoCloseable {
       @Nullable TlsCredentials credentials,
       Scheduler scheduler,
       ConnectionHandler handler) {
-    SocketChannel channel = EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
-    configureChannel(channel);
-    var _ = ((EventLoopScheduler) scheduler).loop().register(channel);
+    SocketChannel channel = openChannel(scheduler);
     NettyConnection connection =
         new NettyConnection(
             channel,
@@ -176,7 +174,7 @@ public final class NettyTransport implements Connector, AutoCloseable {
     connection.createHandler();
     connection.attach();
     // The name lookup and the certificate files can block, so they stay off the event loop.
-    RESOLVER.execute(() -> resolveAndConnect(channel, connection, credentials));
+    RESOLVER.execute(() -> Dialer.dial(channel, connection, credentials));
     return connection;
   }
 
@@ -296,43 +294,11 @@ public final class NettyTransport implements Connector, AutoCloseable {
         .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(32 << 10, 32 << 10, 256 << 10));
   }
 
-  private static void resolveAndConnect(
-      Channel channel, NettyConnection connection, @Nullable TlsCredentials credentials) {
-    String address = connection.getRemoteAddress();
-    Consumer<String> fail =
-        reason -> connection.abort("Cannot connect to " + address + ": " + reason);
-    try {
-      InetSocketAddress resolved = Addresses.resolve(address);
-      SslContext tls = credentials == null ? null : credentials.getClientContext();
-      connection
-          .getScheduler()
-          .execute(
-              () -> {
-                if (resolved.isUnresolved()) {
-                  fail.accept("unknown host");
-                  return;
-                }
-                if (tls != null && channel.isOpen()) {
-                  channel
-                      .pipeline()
-                      .addFirst(
-                          tls.newHandler(
-                              channel.alloc(), resolved.getHostString(), resolved.getPort()));
-                }
-                var _ =
-                    channel
-                        .connect(resolved)
-                        .addListener(
-                            result -> {
-                              if (!result.isSuccess()) {
-                                fail.accept(NettyConnection.describeFailure(result.cause()));
-                              }
-                            });
-              });
-    } catch (IllegalArgumentException | UncheckedIOException invalid) {
-      connection
-          .getScheduler()
-          .execute(() -> fail.accept(NettyConnection.describeFailure(invalid)));
-    }
+  /** Returns an unconnected channel that is registered with {@code scheduler}'s event loop. */
+  static SocketChannel openChannel(Scheduler scheduler) {
+    SocketChannel channel = EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
+    configureChannel(channel);
+    var _ = ((EventLoopScheduler) scheduler).loop().register(channel);
+    return channel;
   }
 }
