@@ -162,7 +162,7 @@ public final class ServerCore {
 
   /** Returns whether this server is current and takes clients. */
   public boolean isServing() {
-    return isCurrent() && !draining;
+    return isCurrent() && !barriers.isLagging() && !draining;
   }
 
   public boolean isPrimary() {

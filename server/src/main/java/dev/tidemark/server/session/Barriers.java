@@ -1,6 +1,8 @@
 package dev.tidemark.server.session;
 
 import dev.tidemark.protocol.transport.Scheduler;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 
@@ -27,12 +29,21 @@ public final class Barriers {
    */
   private static final long SUCCESSOR_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  /** The default lease. A server whose rounds take longer can grant no client a valid one. */
+  private static final long MAX_ROUND_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private record OpenRound(long round, long startNanos) {}
+
   /** Rounds up to {@code round} are complete, and covered by the commits up to {@code tid}. */
   record Confirmation(long round, long tid) {}
 
   private final Scheduler scheduler;
   private final long nonceBase;
   private final LongConsumer sender;
+
+  /** The open rounds that started within {@link #MAX_ROUND_NANOS}, and the last one before. */
+  private final Deque<OpenRound> openRounds = new ArrayDeque<>();
+
   private volatile Confirmation confirmation = new Confirmation(0, 0);
   private long startedRound;
   private long requestedRound;
@@ -74,6 +85,9 @@ public final class Barriers {
   public synchronized void complete(long nonce, long lastTid) {
     confirmation = new Confirmation(nonce - nonceBase, lastTid);
     waitingSinceNanos = scheduler.getNanos();
+    while (!openRounds.isEmpty() && openRounds.getFirst().round() <= confirmation.round()) {
+      openRounds.removeFirst();
+    }
   }
 
   Confirmation getConfirmation() {
@@ -98,6 +112,12 @@ public final class Barriers {
     return confirmation.round() > 0 && !isStalled();
   }
 
+  /** Returns whether this server applies the log so late that its leases end before they arrive. */
+  public synchronized boolean isLagging() {
+    return !openRounds.isEmpty()
+        && scheduler.getNanos() - openRounds.getFirst().startNanos() > MAX_ROUND_NANOS;
+  }
+
   private void tick() {
     if (isRoundDue()) {
       startRound();
@@ -120,7 +140,19 @@ public final class Barriers {
         waitingSinceNanos = lastStartNanos;
       }
       round = ++startedRound;
+      recordRoundStart();
     }
     sender.accept(nonceBase + round);
+  }
+
+  private void recordRoundStart() {
+    OpenRound lastOverdue = null;
+    while (isLagging()) {
+      lastOverdue = openRounds.removeFirst();
+    }
+    if (lastOverdue != null) {
+      openRounds.addFirst(lastOverdue);
+    }
+    openRounds.addLast(new OpenRound(startedRound, lastStartNanos));
   }
 }
