@@ -70,18 +70,11 @@ class ClusterCommandTest {
 
   @Test
   void removedServerDoesNotDegradeTheCluster(@TempDir Path directory) {
-    try (LocalCluster cluster = LocalCluster.builder(directory).serverCount(3).create().start()) {
+    try (LocalCluster cluster = LocalCluster.builder(directory).serverCount(4).create().start()) {
       String addresses = cluster.getServers();
       assertThat(runCommand("member", "remove", 1, "--servers", addresses).exitCode()).isZero();
 
-      await()
-          .atMost(TIMEOUT)
-          .untilAsserted(
-              () ->
-                  assertThat(runCommand("status", "--servers", addresses).output())
-                      .startsWith("Healthy")
-                      .contains("removed"));
-      cluster.killServer(1);
+      await().atMost(TIMEOUT).until(() -> cluster.getProcess(1).isEmpty());
       assertThat(runCommand("status", "--servers", addresses).output())
           .startsWith("Healthy")
           .contains("unreachable");

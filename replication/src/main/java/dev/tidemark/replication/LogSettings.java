@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param directory holds the log's files and nothing else; created if missing
  * @param databaseId identifies the cluster, so that a server of another cluster is refused
+ * @param kind whether this server has peers; a standalone one ignores all other members
  * @param initialMembers the membership until the log or a leader supplies a newer one
  * @param listenAddress the address to bind, which may differ from {@link Member#peerAddress}
  * @param electionTimeout the minimum time without a leader's message before an election starts
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public record LogSettings(
     Path directory,
     UUID databaseId,
+    ClusterKind kind,
     int memberId,
     List<Member> initialMembers,
     InetSocketAddress listenAddress,
@@ -39,11 +41,39 @@ public record LogSettings(
   public record Tls(KeyManager keyManager, TrustManager trustManager) {}
 
   public LogSettings {
-    initialMembers = List.copyOf(initialMembers);
     if (initialMembers.stream().noneMatch(member -> member.id() == memberId)) {
       throw new IllegalArgumentException(
           "memberId " + memberId + " is not among the initial members " + initialMembers);
     }
+    initialMembers =
+        initialMembers.stream()
+            .filter(member -> kind == ClusterKind.REPLICATED || member.id() == memberId)
+            .map(member -> kind == ClusterKind.REPLICATED ? member : member.toVoter())
+            .toList();
+  }
+
+  /** Creates the settings of a cluster that was founded with {@code initialMembers}. */
+  public LogSettings(
+      Path directory,
+      UUID databaseId,
+      int memberId,
+      List<Member> initialMembers,
+      InetSocketAddress listenAddress,
+      Duration electionTimeout,
+      long retainedBytes,
+      boolean bootstrap,
+      @Nullable Tls tls) {
+    this(
+        directory,
+        databaseId,
+        ClusterKind.forFoundingMembers(initialMembers),
+        memberId,
+        initialMembers,
+        listenAddress,
+        electionTimeout,
+        retainedBytes,
+        bootstrap,
+        tls);
   }
 
   /** Returns this server's entry in {@link #initialMembers}. */

@@ -34,6 +34,11 @@ public interface ReplicatedLog extends AutoCloseable {
 
   List<Member> getMembers();
 
+  /** Returns the kind of this log's cluster, which never changes. */
+  default ClusterKind getClusterKind() {
+    return ClusterKind.forFoundingMembers(getMembers());
+  }
+
   /** Returns the index of the entry that established {@link #getMembers}, or 0 if unknown. */
   default long getMembersIndex() {
     return 0;
@@ -56,7 +61,11 @@ public interface ReplicatedLog extends AutoCloseable {
     return false;
   }
 
-  /** On the leader, changes the membership by one added, removed or promoted member. */
+  /**
+   * On the leader, changes the membership by at most one added or promoted member and any removed
+   * ones. A change of the voters is refused while one that stays is not current, and completes once
+   * every voter holds it. Unchanged {@code members} wait for the completion of the last change.
+   */
   CompletableFuture<Void> changeMembers(List<Member> members);
 
   /** On the leader, hands leadership to the voter {@code memberId}. */

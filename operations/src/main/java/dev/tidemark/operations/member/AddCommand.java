@@ -50,9 +50,11 @@ final class AddCommand extends OnlineCommand {
                 .max(Comparator.naturalOrder())
                 .orElseThrow();
     Member member = createMember(memberId);
-    List<Member> members = Stream.concat(view.getMembers().stream(), Stream.of(member)).toList();
-    layout.createJoiningServer(view.primary().databaseId(), member, members);
-    changeMembers(view, members);
+    MemberChange change = new MemberChange(member, List.of());
+    change.checkAllowed(view.getMembers());
+    layout.createJoiningServer(
+        view.primary().databaseId(), member, change.applyTo(view.getMembers()));
+    changeMembers(view, change);
     return "Added server %s as a read replica. Copy %s to its host and run: tidemark server --config %s"
         .formatted(memberId, layout.getServerDirectory(memberId), layout.getConfigFile(memberId));
   }

@@ -63,27 +63,18 @@ record ClusterView(ServerStatus primary, Map<Integer, ServerStatus> statuses) {
     return status != null && status.serving() && status.verified();
   }
 
-  /**
-   * Returns why the voters among {@code members} have no majority without {@code excludedId}, or
-   * null.
-   */
-  @Nullable String findMissingMajority(List<Member> members, int excludedId) {
-    List<Integer> voterIds = members.stream().filter(Member::voter).map(Member::id).toList();
-    List<Integer> servingIds =
-        voterIds.stream().filter(id -> id != excludedId && isServing(id)).toList();
-    int majority = voterIds.size() / 2 + 1;
-    return servingIds.size() >= majority
-        ? null
-        : "the voters %s need a majority of %s, and the other serving ones are %s"
-            .formatted(voterIds, majority, servingIds);
-  }
-
+  /** Refuses unless a majority of the voters serves without {@code memberId}. */
   void checkSafeToStop(int memberId) {
     getMember(memberId);
-    String problem = findMissingMajority(getMembers(), memberId);
-    if (problem != null) {
+    List<Integer> voterIds = getMembers().stream().filter(Member::voter).map(Member::id).toList();
+    List<Integer> servingIds =
+        voterIds.stream().filter(id -> id != memberId && isServing(id)).toList();
+    int majority = voterIds.size() / 2 + 1;
+    if (servingIds.size() < majority) {
       throw new CommandException(
-          ExitCode.UNAVAILABLE, "Server " + memberId + " is not safe to stop: " + problem);
+          ExitCode.UNAVAILABLE,
+          "Server %s is not safe to stop: the voters %s need a majority of %s, and the other serving ones are %s"
+              .formatted(memberId, voterIds, majority, servingIds));
     }
   }
 

@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
       TransferPrimaryCommand.class,
       DrainCommand.class,
       SafeToStopCommand.class,
+      ConvertCommand.class,
       TrustDiskCommand.class,
       RecoverCommand.class
     })

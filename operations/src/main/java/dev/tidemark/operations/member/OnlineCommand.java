@@ -14,7 +14,6 @@ import dev.tidemark.server.node.MemberRequests;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import picocli.CommandLine.Mixin;
@@ -28,6 +27,10 @@ import picocli.CommandLine.Option;
 abstract class OnlineCommand implements Callable<Integer> {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  /** Covers a voter that confirms its currency again after an election. */
+  private static final Duration VOTER_GRACE_PERIOD = Duration.ofSeconds(3);
+
   private static final int MAX_REQUEST_ATTEMPTS = 3;
 
   record Result(String message, int primaryId, List<Member> members) {}
@@ -80,19 +83,73 @@ abstract class OnlineCommand implements Callable<Integer> {
     }
   }
 
-  final ClusterView changeMembers(ClusterView view, List<Member> members)
+  /** Makes {@code change}, and returns once it is complete. */
+  final void changeMembers(ClusterView initialView, MemberChange change)
       throws InterruptedException {
-    String problem = view.findMissingMajority(members, -1);
-    if (problem != null) {
-      throw new CommandException(
-          ExitCode.UNAVAILABLE, "The change would stop the cluster: " + problem);
+    change.checkAllowed(initialView.getMembers());
+    ClusterView view = initialView;
+    if (change.changesVoters()) {
+      Member added = change.added();
+      checkStayingVoters(change);
+      if (added != null) {
+        view = waitUntil("server " + added.id() + " serves", next -> next.isServing(added.id()));
+      }
     }
-    requestFromPrimary(
-        view,
-        MemberRequests.CHANGE_COMMAND,
-        new MemberRequests.Change(view.getMembers(), members),
-        next -> hasMembers(next, members));
-    return waitUntil("the membership has changed", next -> hasMembers(next, members));
+    for (Member member : change.removed()) {
+      if (view.statuses().containsKey(member.id())) {
+        view = drainMember(member);
+      }
+    }
+    long startNanos = System.nanoTime();
+    while (true) {
+      try {
+        requestChange(view, change);
+        return;
+      } catch (ControlException failure) {
+        if (failure.getCode() != ErrorCode.UNAVAILABLE
+            || System.nanoTime() - startNanos > waitTimeout.toNanos()) {
+          throw failure;
+        }
+      }
+      Thread.sleep(RETRY_DELAY);
+      view = waitForPrimary();
+    }
+  }
+
+  private void checkStayingVoters(MemberChange change) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    ClusterView view =
+        waitUntil(
+            "every voter serves",
+            next ->
+                change.listUnavailableVoterIds(next).isEmpty()
+                    || System.nanoTime() - startNanos > VOTER_GRACE_PERIOD.toNanos());
+    List<Integer> unavailableIds = change.listUnavailableVoterIds(view);
+    if (!unavailableIds.isEmpty()) {
+      throw new CommandException(
+          ExitCode.UNAVAILABLE,
+          ("The voters cannot change while the voters %s do not serve. Start them, or replace or"
+                  + " remove them first; nothing was changed")
+              .formatted(unavailableIds));
+    }
+  }
+
+  private void requestChange(ClusterView view, MemberChange change) {
+    Member primary = view.getMember(view.primary().memberId());
+    List<Member> members = change.applyTo(view.getMembers());
+    if (change.removesMember(primary.id())) {
+      sendRequest(primary, MemberRequests.DRAIN_COMMAND, new MemberRequests.Drain(true));
+      throw new ControlException(
+          ErrorCode.UNAVAILABLE,
+          "Server " + primary.id() + " was elected again before its removal");
+    }
+    // With unchanged members, the request waits until every voter holds them.
+    if (change.changesVoters() || !members.equals(view.getMembers())) {
+      sendRequest(
+          primary,
+          MemberRequests.CHANGE_COMMAND,
+          new MemberRequests.Change(view.getMembers(), members));
+    }
   }
 
   /** Repeats a request that an election interrupts. The primary refuses one that is outdated. */
@@ -112,41 +169,6 @@ abstract class OnlineCommand implements Callable<Integer> {
         view = waitForPrimary();
       }
     }
-  }
-
-  private static boolean hasMembers(ClusterView view, List<Member> members) {
-    return Set.copyOf(view.getMembers()).equals(Set.copyOf(members));
-  }
-
-  final ClusterView promoteMember(ClusterView initialView, int memberId)
-      throws InterruptedException {
-    Member member = initialView.getMember(memberId);
-    if (member.voter()) {
-      return initialView;
-    }
-    ClusterView view =
-        waitUntil("server " + memberId + " serves", next -> next.isServing(memberId));
-    Member voter = new Member(memberId, member.clientAddress(), member.peerAddress(), true);
-    changeMembers(
-        view,
-        view.getMembers().stream().map(other -> other.id() == memberId ? voter : other).toList());
-    return waitUntil("server " + memberId + " serves", next -> next.isServing(memberId));
-  }
-
-  final void removeMember(ClusterView initialView, int memberId) throws InterruptedException {
-    Member member = initialView.getMember(memberId);
-    List<Member> remaining =
-        initialView.getMembers().stream().filter(other -> !other.equals(member)).toList();
-    String problem = initialView.findMissingMajority(remaining, memberId);
-    if (problem != null) {
-      throw new CommandException(
-          ExitCode.UNAVAILABLE,
-          "Removing server " + memberId + " would stop the cluster: " + problem);
-    }
-    ClusterView view =
-        initialView.statuses().containsKey(memberId) ? drainMember(member) : initialView;
-    changeMembers(
-        view, view.getMembers().stream().filter(other -> other.id() != memberId).toList());
   }
 
   final ClusterView drainMember(Member member) throws InterruptedException {

@@ -1,5 +1,6 @@
 package dev.tidemark.operations.member;
 
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -10,7 +11,7 @@ final class PromoteCommand extends OnlineCommand {
 
   @Override
   String execute(ClusterView view) throws InterruptedException {
-    promoteMember(view, memberId);
+    changeMembers(view, new MemberChange(view.getMember(memberId).toVoter(), List.of()));
     return "Server " + memberId + " is a voter.";
   }
 }

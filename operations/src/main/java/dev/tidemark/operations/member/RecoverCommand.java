@@ -1,27 +1,40 @@
 package dev.tidemark.operations.member;
 
-import dev.tidemark.replication.LogPosition;
-import dev.tidemark.replication.LogSettings;
-import dev.tidemark.replication.Member;
-import dev.tidemark.replication.microraft.MicroRaftLog;
+import dev.tidemark.replication.microraft.OfflineLog;
+import dev.tidemark.server.command.CommandException;
+import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.node.DataDirectory;
+import dev.tidemark.server.node.InPlaceRecovery;
+import dev.tidemark.server.node.NewClusterOptions;
 import dev.tidemark.server.node.ServerStatus;
-import dev.tidemark.storage.FileChangeLog;
 import java.io.IOException;
-import java.util.List;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
     name = "recover",
     description =
-        "After the permanent loss of a majority, or damage to the log of a single server, make a stopped server the only member. May lose saved commits.")
+        "After the permanent loss of a majority, or damage to a standalone server's log, make a new cluster of one stopped server's data. May lose saved commits.")
+// Picocli sets the fields.
+@SuppressWarnings("NullAway.Init")
 final class RecoverCommand extends OfflineCommand {
-  @Override
-  String describeRisk() {
-    return "Saved commits that this server had not received are lost, and clients that saw them fail with"
-        + " HistoryDivergedException. If the other servers ever start again with their data, they form a second cluster.";
-  }
+  private static final String RISK =
+      "Saved commits that this server had not received, or that follow damage in its log, are lost."
+          + " If the other servers ever start again with their data, they form a second cluster.";
+
+  @Mixin private DataLossOption dataLoss;
+  @Mixin private NewClusterOptions cluster;
+
+  @Option(
+      names = "--directory",
+      paramLabel = "DIRECTORY",
+      description =
+          "Where to create the cluster of --servers. Without it, this server becomes standalone.")
+  private @Nullable Path targetDirectory;
 
   @Override
   boolean isBlockedBy(ServerStatus peer) {
@@ -29,20 +42,21 @@ final class RecoverCommand extends OfflineCommand {
   }
 
   @Override
-  String execute(
-      ServerConfig config, DataDirectory directory, LogSettings log, LogPosition checkpoint)
-      throws IOException {
-    // They may belong to entries that a damaged log has lost. The replay adds the others again.
-    FileChangeLog.discardUnsyncedRecords(directory.getState().getChangesDirectory());
-    Member self = config.getSelf();
-    MicroRaftLog.forceMembers(
-        log,
-        checkpoint,
-        List.of(new Member(self.id(), self.clientAddress(), self.peerAddress(), true)));
-    return "Server "
-        + self.id()
-        + " is now the only member. To read diverged commits, start it and keep all other data."
-        + " If a majority was lost, delete the data of all other servers, start this one,"
-        + " and add voters with 'tidemark member add' and 'tidemark member promote'.";
+  String execute(ServerConfig config, DataDirectory directory) throws IOException {
+    if (targetDirectory == null ? cluster.hasOptions() : !cluster.hasServers()) {
+      throw new CommandException(
+          ExitCode.USAGE, "A cluster in a new directory needs both --directory and --servers");
+    }
+    dataLoss.checkAccepted(RISK, config, directory);
+    if (targetDirectory == null) {
+      Path formerFiles = InPlaceRecovery.recoverServer(getConfigFile(), directory);
+      return ("Server %s is now a standalone server; start it, and give clients only its address."
+              + " Its former log, state and configuration are in %s.")
+          .formatted(config.getSelf().id(), formerFiles);
+    }
+    try (OfflineLog log = directory.openOfflineLog(config)) {
+      return new SuccessorCluster(targetDirectory, cluster)
+          .createFrom(getConfigFile(), config, directory, log);
+    }
   }
 }

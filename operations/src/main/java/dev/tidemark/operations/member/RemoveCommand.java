@@ -1,18 +1,26 @@
 package dev.tidemark.operations.member;
 
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
 @Command(
     name = "remove",
-    description = "Drain and remove a server, provided that the rest has a majority.")
+    description =
+        "Drain and remove servers, provided that at least three voters stay and all serve.")
+// Picocli sets the fields.
+@SuppressWarnings("NullAway.Init")
 final class RemoveCommand extends OnlineCommand {
-  @Parameters(paramLabel = "ID", description = "The server to remove. It may be down.")
-  private int memberId;
+  @Parameters(
+      paramLabel = "ID",
+      arity = "1..*",
+      description = "The servers to remove. They may be down.")
+  private List<Integer> memberIds;
 
   @Override
   String execute(ClusterView view) throws InterruptedException {
-    removeMember(view, memberId);
-    return "Removed server " + memberId + ". Stop it and delete its data.";
+    changeMembers(view, new MemberChange(null, memberIds.stream().map(view::getMember).toList()));
+    return "Removed server %s. Delete the data; a removed server must never start again."
+        .formatted(String.join(", ", memberIds.stream().map(Object::toString).toList()));
   }
 }

@@ -2,6 +2,7 @@ package dev.tidemark.operations.member;
 
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -26,11 +27,12 @@ final class ReplaceCommand extends OnlineCommand {
       throw new CommandException(
           ExitCode.USAGE, "Server " + oldId + " must be a voter other than --with " + newId);
     }
-    removeMember(promoteMember(view, newId), oldId);
+    changeMembers(
+        view, new MemberChange(view.getMember(newId).toVoter(), List.of(view.getMember(oldId))));
     return "Server "
         + newId
         + " has replaced server "
         + oldId
-        + ". Stop the latter and delete its data.";
+        + ". Delete the data of the latter, which must never start again.";
   }
 }

@@ -1,24 +1,29 @@
 package dev.tidemark.operations.member;
 
-import dev.tidemark.replication.LogPosition;
-import dev.tidemark.replication.LogSettings;
+import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.microraft.MicroRaftLog;
+import dev.tidemark.server.command.CommandException;
+import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.node.DataDirectory;
 import dev.tidemark.server.node.ServerStatus;
 import java.io.IOException;
+import java.nio.file.Files;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 
 @Command(
     name = "trust-disk",
     description =
         "Let a stopped server vote at its next start without proof that its disk is current. May lose saved commits.")
+// Picocli sets the fields.
+@SuppressWarnings("NullAway.Init")
 final class TrustDiskCommand extends OfflineCommand {
-  @Override
-  String describeRisk() {
-    return "If this disk was restored from a snapshot or an old copy, or lost synced writes, saved commits may be lost."
-        + " If it is the disk that this server last wrote, nothing is lost.";
-  }
+  private static final String RISK =
+      "If this disk was restored from a snapshot or an old copy, or lost synced writes, saved commits may be lost."
+          + " If it is the disk that this server last wrote, nothing is lost.";
+
+  @Mixin private DataLossOption dataLoss;
 
   @Override
   boolean isBlockedBy(ServerStatus peer) {
@@ -26,10 +31,18 @@ final class TrustDiskCommand extends OfflineCommand {
   }
 
   @Override
-  String execute(
-      ServerConfig config, DataDirectory directory, LogSettings log, LogPosition checkpoint)
-      throws IOException {
-    MicroRaftLog.trustDisk(log);
+  String execute(ServerConfig config, DataDirectory directory) throws IOException {
+    directory.getIdentity().checkNotRetired(directory.getPath());
+    if (!Files.isDirectory(directory.getLogDirectory())) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          directory.getPath() + " has no log; use another server or 'tidemark member recover'");
+    }
+    dataLoss.checkAccepted(RISK, config, directory);
+    directory.upgradeIdentity(config);
+    ClusterKind kind = directory.getClusterKind();
+    MicroRaftLog.trustDisk(
+        config.createLogSettings(directory.getLogDirectory(), kind, false, null));
     return "Server "
         + config.getSelf().id()
         + " counts as verified at its next start. Start it before its host reboots.";

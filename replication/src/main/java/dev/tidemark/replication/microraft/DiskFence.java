@@ -8,8 +8,6 @@ import dev.tidemark.replication.microraft.store.Entry;
 import dev.tidemark.replication.microraft.store.RejoinNonces;
 import java.io.IOException;
 import java.security.SecureRandom;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,20 +39,9 @@ final class DiskFence {
     initialTerm = log.getStateFile().getTerm();
   }
 
-  /** Returns a random even number other than {@link PeerMessage#VERIFIED}. */
+  /** Returns a random number other than {@link PeerMessage#VERIFIED}. */
   static long createNonce() {
-    return (RANDOM.nextLong() | 1) << 1;
-  }
-
-  /**
-   * Returns the payload of the barrier for {@code noncesById}. It omits odd nonces, which come from
-   * version 0.1.0: such a server does not store its nonce, so it would fence its current disk after
-   * its upgrade.
-   */
-  static byte[] encodeBarrier(Map<Integer, Long> noncesById) {
-    Map<Integer, Long> evenNonces = new HashMap<>(noncesById);
-    evenNonces.values().removeIf(nonce -> (nonce & 1) != 0);
-    return new RejoinNonces(evenNonces).encodeNonces();
+    return RANDOM.nextLong(1, Long.MAX_VALUE);
   }
 
   long getProcessId() {

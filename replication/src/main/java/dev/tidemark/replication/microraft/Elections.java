@@ -90,6 +90,7 @@ final class Elections {
       // The election in which this server last voted may still succeed.
       if (System.nanoTime() - quietUntilNanos < 0
           || isAwaitingTransfer()
+          || !context.hasValidMembership()
           || !state.isVotingMember(state.localEndpoint())) {
         return;
       }

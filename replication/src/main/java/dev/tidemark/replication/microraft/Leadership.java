@@ -5,6 +5,7 @@ import dev.tidemark.replication.microraft.peer.PeerMessage;
 import dev.tidemark.replication.microraft.peer.PeerMessage.AppendReply;
 import dev.tidemark.replication.microraft.store.CommitPoint;
 import dev.tidemark.replication.microraft.store.Entry;
+import dev.tidemark.replication.microraft.store.RejoinNonces;
 import io.microraft.RaftEndpoint;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.LeaderState;
@@ -68,7 +69,7 @@ final class Leadership {
       throw new IllegalStateException("Another membership change is not yet committed");
     }
     MembershipChange next = new MembershipChange(current, members, getSelfId(), result);
-    next.checkQuorum(id -> id == getSelfId() || isCaughtUp(id));
+    next.checkVoters(this::isMemberCurrent);
     if (change != null) {
       change.fail("A later membership change has replaced this one");
     }
@@ -92,6 +93,16 @@ final class Leadership {
   private boolean isCaughtUp(int memberId) {
     FollowerStream stream = streams.get(memberId);
     return stream != null && stream.isCaughtUp();
+  }
+
+  /** Returns whether the member is verified, caught up and durably holds the last membership. */
+  private boolean isMemberCurrent(int memberId) {
+    long membersIndex = state.effectiveGroupMembers().getLogIndex();
+    if (memberId == getSelfId()) {
+      return context.getLog().getDurableIndex() >= membersIndex;
+    }
+    FollowerStream stream = streams.get(memberId);
+    return stream != null && stream.isCaughtUp() && stream.getAcknowledgedIndex() >= membersIndex;
   }
 
   void onConnected(int memberId) {
@@ -176,7 +187,7 @@ final class Leadership {
   private void appendBarrier() {
     RejoinGate gate = context.getGate();
     if (!gate.getUnloggedNonces().isEmpty()) {
-      byte[] payload = DiskFence.encodeBarrier(gate.getUnloggedNonces());
+      byte[] payload = new RejoinNonces(gate.getUnloggedNonces()).encodeNonces();
       if (tryToAppend(new LibraryModels.Operation(Entry.Kind.BARRIER, payload))) {
         gate.onBarrierAppended(state.log().lastLogOrSnapshotIndex());
       }
@@ -188,7 +199,7 @@ final class Leadership {
     if (committed.membersIndex() != state.effectiveGroupMembers().getLogIndex()) {
       return;
     }
-    List<Member> step = pending.findNextStep(committed.members(), this::isCaughtUp);
+    List<Member> step = pending.findNextStep(committed.members(), this::isMemberCurrent);
     if (step != null && tryToAppend(LibraryModels.createMembersOperation(step))) {
       step.stream()
           .filter(member -> member.voter() && !committed.members().contains(member))
@@ -207,7 +218,7 @@ final class Leadership {
 
   /** Completes a finished membership change, once its result is visible to the caller. */
   void reportChange(List<Member> committedMembers) {
-    if (change != null && change.tryToComplete(committedMembers)) {
+    if (change != null && change.tryToComplete(committedMembers, this::isMemberCurrent)) {
       change = null;
     }
   }

@@ -75,7 +75,7 @@ final class LibraryExecutor implements RaftNodeExecutor {
         node.state().leaderState() == null
             && node.state().leader() != null
             && !node.isLeaderHeartbeatTimeoutElapsed();
-    if (followsLeader || (!context.getGate().isVerified() && context.isSoleVoter())) {
+    if (followsLeader || !context.hasValidMembership()) {
       schedule(task, delay, unit);
     } else {
       task.run();

@@ -14,7 +14,6 @@ import io.microraft.persistence.RaftStore;
 import io.microraft.statemachine.StateMachine;
 import java.io.IOException;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,17 +25,14 @@ import org.jspecify.annotations.Nullable;
 final class LibraryStore implements RaftStore, StateMachine {
   private final DurableLog log;
   private final DiskFence fence;
-  private final BooleanSupplier isSoleVoter;
+  private final boolean standalone;
   private final Consumer<Throwable> failureHandler;
 
   LibraryStore(
-      DurableLog log,
-      DiskFence fence,
-      BooleanSupplier isSoleVoter,
-      Consumer<Throwable> failureHandler) {
+      DurableLog log, DiskFence fence, boolean standalone, Consumer<Throwable> failureHandler) {
     this.fence = fence;
     this.log = log;
-    this.isSoleVoter = isSoleVoter;
+    this.standalone = standalone;
     this.failureHandler = failureHandler;
   }
 
@@ -64,11 +60,12 @@ final class LibraryStore implements RaftStore, StateMachine {
 
   /**
    * Returns before the entries are durable: {@link Acknowledger} and {@link Leadership} count only
-   * the durable index. The exception is a sole voter, whose election the library commits at once.
+   * the durable index. The exception is a standalone server, whose election the library commits at
+   * once.
    */
   @Override
   public void flush() {
-    if (isSoleVoter.getAsBoolean()) {
+    if (standalone) {
       runOrFail(log::awaitDurable);
     }
   }

@@ -1,97 +1,142 @@
 package dev.tidemark.replication.microraft;
 
+import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.store.MemberCodec;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A requested change of one member, as safe steps. A new voter first joins as a read replica and is
- * promoted when it is verified and caught up, so that no quorum ever waits for it.
+ * A requested membership, reached in steps of one member: at most one addition or promotion, then
+ * the removals. A new voter first joins as a read replica, so that no quorum waits for it.
+ *
+ * <p>An election by every voter asks only the voters that its candidate knows, so a voter that has
+ * missed a change can elect a leader without the new ones. Therefore the voters change only while
+ * every voter that stays is current, and a change is complete only once they all hold it. {@code
+ * models/membership.pml} checks the rules.
  */
 final class MembershipChange {
   private final List<Member> target;
-  private final @Nullable Member newVoter;
-  private final boolean removesVoter;
+  private final @Nullable Member added;
+  private final boolean changesVoters;
+  private final boolean awaitsEveryVoter;
+  private final List<Member> stayingVoters;
   private final CompletableFuture<Void> result;
 
-  /** Throws {@link IllegalArgumentException} for a change that is not safe. */
+  /**
+   * A {@code target} that equals {@code current} waits for the completion of the last change.
+   *
+   * @throws IllegalArgumentException if the change is not safe
+   */
   MembershipChange(
       List<Member> current, List<Member> target, int leaderId, CompletableFuture<Void> result) {
     this.target = target;
     this.result = result;
-    List<Member> removed = current.stream().filter(member -> !target.contains(member)).toList();
-    List<Member> added = target.stream().filter(member -> !current.contains(member)).toList();
-    boolean isPromotion =
-        removed.size() == 1
-            && added.size() == 1
-            && removed.getFirst().equals(toReplica(added.getFirst()));
+    List<Member> additions = target.stream().filter(member -> !current.contains(member)).toList();
+    checkTarget(current, additions, leaderId);
+    added = additions.isEmpty() ? null : additions.getFirst();
+    stayingVoters = listVoters(target).stream().filter(current::contains).toList();
+    changesVoters = !Set.copyOf(listVoters(current)).equals(Set.copyOf(listVoters(target)));
+    awaitsEveryVoter = changesVoters || isReached(current);
+  }
+
+  private void checkTarget(List<Member> current, List<Member> additions, int leaderId) {
     if (target.stream().map(Member::id).distinct().count() < target.size()) {
       throw new IllegalArgumentException("The member IDs in " + target + " are not distinct");
     }
-    if (removed.size() + added.size() > 1 && !isPromotion) {
+    if (additions.size() > 1) {
       throw new IllegalArgumentException(
-          "A change must add, remove or promote one member, but this one removes %s and adds %s"
-              .formatted(removed, added));
+          "A change may add or promote one member, but this one has " + additions);
     }
-    if (removed.stream().anyMatch(member -> member.id() == leaderId)) {
+    for (Member addition : additions) {
+      if (current.stream()
+          .anyMatch(
+              member -> member.id() == addition.id() && !member.equals(toReplica(addition)))) {
+        throw new IllegalArgumentException(
+            "Member " + addition.id() + " can neither change its addresses nor lose its vote");
+      }
+    }
+    if (target.stream().noneMatch(member -> member.id() == leaderId)) {
       throw new IllegalArgumentException(
           "Member " + leaderId + " is the primary; transfer that role before removing it");
     }
-    if (MemberCodec.getStoredBytes(target) > MemberCodec.MAX_MEMBERS_BYTES) {
+    if (!ClusterKind.REPLICATED.allowsMembers(target)) {
+      throw new IllegalArgumentException(
+          "A replicated cluster needs at least %s voters, but the change would leave %s"
+              .formatted(ClusterKind.MIN_VOTER_COUNT, listVoters(target).size()));
+    }
+    List<Member> largest = Stream.concat(current.stream(), additions.stream()).toList();
+    if (MemberCodec.getStoredBytes(
+            largest.stream().map(MembershipChange::toReplica).distinct().toList())
+        > MemberCodec.MAX_MEMBERS_BYTES) {
       throw new IllegalArgumentException(
           "The members' addresses exceed " + MemberCodec.MAX_MEMBERS_BYTES + " bytes in total");
     }
-    removesVoter = removed.stream().anyMatch(Member::voter);
-    newVoter = added.stream().filter(Member::voter).findFirst().orElse(null);
   }
 
-  /** Refuses to remove a voter without which the others could commit nothing. */
-  void checkQuorum(IntPredicate isCaughtUp) {
-    List<Member> voters = target.stream().filter(Member::voter).toList();
-    long readyCount = voters.stream().filter(voter -> isCaughtUp.test(voter.id())).count();
-    if (removesVoter && readyCount <= voters.size() / 2) {
+  /** Refuses to change the voters while one that stays is not current. */
+  void checkVoters(IntPredicate isCurrent) {
+    List<Integer> laggingIds =
+        stayingVoters.stream().map(Member::id).filter(id -> !isCurrent.test(id)).toList();
+    if (changesVoters && !laggingIds.isEmpty()) {
       throw new IllegalStateException(
-          "Only %s of the %s remaining voters are verified and caught up, which is no majority"
-              .formatted(readyCount, voters.size()));
+          "The voters cannot change while the voters %s are unreachable, unverified or catching up"
+              .formatted(laggingIds));
     }
   }
 
-  private static Member toReplica(Member member) {
-    return new Member(member.id(), member.clientAddress(), member.peerAddress(), false);
-  }
-
-  /** Returns the membership to log after {@code committed}, or null if there is none yet. */
-  @Nullable List<Member> findNextStep(List<Member> committed, IntPredicate isCaughtUp) {
+  /**
+   * Returns the membership to log after {@code committed}, or null if there is none yet.
+   *
+   * @param isCurrent tests whether a member is verified, caught up and holds {@code committed}
+   */
+  @Nullable List<Member> findNextStep(List<Member> committed, IntPredicate isCurrent) {
     if (isReached(committed)) {
       return null;
     }
-    if (newVoter == null) {
-      return target;
+    if (added != null && committed.stream().noneMatch(added::isSameServer)) {
+      return Stream.concat(committed.stream(), Stream.of(toReplica(added))).toList();
     }
-    if (!committed.contains(toReplica(newVoter))) {
-      return target.stream()
-          .map(member -> member.equals(newVoter) ? toReplica(member) : member)
-          .toList();
+    if (changesVoters && !areVotersCurrent(isCurrent)) {
+      return null;
     }
-    return isCaughtUp.test(newVoter.id()) ? target : null;
+    if (added != null && !committed.contains(added)) {
+      return committed.stream().map(member -> member.isSameServer(added) ? added : member).toList();
+    }
+    Member removed =
+        committed.stream().filter(member -> !target.contains(member)).findFirst().orElseThrow();
+    return committed.stream().filter(member -> !member.equals(removed)).toList();
   }
 
-  boolean tryToComplete(List<Member> committed) {
-    if (isReached(committed)) {
+  /** Completes the result if the change is complete, and returns whether the result is done. */
+  boolean tryToComplete(List<Member> committed, IntPredicate isCurrent) {
+    if (isReached(committed) && (!awaitsEveryVoter || areVotersCurrent(isCurrent))) {
       result.complete(null);
     }
     return result.isDone();
+  }
+
+  void fail(String reason) {
+    result.completeExceptionally(new IllegalStateException(reason));
+  }
+
+  private boolean areVotersCurrent(IntPredicate isCurrent) {
+    return listVoters(target).stream().mapToInt(Member::id).allMatch(isCurrent);
   }
 
   private boolean isReached(List<Member> committed) {
     return Set.copyOf(committed).equals(Set.copyOf(target));
   }
 
-  void fail(String reason) {
-    result.completeExceptionally(new IllegalStateException(reason));
+  private static List<Member> listVoters(List<Member> members) {
+    return members.stream().filter(Member::voter).toList();
+  }
+
+  private static Member toReplica(Member member) {
+    return new Member(member.id(), member.clientAddress(), member.peerAddress(), false);
   }
 }

@@ -1,15 +1,13 @@
 package dev.tidemark.replication.microraft;
 
 import dev.tidemark.protocol.Invariant;
+import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.LogListener;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.ReplicatedLog;
-import dev.tidemark.replication.microraft.store.CommitPoint;
 import dev.tidemark.replication.microraft.store.DurableLog;
-import dev.tidemark.replication.microraft.store.MembershipRecord;
-import dev.tidemark.replication.microraft.store.StateFile.DiskStatus;
 import io.microraft.RaftEndpoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -43,7 +41,6 @@ public final class MicroRaftLog implements ReplicatedLog {
   }
 
   private final LogSettings settings;
-  private final @Nullable MembershipRecord membershipRecord;
   private final Queue<Proposal> proposals = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean proposalsScheduled = new AtomicBoolean();
   private final AtomicBoolean maintenanceRunning = new AtomicBoolean();
@@ -64,14 +61,7 @@ public final class MicroRaftLog implements ReplicatedLog {
   private long overdueIndex;
 
   public MicroRaftLog(LogSettings settings) {
-    this(settings, null);
-  }
-
-  /** Keeps the {@link MembershipRecord} in {@code membershipFile}, unless that is null. */
-  public MicroRaftLog(LogSettings settings, @Nullable Path membershipFile) {
     this.settings = settings;
-    membershipRecord =
-        membershipFile == null ? null : new MembershipRecord(membershipFile, settings);
   }
 
   public static Path getDefaultMarkerDirectory() {
@@ -85,36 +75,10 @@ public final class MicroRaftLog implements ReplicatedLog {
    * may be lost.
    */
   public static void trustDisk(LogSettings settings) throws IOException {
-    try (DurableLog log = openOffline(settings)) {
+    try (DurableLog log =
+        new DurableLog(settings, getDefaultMarkerDirectory(), new DurableLog.Listener() {})) {
       log.trustDisk();
     }
-  }
-
-  /**
-   * Recovers from the loss of a majority: commits every intact entry of this stopped server and
-   * replaces the membership. Commits that it lacks are lost. Run it on one server only, and empty
-   * the data directories of all others before they start again.
-   */
-  public static void forceMembers(
-      LogSettings settings, LogPosition checkpoint, List<Member> members) throws IOException {
-    if (members.stream().noneMatch(m -> m.id() == settings.memberId() && m.voter())) {
-      throw new IllegalArgumentException(
-          "Member " + settings.memberId() + " must be a voter in " + members);
-    }
-    try (DurableLog log = openOffline(settings)) {
-      log.forceMembers(checkpoint, members);
-    }
-  }
-
-  /** Returns whether a stopped server has led alone on a log from before its cluster grew. */
-  public static boolean isDiverged(LogSettings settings) throws IOException {
-    try (DurableLog log = openOffline(settings)) {
-      return log.getStateFile().getDiskStatus() == DiskStatus.DIVERGED;
-    }
-  }
-
-  private static DurableLog openOffline(LogSettings settings) throws IOException {
-    return new DurableLog(settings, getDefaultMarkerDirectory(), new DurableLog.Listener() {});
   }
 
   /**
@@ -134,8 +98,7 @@ public final class MicroRaftLog implements ReplicatedLog {
         log.recover(checkpoint);
         String threadName = "tidemark-apply-" + settings.memberId();
         Applier applier = new Applier(log, listener, checkpoint, thread::fail, threadName);
-        RaftDriver driver =
-            new RaftDriver(settings, thread, log, applier, listener, membershipRecord);
+        RaftDriver driver = new RaftDriver(settings, thread, log, applier, listener);
         listen(driver);
         Parts started =
             new Parts(thread, log, applier, new Retention(log, settings.retainedBytes()), driver);
@@ -213,7 +176,7 @@ public final class MicroRaftLog implements ReplicatedLog {
     RaftDriver driver = started.driver();
     Leadership leadership = driver.findLeadership();
     Member leader = driver.findLeader();
-    if (driver.isSoleVoter()) {
+    if (settings.kind() == ClusterKind.STANDALONE) {
       throw new IOException(
           "The store ends at index %s but the log starts after index %s; restore a backup"
               .formatted(started.applier().getAppliedIndex(), started.log().getBaseIndex()));
@@ -309,23 +272,8 @@ public final class MicroRaftLog implements ReplicatedLog {
   }
 
   @Override
-  public long getMembersIndex() {
-    Parts started = parts;
-    return started == null ? 0 : started.driver().getMembersIndex();
-  }
-
-  @Override
-  public boolean isUnprovenFounder() {
-    Parts started = parts;
-    return started != null
-        && getMembersIndex() == CommitPoint.FOUNDING_INDEX
-        && started.log().getStateFile().isSelfVerified();
-  }
-
-  @Override
-  public boolean reportMembership(long term, long membersIndex) {
-    Parts started = parts;
-    return started != null && started.driver().reportMembership(term, membersIndex);
+  public ClusterKind getClusterKind() {
+    return settings.kind();
   }
 
   /**
@@ -334,6 +282,10 @@ public final class MicroRaftLog implements ReplicatedLog {
    */
   @Override
   public CompletableFuture<Void> changeMembers(List<Member> members) {
+    if (settings.kind() == ClusterKind.STANDALONE) {
+      return CompletableFuture.failedFuture(
+          new IllegalArgumentException("A standalone server has no other members"));
+    }
     List<Member> target = List.copyOf(members);
     return runAsLeader((leadership, _, result) -> leadership.changeMembers(target, result));
   }

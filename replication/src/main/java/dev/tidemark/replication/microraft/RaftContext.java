@@ -14,8 +14,12 @@ interface RaftContext {
 
   RejoinGate getGate();
 
-  /** Returns whether this server is the only voter of the newest membership that it knows. */
-  boolean isSoleVoter();
+  /**
+   * Returns whether the newest membership that this server knows is one of its cluster's kind. A
+   * cluster of release 0.1 may have grown from fewer voters, and a server that replays that part of
+   * its log must not be elected by them.
+   */
+  boolean hasValidMembership();
 
   /** Returns the shortest interval between heartbeats. */
   long getHeartbeatNanos();

@@ -1,16 +1,18 @@
 package dev.tidemark.replication.microraft;
 
 import dev.tidemark.protocol.Invariant;
+import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.LogListener;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
+import dev.tidemark.replication.MemberRemovedException;
+import dev.tidemark.replication.microraft.peer.Hello;
 import dev.tidemark.replication.microraft.peer.PeerMessage;
 import dev.tidemark.replication.microraft.peer.PeerMessage.*;
 import dev.tidemark.replication.microraft.peer.PeerNetwork;
 import dev.tidemark.replication.microraft.store.Batch;
 import dev.tidemark.replication.microraft.store.CommitPoint;
 import dev.tidemark.replication.microraft.store.DurableLog;
-import dev.tidemark.replication.microraft.store.MembershipRecord;
 import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
@@ -55,7 +57,6 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
   private final PeerNetwork network;
   private final Elections elections;
   private final Acknowledger acknowledger;
-  private final SoleVoterGuard soleVoterGuard;
   private final RaftNodeImpl node;
   private final RaftState state;
   private @Nullable Leadership leadership;
@@ -63,15 +64,14 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
   private int reportedTerm;
   private volatile boolean verified;
   private volatile List<Member> members;
-  private volatile long membersIndex;
+  private Hello hello;
 
   RaftDriver(
       LogSettings settings,
       RaftThread thread,
       DurableLog log,
       Applier applier,
-      LogListener listener,
-      @Nullable MembershipRecord membershipRecord)
+      LogListener listener)
       throws IOException {
     this.settings = settings;
     this.thread = thread;
@@ -80,7 +80,9 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
     this.listener = listener;
     verified = log.isVerifiedAtStart();
     members = settings.initialMembers();
+    hello = new Hello(settings.getSelf(), 0, List.of());
     publishMembers();
+    checkOwnAddresses();
     clock = new ScaledClock(settings.electionTimeout(), System::nanoTime);
     gate =
         new RejoinGate(
@@ -89,8 +91,7 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
     DiskFence fence = new DiskFence(this, settings.memberId(), thread::fail);
     elections = new Elections(this, fence, settings.electionTimeout());
     acknowledger = new Acknowledger(this, applier);
-    soleVoterGuard = new SoleVoterGuard(this, settings, membershipRecord);
-    LibraryStore store = new LibraryStore(log, fence, this::isSoleVoter, thread::fail);
+    LibraryStore store = new LibraryStore(log, fence, isStandalone(), thread::fail);
     node =
         (RaftNodeImpl)
             RaftNode.newBuilder()
@@ -112,7 +113,6 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
       LOG.info("Member {} is unverified until it has rejoined the cluster", settings.memberId());
     }
     node.start().join();
-    soleVoterGuard.start(thread);
   }
 
   /** Releases the files of the streams, after the Raft thread has stopped. */
@@ -144,25 +144,21 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
     return leadership;
   }
 
-  /** Thread-safe. */
   @Override
-  public long getMembersIndex() {
-    return membersIndex;
+  public Hello getHello() {
+    return hello;
   }
 
-  /** See {@link MicroRaftLog#reportMembership}. Thread-safe. */
-  boolean reportMembership(long term, long reportedIndex) {
-    if (reportedIndex <= membersIndex || !log.isSoleVoter(members) || log.isOverriddenTerm(term)) {
+  @Override
+  public boolean acceptsPeer(Hello peer) {
+    if (isStandalone()) {
       return false;
     }
-    thread.execute(() -> soleVoterGuard.onMembershipReported("a client", reportedIndex));
-    return true;
-  }
-
-  @Override
-  public void onHello(Member sender, long reportedIndex) {
-    thread.runGuarded(
-        () -> soleVoterGuard.onMembershipReported("member " + sender.id(), reportedIndex));
+    if (hello.isRemovedAccordingTo(peer)) {
+      thread.fail(new MemberRemovedException(settings.memberId()));
+      return false;
+    }
+    return hello.acceptsPeer(peer);
   }
 
   @Override
@@ -173,10 +169,7 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
   private void handleMessage(Endpoint sender, PeerMessage message) throws IOException {
     Leadership leading = findLeadership();
     switch (message) {
-      case VoteRequest request -> {
-        soleVoterGuard.onVoteRequest(sender.member(), request);
-        elections.onRequest(sender, request);
-      }
+      case VoteRequest request -> elections.onRequest(sender, request);
       case VoteReply reply -> elections.onReply(sender, reply);
       case TimeoutNow request -> node.handle(LibraryModels.convertMessage(sender, request));
       case Append append -> {
@@ -202,8 +195,8 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
   }
 
   /**
-   * Stops a server whose committed entries contradict the leader's, which only a forced recovery or
-   * the loss of a majority's disks can cause. The library would acknowledge them unchecked.
+   * Stops a server whose committed entries contradict the leader's, which only 'trust-disk' or the
+   * loss of a majority's disks can cause. The library would acknowledge them unchecked.
    */
   private void checkHistory(Endpoint sender, Append append) throws IOException {
     CommitPoint point = log.getTail().getCommitPoint();
@@ -275,8 +268,9 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
     if (verified != gate.isVerified()) {
       verified = gate.isVerified();
     }
-    soleVoterGuard.recordMembership();
-    publishMembers();
+    if (publishMembers()) {
+      network.closeRefusedConnections();
+    }
     reportLeader();
     applier.applyThrough(log.getApplicableIndex());
     long consumedIndex = applier.getAppliedIndex();
@@ -293,12 +287,38 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
     log.evictEntries(consumedIndex);
   }
 
-  private void publishMembers() {
+  /** Returns whether the membership has changed. That of a standalone server is its settings. */
+  private boolean publishMembers() {
     CommitPoint committed = log.getTail().getCommitPoint();
-    if (committed.membersIndex() != membersIndex && !committed.members().isEmpty()) {
-      members = committed.members();
-      membersIndex = committed.membersIndex();
+    if (isStandalone() || committed.membersIndex() == hello.membersIndex()) {
+      return false;
     }
+    members = committed.members();
+    hello = new Hello(settings.getSelf(), committed.membersIndex(), members);
+    return true;
+  }
+
+  /** Refuses a copy of a member's directory that is configured for another address. */
+  private void checkOwnAddresses() throws IOException {
+    Member self = settings.getSelf();
+    for (Member member : members) {
+      if (member.id() == self.id() && !member.isSameServer(self)) {
+        throw new IOException(
+            ("Member %s has the addresses %s and %s in its cluster, but %s and %s in its"
+                    + " configuration. A member cannot move or be cloned; use 'tidemark member add'"
+                    + " and 'tidemark member replace'")
+                .formatted(
+                    self.id(),
+                    member.clientAddress(),
+                    member.peerAddress(),
+                    self.clientAddress(),
+                    self.peerAddress()));
+      }
+    }
+  }
+
+  private boolean isStandalone() {
+    return settings.kind() == ClusterKind.STANDALONE;
   }
 
   private void reportLeader() {
@@ -331,8 +351,8 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
   }
 
   @Override
-  public boolean isSoleVoter() {
-    return state.votingMemberCount() == 1 && state.isVotingMember(state.localEndpoint());
+  public boolean hasValidMembership() {
+    return isStandalone() || state.votingMemberCount() >= ClusterKind.MIN_VOTER_COUNT;
   }
 
   @Override

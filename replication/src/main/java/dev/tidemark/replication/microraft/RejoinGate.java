@@ -6,6 +6,7 @@ import dev.tidemark.replication.microraft.peer.PeerMessage.Admission;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * The rejoin rule, as a filter on Raft's votes and acknowledgments. Raft assumes that a server
@@ -66,11 +67,6 @@ final class RejoinGate {
     return nonce == VERIFIED;
   }
 
-  /** Verifies a server that has no other voter to do it; see {@link SoleVoterGuard}. */
-  void verifySoleVoter() {
-    nonce = VERIFIED;
-  }
-
   /** Makes a verified server start the rule again, with {@code newNonce}. */
   void revokeVerification(long newNonce) {
     nonce = newNonce;
@@ -87,7 +83,7 @@ final class RejoinGate {
     preVotes.put(voterId, voterNonce);
     boolean hasMajority = hasVerifiedMajority(preVotes, voterIds);
     needsEveryVoter = !hasMajority && hasEveryVoter(preVotes, voterIds);
-    return hasMajority || needsEveryVoter ? Set.copyOf(preVotes.keySet()) : Set.of();
+    return hasMajority || needsEveryVoter ? new TreeSet<>(preVotes.keySet()) : Set.of();
   }
 
   /** Starts the election that the last pre-vote allows. {@code freshNonce} is random. */
@@ -119,7 +115,7 @@ final class RejoinGate {
     } else if (!hasVerifiedMajority(votes, voterIds)) {
       return Set.of();
     }
-    return Set.copyOf(votes.keySet());
+    return new TreeSet<>(votes.keySet());
   }
 
   private boolean hasVerifiedMajority(Map<Integer, Long> grants, Set<Integer> voterIds) {

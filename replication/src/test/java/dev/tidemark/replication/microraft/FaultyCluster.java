@@ -81,16 +81,7 @@ final class FaultyCluster implements AutoCloseable {
             given.retainedBytes(),
             given.bootstrap(),
             null));
-    return new MicroRaftLog(settingsById.get(id), getMembershipFile(given));
-  }
-
-  private static Path getMembershipFile(LogSettings settings) {
-    return settings.directory().resolveSibling("membership-" + settings.memberId());
-  }
-
-  /** Deletes the stopped server's membership record, as a rollback of its whole machine does. */
-  void deleteMembershipRecord(Node node) throws IOException {
-    Files.delete(getMembershipFile(getSettings(node)));
+    return new MicroRaftLog(settingsById.get(id));
   }
 
   private boolean isCutOff(int firstId, int secondId) {

@@ -10,39 +10,71 @@ import org.junit.jupiter.api.Test;
 
 class MembershipChangeTest {
   private static final Member LEADER = createMember(0, true);
-  private static final Member VOTER = createMember(1, true);
-  private static final List<Member> CURRENT = List.of(LEADER, VOTER);
+  private static final Member FIRST = createMember(1, true);
+  private static final Member SECOND = createMember(2, true);
+  private static final Member REPLICA = createMember(3, false);
+  private static final Member PROMOTED = REPLICA.toVoter();
+  private static final List<Member> CURRENT = List.of(LEADER, FIRST, SECOND);
+  private static final List<Member> WITH_REPLICA = List.of(LEADER, FIRST, SECOND, REPLICA);
+  private static final List<Member> WITH_VOTER = List.of(LEADER, FIRST, SECOND, PROMOTED);
 
   @Test
-  void addsVoterAsReplicaAndPromotesItWhenCaughtUp() {
-    List<Member> target = List.of(LEADER, VOTER, createMember(2, true));
-    List<Member> withReplica = List.of(LEADER, VOTER, createMember(2, false));
+  void addsVoterAsReplicaAndPromotesItWhenEveryVoterIsCurrent() {
+    MembershipChange change = createChange(WITH_VOTER);
+    assertThat(change.findNextStep(CURRENT, _ -> true)).isEqualTo(WITH_REPLICA);
+    assertThat(change.findNextStep(WITH_REPLICA, id -> id != REPLICA.id())).isNull();
+    assertThat(change.findNextStep(WITH_REPLICA, id -> id != SECOND.id())).isNull();
+    assertThat(change.findNextStep(WITH_REPLICA, _ -> true)).isEqualTo(WITH_VOTER);
+  }
+
+  @Test
+  void completesOnlyOnceEveryVoterHoldsTheMembership() {
+    for (List<Member> target : List.of(WITH_VOTER, CURRENT)) {
+      MembershipChange change = createChange(target);
+      assertThat(change.tryToComplete(WITH_REPLICA, _ -> true)).isFalse();
+      assertThat(change.tryToComplete(target, id -> id != SECOND.id())).isFalse();
+      assertThat(change.tryToComplete(target, _ -> true)).isTrue();
+    }
+  }
+
+  @Test
+  void addsReplicaWhileVoterIsDown() {
+    MembershipChange change = createChange(WITH_REPLICA);
+    change.checkVoters(id -> id != SECOND.id());
+    assertThat(change.findNextStep(CURRENT, _ -> false)).isEqualTo(WITH_REPLICA);
+    assertThat(change.tryToComplete(WITH_REPLICA, _ -> false)).isTrue();
+  }
+
+  @Test
+  void replacesDeadVoterByPromotingFirst() {
+    List<Member> target = List.of(LEADER, FIRST, PROMOTED);
     MembershipChange change = createChange(target);
-    assertThat(change.findNextStep(CURRENT, _ -> true)).isEqualTo(withReplica);
-    assertThat(change.findNextStep(withReplica, _ -> false)).isNull();
-    assertThat(change.tryToComplete(withReplica)).isFalse();
-    assertThat(change.findNextStep(withReplica, id -> id == 2)).isEqualTo(target);
-    assertThat(change.tryToComplete(target)).isTrue();
+    change.checkVoters(id -> id != SECOND.id());
+    assertThat(change.findNextStep(WITH_REPLICA, id -> id != SECOND.id())).isEqualTo(WITH_VOTER);
+    assertThat(change.findNextStep(WITH_VOTER, id -> id != SECOND.id())).isEqualTo(target);
+    assertThat(change.tryToComplete(target, id -> id != SECOND.id())).isTrue();
+  }
+
+  @Test
+  void refusesToChangeVotersWhileOneThatStaysIsDown() {
+    for (List<Member> target : List.of(WITH_VOTER, List.of(LEADER, FIRST, PROMOTED))) {
+      assertThatThrownBy(() -> createChange(target).checkVoters(id -> id != FIRST.id()))
+          .hasMessageContaining("the voters [1]");
+    }
   }
 
   @Test
   void refusesUnsafeChanges() {
-    assertThatThrownBy(() -> createChange(List.of(VOTER))).hasMessageContaining("is the primary");
-    assertThatThrownBy(() -> createChange(List.of(LEADER, createMember(2, true))))
-        .hasMessageContaining("one member");
-    assertThatThrownBy(() -> createChange(List.of(LEADER, createMember(1, false))))
-        .hasMessageContaining("one member");
-    assertThatThrownBy(() -> createChange(List.of(LEADER, VOTER, createMember(1, false))))
-        .hasMessageContaining("not distinct");
+    assertRefused("is the primary", FIRST, SECOND, PROMOTED);
+    assertRefused("at least 3 voters", LEADER, FIRST);
+    assertRefused("at least 3 voters", LEADER, FIRST, REPLICA);
+    assertRefused("one member", LEADER, FIRST, SECOND, REPLICA, createMember(4, false));
+    assertRefused("lose its vote", LEADER, FIRST, createMember(2, false));
+    assertRefused("not distinct", LEADER, FIRST, SECOND, createMember(1, false));
   }
 
-  @Test
-  void refusesRemovalThatLeavesNoMajority() {
-    MembershipChange change =
-        new MembershipChange(
-            List.of(LEADER, VOTER, createMember(2, true)), CURRENT, 0, new CompletableFuture<>());
-    change.checkQuorum(id -> id != 2);
-    assertThatThrownBy(() -> change.checkQuorum(id -> id != 1)).hasMessageContaining("1 of the 2");
+  private static void assertRefused(String expectedMessage, Member... target) {
+    assertThatThrownBy(() -> createChange(List.of(target))).hasMessageContaining(expectedMessage);
   }
 
   private static MembershipChange createChange(List<Member> target) {

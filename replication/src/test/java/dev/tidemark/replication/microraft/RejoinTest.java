@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.replication.LogCluster;
 import dev.tidemark.replication.LogCluster.Node;
-import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.FaultyCluster.Backup;
 import java.io.IOException;
@@ -233,38 +232,18 @@ class RejoinTest {
   }
 
   @Test
-  void forcedSurvivorKeepsItsCommitsAndGrowsAgain() throws IOException {
+  void serverWithCommitsThatTrustedOldDisksLackStops() throws IOException {
     List<Node> nodes = startCluster(3);
-    nodes.forEach(cluster::stop);
-    Node survivor = nodes.getFirst();
-    List<Member> members = new ArrayList<>(List.of(survivor.getMember()));
-    MicroRaftLog.forceMembers(cluster.getSettings(survivor), LogPosition.START, members);
-    survivor.start(false);
-    cluster.commit();
-
-    for (Node node : nodes.subList(1, 3)) {
-      cluster.restoreBackup(node, FaultyCluster.EMPTY_DISK);
-      node.start(false);
-      members.add(node.getMember());
-      cluster.waitForLeader().getLog().changeMembers(members).join();
-    }
-    cluster.waitUntilCaughtUp();
-    cluster.stop(survivor);
-    cluster.commit();
-  }
-
-  @Test
-  void serverWithCommitsThatForcedRecoveryDroppedStops() throws IOException {
-    List<Node> nodes = startCluster(3);
-    Node survivor = nodes.get(1);
-    cluster.stop(survivor);
+    Backup backup = takeBackupOfRunning(nodes.get(1));
+    cluster.stop(nodes.get(2));
     cluster.commit(10, 16);
-    nodes.forEach(cluster::stop);
-    Member former = nodes.getFirst().getMember();
-    Member replica = new Member(former.id(), former.clientAddress(), former.peerAddress(), false);
-    MicroRaftLog.forceMembers(
-        cluster.getSettings(survivor), LogPosition.START, List.of(survivor.getMember(), replica));
-    survivor.start(false);
+    nodes.getFirst().writeCheckpoint();
+    cluster.commit();
+    nodes.forEach(Node::stop);
+    cluster.restoreBackup(nodes.get(1), backup);
+    MicroRaftLog.trustDisk(cluster.getSettings(nodes.get(1)));
+    nodes.subList(1, 3).forEach(node -> node.start(false));
+    cluster.waitForLeader();
     nodes.getFirst().start(false);
     waitUntil("the former leader stops", () -> !cluster.getFailures().isEmpty());
     assertThat(cluster.getFailures().removeFirst()).hasMessageContaining("contradict");
@@ -284,7 +263,7 @@ class RejoinTest {
   }
 
   @Test
-  void soleVoterRestartsAfterRebootButRefusesDamage() throws IOException {
+  void standaloneServerRestartsAfterRebootButRefusesDamage() throws IOException {
     Node node = startCluster(1).getFirst();
     cluster.stop(node);
     cluster.clearMarker(node);

@@ -3,6 +3,7 @@ package dev.tidemark.server.config;
 import dev.tidemark.protocol.tls.TlsCredentials;
 import dev.tidemark.protocol.transport.Addresses;
 import dev.tidemark.protocol.transport.Role;
+import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.ServerSettings;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -76,6 +78,11 @@ public final class ServerConfig {
     return members;
   }
 
+  /** Returns the ID by which peers recognize each other. A first cluster has its database's. */
+  public UUID getClusterId() {
+    return values.find(Settings.CLUSTER_ID).orElse(get(Settings.DATABASE_ID));
+  }
+
   public Member getSelf() {
     return self;
   }
@@ -84,7 +91,7 @@ public final class ServerConfig {
     return resolvePath(get(Settings.DATA_DIRECTORY));
   }
 
-  /** Returns the file, outside the data directory, that records the last membership's index. */
+  /** Returns the file in which release 0.1 recorded the index of the last membership. */
   public Path getMembershipFile() {
     return resolvePath("membership-" + self.id());
   }
@@ -147,10 +154,14 @@ public final class ServerConfig {
   }
 
   public LogSettings createLogSettings(
-      Path logDirectory, boolean bootstrap, @Nullable TlsCredentials credentials) {
+      Path logDirectory,
+      ClusterKind kind,
+      boolean bootstrap,
+      @Nullable TlsCredentials credentials) {
     return new LogSettings(
         logDirectory,
-        values.find(Settings.CLUSTER_ID).orElse(get(Settings.DATABASE_ID)),
+        getClusterId(),
+        kind,
         self.id(),
         members,
         Addresses.resolve(getPeerListenAddress()),

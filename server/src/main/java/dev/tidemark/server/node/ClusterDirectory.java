@@ -1,9 +1,11 @@
 package dev.tidemark.server.node;
 
+import dev.tidemark.protocol.ClusterIdentity;
 import dev.tidemark.protocol.io.DurableFiles;
 import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.protocol.transport.Addresses;
 import dev.tidemark.protocol.transport.Role;
+import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
@@ -114,15 +116,20 @@ public record ClusterDirectory(Path path) {
       throw new CommandException(
           ExitCode.IN_USE, path + " already holds a cluster; nothing was changed");
     }
+    if (!ClusterKind.forFoundingMembers(members).allowsMembers(members)) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "A cluster is one standalone server or has at least %s voters, but the members are %s"
+              .formatted(ClusterKind.MIN_VOTER_COUNT, members));
+    }
     StateDirectory restored = getRestoredState();
     Map<String, String> identity = new TreeMap<>();
     identity.put(Settings.DATABASE_ID.name(), databaseId.toString());
     if (Files.exists(restored.path())) {
-      identity.put(
-          Settings.DATABASE_ID.name(),
-          restored.readCheckpoint(databaseId).getDatabaseId().toString());
+      ClusterIdentity cluster = restored.readCheckpoint(databaseId).getClusterIdentity();
+      identity.put(Settings.DATABASE_ID.name(), cluster.databaseId().toString());
       // The servers of the abandoned history must not take these for members of their log.
-      identity.put(Settings.CLUSTER_ID.name(), UUID.randomUUID().toString());
+      identity.put(Settings.CLUSTER_ID.name(), cluster.clusterId().toString());
     }
     Map<ServerConfig, ConfigFile> files = new LinkedHashMap<>();
     for (Member member : members) {
@@ -163,15 +170,7 @@ public record ClusterDirectory(Path path) {
       throw new CommandException(
           ExitCode.USAGE, path + " does not belong to the running database " + databaseId);
     }
-    Map<String, String> settings = new TreeMap<>(ConfigFile.read(templateFile).settings());
-    Stream.of(
-            Settings.MEMBER_ID,
-            Settings.DATA_DIRECTORY,
-            Settings.CERTIFICATES,
-            Settings.LISTEN,
-            Settings.PEER_LISTEN,
-            Settings.METRICS_LISTEN)
-        .forEach(setting -> settings.remove(setting.name()));
+    Map<String, String> settings = readSharedSettings(templateFile);
     boolean tls = template.findCertificateDirectory().isPresent();
     ConfigFile file = createConfigFile(Map.of(), member, members, tls, settings);
     ServerConfig config = new ServerConfig(getConfigFile(member.id()), file, Map.of());
@@ -183,10 +182,28 @@ public record ClusterDirectory(Path path) {
     PrivateFiles.writeText(getConfigFile(member.id()), file.formatToml());
   }
 
+  /**
+   * Returns the settings in {@code configFile} apart from its member, paths and listen addresses.
+   */
+  static Map<String, String> readSharedSettings(Path configFile) {
+    Map<String, String> settings = new TreeMap<>(ConfigFile.read(configFile).settings());
+    Stream.of(
+            Settings.MEMBER_ID,
+            Settings.DATA_DIRECTORY,
+            Settings.CERTIFICATES,
+            Settings.LISTEN,
+            Settings.PEER_LISTEN,
+            Settings.METRICS_LISTEN)
+        .forEach(setting -> settings.remove(setting.name()));
+    return settings;
+  }
+
   private void copyRestoredState(ServerConfig config) throws IOException {
-    Path source = getRestoredState().path();
     PrivateFiles.createDirectory(config.getDataDirectory());
-    Path target = DataDirectory.getState(config.getDataDirectory()).path();
+    copyTree(getRestoredState().path(), DataDirectory.getState(config.getDataDirectory()).path());
+  }
+
+  static void copyTree(Path source, Path target) throws IOException {
     for (Path file : FileTrees.listFiles(source)) {
       DurableFiles.copyFile(file, target.resolve(source.relativize(file)));
     }

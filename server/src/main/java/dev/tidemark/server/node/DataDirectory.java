@@ -1,10 +1,12 @@
 package dev.tidemark.server.node;
 
 import dev.tidemark.protocol.io.DurableFiles;
+import dev.tidemark.replication.ClusterKind;
+import dev.tidemark.replication.MemberRemovedException;
+import dev.tidemark.replication.microraft.OfflineLog;
 import dev.tidemark.server.DiskSpace;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
-import dev.tidemark.server.config.ConfigFile;
 import dev.tidemark.server.config.PrivateFiles;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
@@ -12,9 +14,7 @@ import dev.tidemark.server.copy.CopyDirectories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -22,43 +22,60 @@ import java.util.stream.Stream;
  * One server's files, locked while this object is open.
  *
  * <pre>
- * identity.toml   format version, database and member
+ * identity.toml   format version, database, member and cluster kind; see {@link DirectoryIdentity}
  * bootstrap       exists from init until a founding member's first start
  * log/            the replicated log
  * state/          objects/, changes/ and checkpoint; a store copy replaces it as a whole
  * copy/           store copies in progress
  * damaged/        states that failed to open, until this server is current again
+ * recovered/      the log, state and configuration that each 'member recover' replaced
  * </pre>
  */
 public final class DataDirectory implements AutoCloseable {
-  private static final String FORMAT_VERSION = "1";
-  private static final String FORMAT_KEY = "format_version";
-  private static final String IDENTITY_FILE = "identity.toml";
   private static final String BOOTSTRAP_FILE = "bootstrap";
 
   /** What a new filesystem or an interrupted first start leaves in an otherwise empty directory. */
   private static final Set<String> IGNORED_NAMES =
-      Set.of("lost+found", IDENTITY_FILE + DurableFiles.TEMPORARY_SUFFIX);
+      Set.of("lost+found", DirectoryIdentity.FILE_NAME + DurableFiles.TEMPORARY_SUFFIX);
 
   private final Path path;
   private final DirectoryLock lock;
 
-  private DataDirectory(Path path, DirectoryLock lock) {
+  private volatile DirectoryIdentity identity;
+
+  private DataDirectory(Path path, DirectoryLock lock, DirectoryIdentity identity) {
     this.path = path;
     this.lock = lock;
+    this.identity = identity;
   }
 
   /** Creates the directory of a founding member, whose first start may create the cluster. */
   static void createForBootstrap(ServerConfig config) throws IOException {
-    writeIdentity(config);
+    PrivateFiles.createDirectory(config.getDataDirectory());
     PrivateFiles.writeText(config.getDataDirectory().resolve(BOOTSTRAP_FILE), "");
+    DirectoryIdentity.create(config, ClusterKind.forFoundingMembers(config.getMembers()))
+        .writeTo(config.getDataDirectory());
   }
 
   /**
    * Locks the directory and checks that it belongs to {@code config}. An empty directory, such as a
-   * replaced disk, is accepted only if there are other members from which to fill it.
+   * replaced disk, is accepted only if there are other members from which to fill it. A directory
+   * of release 0.1 is upgraded.
    */
   public static DataDirectory open(ServerConfig config) throws IOException {
+    DataDirectory directory = openForRecovery(config);
+    try {
+      directory.identity.checkNotRetired(directory.path);
+      directory.upgradeIdentity(config);
+      return directory;
+    } catch (IOException | RuntimeException failure) {
+      directory.close();
+      throw failure;
+    }
+  }
+
+  /** Like {@link #open}, but upgrades nothing, and accepts a directory that may not be served. */
+  public static DataDirectory openForRecovery(ServerConfig config) throws IOException {
     Path path = config.getDataDirectory();
     if (!Files.isDirectory(path)) {
       throw new CommandException(
@@ -69,13 +86,13 @@ public final class DataDirectory implements AutoCloseable {
     }
     DirectoryLock lock = DirectoryLock.acquire(path);
     try {
-      if (!Files.exists(path.resolve(IDENTITY_FILE))) {
+      if (!Files.exists(path.resolve(DirectoryIdentity.FILE_NAME))) {
         checkCanJoin(config);
-        writeIdentity(config);
+        DirectoryIdentity.create(config, ClusterKind.REPLICATED).writeTo(path);
       }
-      checkIdentity(config);
+      DirectoryIdentity identity = DirectoryIdentity.read(config);
       PrivateFiles.createDirectory(path);
-      return new DataDirectory(path, lock);
+      return new DataDirectory(path, lock, identity);
     } catch (IOException | RuntimeException failure) {
       lock.close();
       throw failure;
@@ -84,6 +101,51 @@ public final class DataDirectory implements AutoCloseable {
 
   public Path getPath() {
     return path;
+  }
+
+  public DirectoryIdentity getIdentity() {
+    return identity;
+  }
+
+  /** Returns the kind of this server's cluster, which {@link #open} has established. */
+  public ClusterKind getClusterKind() {
+    return Objects.requireNonNull(identity.kind());
+  }
+
+  /** Records the cluster kind in a directory of release 0.1, or refuses one that has none. */
+  public void upgradeIdentity(ServerConfig config) throws IOException {
+    if (identity.kind() == null) {
+      saveIdentity(DirectoryIdentity.create(config, DirectoryUpgrade.selectKind(config, this)));
+    }
+  }
+
+  /** Makes every later start fail, with {@code reason} in its message. */
+  public void retire(String reason) throws IOException {
+    saveIdentity(identity.withRetirement(reason));
+  }
+
+  /** Retires this directory if {@code failure} says that its member was removed. */
+  void recordRemoval(Throwable failure) {
+    if (failure instanceof MemberRemovedException) {
+      try {
+        retire("its member was removed from the cluster");
+      } catch (IOException writeFailure) {
+        failure.addSuppressed(writeFailure);
+      }
+    }
+  }
+
+  private void saveIdentity(DirectoryIdentity newIdentity) throws IOException {
+    newIdentity.writeTo(path);
+    identity = newIdentity;
+  }
+
+  /** Opens the log of this stopped server for reading, from the checkpoint on. */
+  public OfflineLog openOfflineLog(ServerConfig config) throws IOException {
+    getCopyDirectories().finishInstallation();
+    return new OfflineLog(
+        config.createLogSettings(getLogDirectory(), ClusterKind.REPLICATED, false, null),
+        getState().readCheckpoint(config.get(Settings.DATABASE_ID)).getPosition());
   }
 
   public Path getLogDirectory() {
@@ -100,6 +162,10 @@ public final class DataDirectory implements AutoCloseable {
 
   CopyDirectories getCopyDirectories() {
     return new CopyDirectories(path.resolve("copy"), getState().path());
+  }
+
+  Path getRecoveredDirectory() {
+    return path.resolve("recovered");
   }
 
   Path getDamagedDirectory() {
@@ -132,7 +198,9 @@ public final class DataDirectory implements AutoCloseable {
       if (entries.anyMatch(entry -> !IGNORED_NAMES.contains(entry.getFileName().toString()))) {
         throw new CommandException(
             ExitCode.USAGE,
-            path + " is not a data directory: it is not empty and has no " + IDENTITY_FILE);
+            path
+                + " is not a data directory: it is not empty and has no "
+                + DirectoryIdentity.FILE_NAME);
       }
     }
     if (config.getMembers().size() == 1) {
@@ -142,36 +210,5 @@ public final class DataDirectory implements AutoCloseable {
               + path
               + " is empty and there is no other member to copy from. Mount its disk, list the other [[members]] in the configuration, or use 'tidemark restore' or 'tidemark init'");
     }
-  }
-
-  private static void writeIdentity(ServerConfig config) throws IOException {
-    PrivateFiles.createDirectory(config.getDataDirectory());
-    PrivateFiles.writeText(
-        config.getDataDirectory().resolve(IDENTITY_FILE),
-        new ConfigFile(describeIdentity(config), List.of()).formatToml());
-  }
-
-  private static void checkIdentity(ServerConfig config) {
-    Map<String, String> stored =
-        ConfigFile.read(config.getDataDirectory().resolve(IDENTITY_FILE)).settings();
-    describeIdentity(config)
-        .forEach(
-            (key, expected) -> {
-              if (!expected.equals(stored.get(key))) {
-                throw new CommandException(
-                    ExitCode.USAGE,
-                    "The data directory %s has %s = %s, but this server has %s"
-                        .formatted(config.getDataDirectory(), key, stored.get(key), expected));
-              }
-            });
-  }
-
-  private static Map<String, String> describeIdentity(ServerConfig config) {
-    Map<String, String> identity = new LinkedHashMap<>();
-    identity.put(FORMAT_KEY, FORMAT_VERSION);
-    identity.put(Settings.DATABASE_ID.name(), config.get(Settings.DATABASE_ID).toString());
-    identity.put(Settings.MEMBER_ID.name(), config.get(Settings.MEMBER_ID).toString());
-
-    return identity;
   }
 }

@@ -10,6 +10,7 @@ import dev.tidemark.server.command.Json;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -25,7 +26,7 @@ final class MemberCommands {
   private static final Logger LOGGER = LoggerFactory.getLogger(MemberCommands.class);
   private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
   private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(3);
-  private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(5);
 
   private final NodeResources node;
   private final Supplier<ServerCore> core;
@@ -112,7 +113,12 @@ final class MemberCommands {
     try {
       operation.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
     } catch (ExecutionException failure) {
-      throw new ControlException(ErrorCode.UNAVAILABLE, subject + " failed: " + failure.getCause());
+      Throwable cause = Objects.requireNonNull(failure.getCause());
+      throw new ControlException(
+          cause instanceof IllegalArgumentException
+              ? ErrorCode.INVALID_REQUEST
+              : ErrorCode.UNAVAILABLE,
+          subject + " failed: " + cause.getMessage());
     } catch (TimeoutException _) {
       throw new ControlException(
           ErrorCode.UNAVAILABLE,

@@ -8,12 +8,14 @@ import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -28,7 +30,7 @@ public final class NewClusterOptions {
       names = "--servers",
       paramLabel = "HOST:PORT,...",
       description =
-          "Client addresses of the 1, 3 or 5 servers. Each also uses PORT+100, for replication. Default: 127.0.0.1:7400.")
+          "Client addresses of one standalone server, or of the 3 or 5 voters of a replicated cluster. Each also uses PORT+100, for replication. Default: 127.0.0.1:7400.")
   private @Nullable String servers;
 
   @Option(
@@ -67,6 +69,21 @@ public final class NewClusterOptions {
     return directory.initialize(databaseId, members, tls || !(loopback || insecure), _ -> settings);
   }
 
+  /** Takes over the tuning and the use of TLS from {@code configFile}, unless an option differs. */
+  public void inheritSettings(Path configFile) {
+    Map<String, String> inherited = ClusterDirectory.readSharedSettings(configFile);
+    Stream.of(Settings.DATABASE_ID, Settings.CLUSTER_ID, Settings.INSECURE)
+        .forEach(setting -> inherited.remove(setting.name()));
+    inherited.forEach(settings::putIfAbsent);
+    tls |=
+        !insecure && ServerConfig.read(configFile, Map.of()).findCertificateDirectory().isPresent();
+  }
+
+  /** Returns whether any of these options was given. */
+  public boolean hasOptions() {
+    return hasServers() || tls || insecure || !settings.isEmpty();
+  }
+
   /** Returns whether {@code --servers} was given. */
   public boolean hasServers() {
     return servers != null;
@@ -91,7 +108,8 @@ public final class NewClusterOptions {
             client.getHostString(), client.getPort() + PEER_PORT_OFFSET));
   }
 
-  private List<Member> createMembers() {
+  /** Returns the founding members that {@code --servers} names. */
+  public List<Member> createMembers() {
     List<Member> members = new ArrayList<>();
     try {
       for (String address : Addresses.parseList(servers == null ? "127.0.0.1:7400" : servers)) {

@@ -8,6 +8,7 @@ import dev.tidemark.protocol.transport.Connection;
 import dev.tidemark.protocol.transport.ConnectionHandler;
 import dev.tidemark.protocol.transport.NettyTransport;
 import dev.tidemark.protocol.transport.Role;
+import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.ReplicatedLog;
 import dev.tidemark.replication.microraft.MicroRaftLog;
 import dev.tidemark.server.DiskSpace;
@@ -108,7 +109,7 @@ public final class TidemarkServer implements AutoCloseable {
       // Clients that have no other server gather during recovery and share the first barrier. Later
       // ones would queue behind the backlog of the first (journal/failure-scenarios.md).
       NettyTransport.Listener earlyListener =
-          config.getMembers().size() == 1 ? resources.add(listen.get()) : null;
+          directory.getClusterKind() == ClusterKind.STANDALONE ? resources.add(listen.get()) : null;
       NettyTransport commitTransport =
           resources.add(new NettyTransport("tidemark-commit", 1, failure::complete));
       Resources replicaSlot = resources.add(new Resources());
@@ -116,8 +117,10 @@ public final class TidemarkServer implements AutoCloseable {
           resources.add(
               new MicroRaftLog(
                   config.createLogSettings(
-                      directory.getLogDirectory(), directory.isBootstrapPending(), credentials),
-                  config.getMembershipFile()));
+                      directory.getLogDirectory(),
+                      directory.getClusterKind(),
+                      directory.isBootstrapPending(),
+                      credentials)));
       node =
           new NodeResources(
               config,
@@ -185,6 +188,7 @@ public final class TidemarkServer implements AutoCloseable {
     spaceWaits.close();
     if (!failure.isDone() && !closed.get()) {
       DamageRecovery.recordDamage(directory.getState(), cause);
+      directory.recordRemoval(cause);
     }
     failure.complete(cause);
   }

@@ -67,9 +67,9 @@ class DataDirectoryTest {
     ServerConfig config = initializeCluster(1);
     Path identity = config.getDataDirectory().resolve("identity.toml");
     Files.writeString(
-        identity, Files.readString(identity).replace("format_version = 1", "format_version = 2"));
+        identity, Files.readString(identity).replace("format_version = 2", "format_version = 3"));
     assertThatThrownBy(() -> DataDirectory.open(config))
-        .hasMessageContaining("has format_version = 2");
+        .hasMessageContaining("has format_version = 3");
   }
 
   @Test

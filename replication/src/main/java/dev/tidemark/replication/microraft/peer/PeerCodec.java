@@ -18,13 +18,22 @@ import java.util.zip.CRC32C;
  *
  * <pre>
  * frame:   length:i32 crc32c:i32 body      length counts the checksum and the body
- * hello:   magic:i32 version:i32 databaseId:uuid member membersIndex:i64
+ * hello:   magic:i32 formatLevel:i32 clusterId:uuid member minFormatLevel:i32 membersIndex:i64
+ *          members
  * message: type:u8 term:i32 fields
  * </pre>
  */
 final class PeerCodec {
   private static final int MAGIC = 0x544d5250; // "TMRP"
-  private static final int VERSION = 1;
+
+  /**
+   * The newest and the oldest level of messages and entries that this release can use. Two servers
+   * connect if their ranges overlap, so a later release can raise the first and roll.
+   */
+  private static final int FORMAT_LEVEL = 2;
+
+  private static final int MIN_FORMAT_LEVEL = 2;
+
   private static final int FRAME_HEADER_BYTES = 8;
   private static final int MAX_FRAME_BYTES = 2 * ReplicatedLog.MAX_ENTRY_BYTES;
   private static final int MAX_FIELD_BYTES = 64;
@@ -36,47 +45,46 @@ final class PeerCodec {
   private static final int VOTE_REPLY = 5;
   private static final int TIMEOUT_NOW = 6;
 
-  /**
-   * {@code membersIndex} is the index of the last membership that the sender knows as committed.
-   */
-  record Hello(Member sender, long membersIndex) {}
-
   private PeerCodec() {}
 
   static LengthFieldBasedFrameDecoder createFrameDecoder() {
     return new LengthFieldBasedFrameDecoder(MAX_FRAME_BYTES, 0, 4, 0, 4);
   }
 
-  static ByteBuf encodeHello(ByteBufAllocator allocator, UUID databaseId, Hello hello) {
+  static ByteBuf encodeHello(ByteBufAllocator allocator, UUID clusterId, Hello hello) {
     ByteBuf frame = allocator.ioBuffer().writerIndex(FRAME_HEADER_BYTES);
-    frame.writeInt(MAGIC).writeInt(VERSION);
-    frame.writeLong(databaseId.getMostSignificantBits());
-    frame.writeLong(databaseId.getLeastSignificantBits());
+    frame.writeInt(MAGIC).writeInt(FORMAT_LEVEL);
+    frame.writeLong(clusterId.getMostSignificantBits());
+    frame.writeLong(clusterId.getLeastSignificantBits());
     MemberCodec.writeMember(frame, hello.sender());
-    return finishFrame(frame.writeLong(hello.membersIndex()));
+    frame.writeInt(MIN_FORMAT_LEVEL).writeLong(hello.membersIndex());
+    return finishFrame(frame.writeBytes(MemberCodec.encodeMembers(hello.members())));
   }
 
-  static Hello decodeHello(ByteBuf frame, UUID databaseId) {
+  static Hello decodeHello(ByteBuf frame, UUID clusterId) {
     verifyChecksum(frame);
     if (frame.readInt() != MAGIC) {
       throw new CorruptedFrameException("The peer is not a Tidemark server");
     }
-    int version = frame.readInt();
-    if (version != VERSION) {
+    int formatLevel = frame.readInt();
+    if (formatLevel < MIN_FORMAT_LEVEL) {
       throw new CorruptedFrameException(
-          "The peer uses protocol version " + version + ", this server version " + VERSION);
+          "The peer has format level %s, and this server needs at least %s; upgrade the peer"
+              .formatted(formatLevel, MIN_FORMAT_LEVEL));
     }
-    UUID peerDatabaseId = new UUID(frame.readLong(), frame.readLong());
-    if (!peerDatabaseId.equals(databaseId)) {
+    UUID peerClusterId = new UUID(frame.readLong(), frame.readLong());
+    if (!peerClusterId.equals(clusterId)) {
       throw new CorruptedFrameException(
-          "The peer serves database " + peerDatabaseId + ", this server database " + databaseId);
+          "The peer belongs to cluster " + peerClusterId + ", this server to cluster " + clusterId);
     }
-    return new Hello(MemberCodec.readMember(frame), readAddedField(frame));
-  }
-
-  /** Reads a last field that the first release does not send. */
-  private static long readAddedField(ByteBuf frame) {
-    return frame.isReadable() ? frame.readLong() : 0;
+    Member sender = MemberCodec.readMember(frame);
+    int minFormatLevel = frame.readInt();
+    if (minFormatLevel > FORMAT_LEVEL) {
+      throw new CorruptedFrameException(
+          "The peer needs at least format level %s, and this server has %s; upgrade this server"
+              .formatted(minFormatLevel, FORMAT_LEVEL));
+    }
+    return new Hello(sender, frame.readLong(), MemberCodec.readMembers(frame));
   }
 
   static ByteBuf encodeMessage(ByteBufAllocator allocator, PeerMessage message) {
@@ -143,16 +151,12 @@ final class PeerCodec {
               frame.readBoolean(),
               frame.readInt(),
               frame.readLong(),
-              readAddedField(frame),
-              readAddedField(frame),
-              readAddedField(frame));
+              frame.readLong(),
+              frame.readLong(),
+              frame.readLong());
       case VOTE_REPLY ->
           new VoteReply(
-              term,
-              frame.readBoolean(),
-              frame.readBoolean(),
-              frame.readLong(),
-              readAddedField(frame));
+              term, frame.readBoolean(), frame.readBoolean(), frame.readLong(), frame.readLong());
       case TIMEOUT_NOW -> new TimeoutNow(term, frame.readInt(), frame.readLong());
       default -> throw new CorruptedFrameException("Unknown message type " + type);
     };

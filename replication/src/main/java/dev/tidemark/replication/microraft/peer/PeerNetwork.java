@@ -30,6 +30,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,11 +52,11 @@ public final class PeerNetwork {
 
   /** Receives the events, on the event loop. */
   public interface Handler {
-    /** Returns the index of the last committed membership, which each hello announces. */
-    long getMembersIndex();
+    /** Returns what this server states at the start of each connection. */
+    Hello getHello();
 
-    /** Precedes the messages of each connection, whichever side has opened it. */
-    void onHello(Member sender, long membersIndex);
+    /** Decides on each connection, whichever side has opened it. */
+    boolean acceptsPeer(Hello peer);
 
     void onMessage(Member sender, PeerMessage message);
 
@@ -148,6 +149,14 @@ public final class PeerNetwork {
     }
   }
 
+  /** Closes the connections whose peers the handler no longer accepts. */
+  public void closeRefusedConnections() {
+    Stream.concat(inboundLinks.values().stream(), outboundLinks.values().stream())
+        .filter(link -> link.peer != null && !link.closed && !handler.acceptsPeer(link.peer))
+        .toList()
+        .forEach(Link::close);
+  }
+
   public void flush() {
     while (!unflushedChannels.isEmpty()) {
       unflushedChannels.removeLast().flush();
@@ -228,7 +237,7 @@ public final class PeerNetwork {
     private final @Nullable Member target;
     private final long createdNanos = System.nanoTime();
     private @Nullable Channel channel;
-    private @Nullable Member peer;
+    private @Nullable Hello peer;
     private @Nullable PeerMessage waitingRequest;
     private boolean closed;
 
@@ -260,10 +269,9 @@ public final class PeerNetwork {
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-      var hello = new PeerCodec.Hello(settings.getSelf(), handler.getMembersIndex());
       var _ =
           context.writeAndFlush(
-              PeerCodec.encodeHello(context.alloc(), settings.databaseId(), hello));
+              PeerCodec.encodeHello(context.alloc(), settings.databaseId(), handler.getHello()));
     }
 
     @Override
@@ -274,17 +282,20 @@ public final class PeerNetwork {
       if (peer == null) {
         acceptHello(PeerCodec.decodeHello(frame, settings.databaseId()));
       } else {
-        handler.onMessage(peer, PeerCodec.decodeMessage(frame));
+        handler.onMessage(peer.sender(), PeerCodec.decodeMessage(frame));
       }
     }
 
-    private void acceptHello(PeerCodec.Hello hello) {
+    private void acceptHello(Hello hello) {
       Member member = hello.sender();
-      if (target == null ? member.id() == settings.memberId() : member.id() != target.id()) {
-        throw new CorruptedFrameException("The peer has the unexpected member ID " + member.id());
+      boolean expected =
+          target == null ? member.id() != settings.memberId() : member.isSameServer(target);
+      if (!expected || !handler.acceptsPeer(hello)) {
+        throw new CorruptedFrameException(
+            "The membership has no member %s at %s; that server was removed or cloned"
+                .formatted(member.id(), member.peerAddress()));
       }
-      peer = member;
-      handler.onHello(member, hello.membersIndex());
+      peer = hello;
       if (target == null) {
         Link replaced = inboundLinks.put(member.id(), this);
         if (replaced != null) {
@@ -306,8 +317,8 @@ public final class PeerNetwork {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
       closed = true;
-      if (peer != null && inboundLinks.remove(peer.id(), this)) {
-        handler.onRequesterLost(peer.id());
+      if (peer != null && inboundLinks.remove(peer.sender().id(), this)) {
+        handler.onRequesterLost(peer.sender().id());
       }
     }
 

@@ -122,7 +122,7 @@ final class DiskMarker implements AutoCloseable {
         && !provesDisk(incarnation, stateWriteCounter, logWriteCounter);
   }
 
-  /** Returns the index of the last membership that was committed since the reboot, or 0. */
+  /** Returns the index of the last committed membership, which only release 0.1 wrote, or 0. */
   long readMembersIndex() throws IOException {
     ByteBuffer content = path == null ? null : readMarker(disk, path);
     return content == null ? 0 : content.getLong(32);
@@ -156,10 +156,6 @@ final class DiskMarker implements AutoCloseable {
 
   synchronized void recordLogWrite(long counter) throws IOException {
     writeCounter(24, counter);
-  }
-
-  synchronized void recordMembersIndex(long index) throws IOException {
-    writeCounter(32, index);
   }
 
   private void writeCounter(int offset, long counter) throws IOException {

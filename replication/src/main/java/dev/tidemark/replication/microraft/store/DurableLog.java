@@ -1,5 +1,7 @@
 package dev.tidemark.replication.microraft.store;
 
+import dev.tidemark.protocol.io.DurableFiles;
+import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
@@ -27,14 +29,6 @@ public final class DurableLog implements AutoCloseable {
   /** Holds the files of a damaged log until the other servers have verified this one. */
   private static final String DAMAGED_DIRECTORY = "damaged";
 
-  /**
-   * Holds the files of a damaged log from before a forced recovery. Only an operator deletes it.
-   */
-  private static final String DISCARDED_DIRECTORY = "discarded";
-
-  /** A forced membership outranks the terms that the lost members may have reached. */
-  private static final int FORCED_TERM_INCREMENT = 1_000;
-
   /** Receives the writer thread's events and must not block. */
   public interface Listener {
     default void onDurable() {}
@@ -56,9 +50,8 @@ public final class DurableLog implements AutoCloseable {
   private boolean verifiedAtStart;
   private boolean trustedAtStart;
   private volatile boolean markedVerified;
-  private boolean unprovenSoleVoter;
 
-  /** Locks the directory. {@link #recover} or {@link #forceMembers} must follow. */
+  /** Locks the directory. {@link #recover} or {@link #inspect} must follow. */
   public DurableLog(LogSettings settings, Path markerDirectory, Listener listener)
       throws IOException {
     this(settings, LogEnvironment.createSystem(markerDirectory, settings), listener);
@@ -79,29 +72,30 @@ public final class DurableLog implements AutoCloseable {
       stateFile.close();
       throw e;
     }
-    writer = new LogWriter(environment, files, stateFile, marker, listener, this::isSoleVoter);
+    writer = new LogWriter(environment, files, stateFile, marker, listener, _ -> settings.kind() == ClusterKind.STANDALONE);
   }
 
   /**
    * Reads the log from {@code checkpoint} on and opens it for appends. A damaged log keeps its
-   * intact prefix and is unverified; on a sole voter, which nobody can repair, it is refused.
+   * intact prefix and is unverified; on a standalone server, which nobody can repair, it is
+   * refused.
    */
   public void recover(LogPosition checkpoint) throws IOException {
-    if (stateFile.getDiskStatus() == DiskStatus.DIVERGED) {
-      throw createDivergedException();
-    }
     boolean isNew = files.getList().segments().isEmpty() && stateFile.getSegmentSequence() == 0;
-    LogScan scan = scanSegments(checkpoint, point -> isSoleVoter(point.members()));
+    boolean standalone = settings.kind() == ClusterKind.STANDALONE;
+    LogScan scan = scanSegments(checkpoint, _ -> standalone);
     boolean isEmpty = tail.getLastIndex() == 0;
     DiskStatus diskStatus = isEmpty ? DiskStatus.JOINING : stateFile.getDiskStatus();
     if (isNew && settings.bootstrap()) {
       tail.resetTo(createFoundingPoint(checkpoint, settings.initialMembers()));
       diskStatus = DiskStatus.MEMBER;
     }
-    boolean isSoleVoter =
-        isSoleVoter(isEmpty ? settings.initialMembers() : tail.getLatestPoint().members());
-    if (isSoleVoter && !(isNew && settings.bootstrap())) {
-      checkSoleVoterLog(scan, checkpoint, diskStatus);
+    if (standalone && !(isNew && settings.bootstrap()) && !isComplete(scan, checkpoint)) {
+      throw new IOException(
+          ("The log in %s is missing or damaged after index %s (the checkpoint is at index %s),"
+                  + " and a standalone server has no peer to repair it. Restore a backup, or run"
+                  + " 'tidemark member recover' to continue without the later commits")
+              .formatted(settings.directory(), tail.getLastIndex(), checkpoint.index()));
     }
     if (!scan.intact() && !isNew) {
       LOG.warn(
@@ -116,14 +110,8 @@ public final class DurableLog implements AutoCloseable {
             && marker.provesDisk(
                 stateFile.getIncarnation(), stateFile.getWriteCounter(), scan.writeCounter());
     trustedAtStart = diskStatus == DiskStatus.TRUSTED;
-    verifiedAtStart = proven || trustedAtStart;
+    verifiedAtStart = proven || trustedAtStart || standalone;
     if (!proven) {
-      if (isSoleVoter
-          && diskStatus == DiskStatus.MEMBER
-          && marker.readMembersIndex() > tail.getLatestPoint().membersIndex()) {
-        diskStatus = DiskStatus.OUTDATED;
-      }
-      unprovenSoleVoter = isSoleVoter && diskStatus == DiskStatus.MEMBER;
       stateFile.saveDiskStatus(
           diskStatus == DiskStatus.TRUSTED ? DiskStatus.MEMBER : diskStatus,
           environment.random().nextLong());
@@ -139,38 +127,33 @@ public final class DurableLog implements AutoCloseable {
     }
   }
 
-  private void checkSoleVoterLog(LogScan scan, LogPosition checkpoint, DiskStatus diskStatus)
-      throws IOException {
-    long lastIndex = tail.getLastIndex();
-    if (diskStatus == DiskStatus.JOINING && !isSoleVoter(settings.initialMembers())) {
-      return; // It is replaying the membership of the time before the cluster grew.
-    }
+  /** Returns whether nothing shows that an entry after {@code checkpoint} is lost or damaged. */
+  private boolean isComplete(LogScan scan, LogPosition checkpoint) throws IOException {
     // A log that ends cleanly before the marker's count was rolled back, which an operator may do.
     boolean hasLostWrite =
         scan.hasPartialBatch()
-            && marker.readMembersIndex() <= tail.getLatestPoint().membersIndex()
             && marker.provesLostLogWrite(
                 stateFile.getIncarnation(), stateFile.getWriteCounter(), scan.writeCounter());
-    if (!scan.intact()
-        || hasLostWrite
-        || diskStatus == DiskStatus.JOINING
-        || lastIndex < checkpoint.index()) {
-      throw new IOException(
-          ("The log in %s is missing or damaged after index %s (the checkpoint is at index %s),"
-                  + " and there is no other voter to repair it. Restore a backup, or run"
-                  + " 'tidemark member recover' to continue without the later commits. If the cluster"
-                  + " has other voters, list them as [[members]] with voter = true instead")
-              .formatted(settings.directory(), lastIndex, checkpoint.index()));
-    }
+    return scan.intact()
+        && !hasLostWrite
+        && stateFile.getDiskStatus() != DiskStatus.JOINING
+        && tail.getLastIndex() >= Math.max(checkpoint.index(), CommitPoint.FOUNDING_INDEX);
   }
 
-  /** Thread-safe. */
-  public boolean isSoleVoter(List<Member> members) {
-    return members.stream()
-        .filter(Member::voter)
-        .map(Member::id)
-        .toList()
-        .equals(List.of(settings.memberId()));
+  /**
+   * What {@link #inspect} found.
+   *
+   * @param complete whether a standalone server could start on this log
+   * @param lastPoint the last intact entry, committed or not
+   * @param markerMembersIndex the last committed membership in a marker of release 0.1, or 0
+   */
+  public record Inspection(boolean complete, CommitPoint lastPoint, long markerMembersIndex) {}
+
+  /** Reads the log from {@code checkpoint} on into {@link #getTail}, and writes nothing. */
+  public Inspection inspect(LogPosition checkpoint) throws IOException {
+    LogScan scan = scanSegments(checkpoint, _ -> true);
+    return new Inspection(
+        isComplete(scan, checkpoint), tail.getLatestPoint(), marker.readMembersIndex());
   }
 
   private static CommitPoint createFoundingPoint(LogPosition checkpoint, List<Member> members) {
@@ -196,29 +179,6 @@ public final class DurableLog implements AutoCloseable {
     writer.continueAfter(tail, startsLog);
   }
 
-  /** Commits every intact entry, replaces the membership and trusts the disk. */
-  public void forceMembers(LogPosition checkpoint, List<Member> members) throws IOException {
-    LogScan scan = scanSegments(checkpoint, _ -> true);
-    boolean startsLog = tail.getLastIndex() < Math.max(checkpoint.index(), 1);
-    if (!scan.intact() || scan.hasPartialBatch()) {
-      LOG.warn(
-          "The log is damaged after index {}. Its files, with any later records, are kept in {}",
-          tail.getLastIndex(),
-          files.preserveFiles(settings.directory().resolve(DISCARDED_DIRECTORY)));
-    }
-    if (startsLog) {
-      tail.resetTo(createFoundingPoint(checkpoint, members));
-    }
-    marker.deleteMarker();
-    openForAppends(startsLog);
-    int term = stateFile.getTerm() + FORCED_TERM_INCREMENT;
-    saveVote(term, StateFile.NO_VOTE);
-    appendEntry(Entry.createMembers(tail.getLastIndex() + 1, term, members));
-    commitThrough(tail.getLastIndex());
-    awaitDurable();
-    stateFile.saveDiskStatus(DiskStatus.TRUSTED, stateFile.getIncarnation());
-  }
-
   /** Lets the next start count as verified without proof. */
   public void trustDisk() throws IOException {
     if (stateFile.getDiskStatus() == DiskStatus.JOINING) {
@@ -226,17 +186,7 @@ public final class DurableLog implements AutoCloseable {
           "The log in " + settings.directory() + " is empty or has never caught up");
     }
     marker.deleteMarker();
-    if (stateFile.getDiskStatus() == DiskStatus.OUTDATED
-        || stateFile.getDiskStatus() == DiskStatus.DIVERGED) {
-      stateFile.saveVote(stateFile.getTerm() + FORCED_TERM_INCREMENT, StateFile.NO_VOTE);
-    }
-    stateFile.saveSelfVerified(false);
     stateFile.saveDiskStatus(DiskStatus.TRUSTED, stateFile.getIncarnation());
-  }
-
-  /** Returns whether an operator may have abandoned the history of {@code term}. Thread-safe. */
-  public boolean isOverriddenTerm(long term) {
-    return term + FORCED_TERM_INCREMENT / 2 < stateFile.getTerm();
   }
 
   public boolean isVerifiedAtStart() {
@@ -253,44 +203,11 @@ public final class DurableLog implements AutoCloseable {
     return tail.getLatestPoint().nonces();
   }
 
-  /** Returns whether the log makes this server the only voter, and nothing proves or refutes it. */
-  public boolean isUnprovenSoleVoter() {
-    return unprovenSoleVoter;
-  }
-
-  /** Keeps this server from leading alone, in later starts too, until the cluster verifies it. */
-  public void markOutdated() throws IOException {
-    stateFile.saveDiskStatus(DiskStatus.OUTDATED, stateFile.getIncarnation());
-  }
-
-  /** Makes every later start fail, and returns the exception that stops this one. */
-  public IOException markDiverged() throws IOException {
-    stateFile.saveDiskStatus(DiskStatus.DIVERGED, stateFile.getIncarnation());
-    return createDivergedException();
-  }
-
-  private IOException createDivergedException() {
-    return new IOException(
-        ("This server has run as the only voter on the log in %s, but a member or client knows a later"
-                + " membership. Its data directory may hold commits that the cluster lacks: move it"
-                + " aside and keep it. Then list the current [[members]] in its configuration, and"
-                + " start it empty. To read those commits, run 'tidemark member recover' and"
-                + " 'tidemark server' on the moved directory with a separate configuration; see"
-                + " 'Recovering diverged commits' in docs/operations.md")
-            .formatted(settings.directory()));
-  }
-
-  /** Notes in the marker that the membership at {@code membersIndex} is committed. */
-  public void recordMembersIndex(long membersIndex) throws IOException {
-    marker.recordMembersIndex(membersIndex);
-  }
-
   /** Records that the disk holds all that this server has ever acknowledged. */
   public void markVerified() throws IOException {
     if (stateFile.getDiskStatus() != DiskStatus.MEMBER) {
       stateFile.saveDiskStatus(DiskStatus.MEMBER, stateFile.getIncarnation());
     }
-    marker.recordMembersIndex(tail.getCommitPoint().membersIndex());
     marker.activate(stateFile.getIncarnation());
     markedVerified = true;
   }

@@ -26,7 +26,7 @@ public final class MemberCodec {
     return encodeMembers(members).length + members.size() * RejoinNonces.BYTES_PER_MEMBER;
   }
 
-  static List<Member> readMembers(ByteBuf input) {
+  public static List<Member> readMembers(ByteBuf input) {
     return Stream.generate(() -> readMember(input)).limit(input.readUnsignedShort()).toList();
   }
 

@@ -25,11 +25,9 @@ public final class StateFile implements AutoCloseable {
     MEMBER,
     /** An operator has declared the disk current, for the next start only. */
     TRUSTED,
-    /** The log makes this server the only voter, but a later membership is known to exist. */
+    /** Written by release 0.1, for a sole voter that knew of a later membership. */
     OUTDATED,
-    /**
-     * This server has led alone on an outdated log, so its entries may contradict the cluster's.
-     */
+    /** Written by release 0.1, for such a voter that had already led alone. */
     DIVERGED
   }
 
@@ -45,7 +43,6 @@ public final class StateFile implements AutoCloseable {
   private int term;
   private int votedFor = NO_VOTE;
   private DiskStatus diskStatus = DiskStatus.JOINING;
-  private volatile boolean selfVerified;
 
   StateFile(Disk disk, LogSettings settings, DiskMarker marker) throws IOException {
     this.settings = settings;
@@ -95,7 +92,6 @@ public final class StateFile implements AutoCloseable {
       term = body.readInt();
       votedFor = body.readInt();
       diskStatus = DISK_STATUSES.get(body.readByte());
-      selfVerified = body.isReadable() && body.readBoolean(); // Earlier versions omit it.
     }
   }
 
@@ -109,21 +105,6 @@ public final class StateFile implements AutoCloseable {
 
   public synchronized DiskStatus getDiskStatus() {
     return diskStatus;
-  }
-
-  /**
-   * Returns whether this server has verified itself as the only voter, without proof of its disk,
-   * since an operator last trusted that disk. Does not wait for a write.
-   */
-  public boolean isSelfVerified() {
-    return selfVerified;
-  }
-
-  public synchronized void saveSelfVerified(boolean newSelfVerified) throws IOException {
-    if (selfVerified != newSelfVerified) {
-      selfVerified = newSelfVerified;
-      writeBlock();
-    }
   }
 
   synchronized long getWriteCounter() {
@@ -174,8 +155,7 @@ public final class StateFile implements AutoCloseable {
                 .writeLong(segmentSequence)
                 .writeInt(term)
                 .writeInt(votedFor)
-                .writeByte(DISK_STATUSES.indexOf(diskStatus))
-                .writeBoolean(selfVerified));
+                .writeByte(DISK_STATUSES.indexOf(diskStatus)));
     marker.recordStateWrite(writeCounter);
   }
 

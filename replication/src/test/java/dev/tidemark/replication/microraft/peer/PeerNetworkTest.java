@@ -71,13 +71,25 @@ class PeerNetworkTest implements PeerNetwork.Handler {
   }
 
   @Test
-  void refusesServerOfAnotherDatabase() throws IOException {
+  void refusesServerOfAnotherCluster() throws IOException {
     assertRefused(encodeHello(UUID.randomUUID(), PEER), encodeRequest());
   }
 
   @Test
   void refusesServerWithItsOwnId() throws IOException {
     assertRefused(encodeHello(databaseId, SELF), encodeRequest());
+  }
+
+  @Test
+  void refusesMemberAtAnotherAddress() throws IOException {
+    Member clone = new Member(PEER.id(), "client:3", "peer:3", true);
+    assertRefused(encodeHello(databaseId, clone), encodeRequest());
+  }
+
+  @Test
+  void refusesServerOutsideTheMembership() throws IOException {
+    Member removed = new Member(2, "client:3", "peer:3", true);
+    assertRefused(encodeHello(databaseId, removed), encodeRequest());
   }
 
   @Test
@@ -113,7 +125,7 @@ class PeerNetworkTest implements PeerNetwork.Handler {
   }
 
   private ByteBuf encodeHello(UUID id, Member sender) {
-    return PeerCodec.encodeHello(ALLOCATOR, id, new PeerCodec.Hello(sender, getMembersIndex()));
+    return PeerCodec.encodeHello(ALLOCATOR, id, new Hello(sender, 1, List.of(SELF, PEER)));
   }
 
   private static ByteBuf encodeRequest() {
@@ -135,10 +147,12 @@ class PeerNetworkTest implements PeerNetwork.Handler {
   public void onRequesterLost(int memberId) {}
 
   @Override
-  public long getMembersIndex() {
-    return 1;
+  public Hello getHello() {
+    return new Hello(SELF, 1, List.of(SELF, PEER));
   }
 
   @Override
-  public void onHello(Member sender, long membersIndex) {}
+  public boolean acceptsPeer(Hello peer) {
+    return getHello().acceptsPeer(peer);
+  }
 }

@@ -1,0 +1,62 @@
+package dev.tidemark.operations.member;
+
+import dev.tidemark.replication.ClusterKind;
+import dev.tidemark.replication.Member;
+import dev.tidemark.server.command.CommandException;
+import dev.tidemark.server.command.ExitCode;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A change that can be applied again to a membership that already has a part of it.
+ *
+ * @param added the member to add, or to give its new role
+ */
+record MemberChange(@Nullable Member added, List<Member> removed) {
+  List<Member> applyTo(List<Member> members) {
+    List<Member> result = new ArrayList<>(members);
+    result.removeIf(member -> removesMember(member.id()));
+    if (added != null) {
+      result.replaceAll(member -> member.isSameServer(added) ? added : member);
+      if (!result.contains(added)) {
+        result.add(added);
+      }
+    }
+    return result;
+  }
+
+  boolean removesMember(int memberId) {
+    return removed.stream().anyMatch(member -> member.id() == memberId);
+  }
+
+  boolean changesVoters() {
+    return (added != null && added.voter()) || removed.stream().anyMatch(Member::voter);
+  }
+
+  /** Refuses a change of {@code members} that their cluster's kind does not allow. */
+  void checkAllowed(List<Member> members) {
+    if (ClusterKind.STANDALONE.allowsMembers(members)) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "A standalone server has no other members. To make a replicated cluster of its data,"
+              + " stop it and run 'tidemark member convert'");
+    }
+    if (!ClusterKind.REPLICATED.allowsMembers(applyTo(members))) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          ("A replicated cluster needs at least %s voters. Use 'tidemark member add' and then"
+                  + " 'tidemark member replace'")
+              .formatted(ClusterKind.MIN_VOTER_COUNT));
+    }
+  }
+
+  /** Returns the voters of {@code view} that stay and do not serve. */
+  List<Integer> listUnavailableVoterIds(ClusterView view) {
+    return view.getMembers().stream()
+        .filter(member -> member.voter() && !removesMember(member.id()))
+        .map(Member::id)
+        .filter(memberId -> !view.isServing(memberId))
+        .toList();
+  }
+}
