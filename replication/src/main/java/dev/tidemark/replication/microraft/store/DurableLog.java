@@ -1,6 +1,5 @@
 package dev.tidemark.replication.microraft.store;
 
-import dev.tidemark.protocol.io.DurableFiles;
 import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.LogSettings;
@@ -72,7 +71,14 @@ public final class DurableLog implements AutoCloseable {
       stateFile.close();
       throw e;
     }
-    writer = new LogWriter(environment, files, stateFile, marker, listener, _ -> settings.kind() == ClusterKind.STANDALONE);
+    writer =
+        new LogWriter(
+            environment,
+            files,
+            stateFile,
+            marker,
+            listener,
+            _ -> settings.kind() == ClusterKind.STANDALONE);
   }
 
   /**
