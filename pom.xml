@@ -17,6 +17,7 @@
 
   <modules>
     <module>protocol</module>
+    <module>tree</module>
     <module>client</module>
     <module>objects</module>
     <module>storage</module>
@@ -54,6 +55,11 @@
       <dependency>
         <groupId>dev.tidemark</groupId>
         <artifactId>tidemark-objects</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tidemark</groupId>
+        <artifactId>tidemark-tree</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -22,11 +22,12 @@ class ArchitectureTest {
   @ParameterizedTest
   @CsvSource({
     "protocol,    protocol",
-    "client,      protocol",
-    "objects,     protocol client",
-    "storage,     protocol",
+    "tree,        protocol",
+    "client,      protocol tree",
+    "objects,     protocol tree client",
+    "storage,     protocol tree",
     "replication, protocol",
-    "server,      protocol storage replication",
+    "server,      protocol tree storage replication",
     "agent,       protocol client",
     "examples,    protocol client objects"
   })

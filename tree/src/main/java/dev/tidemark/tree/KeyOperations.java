@@ -1,0 +1,144 @@
+package dev.tidemark.tree;
+
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Operations on distinct keys of one tree, in ascending key order. Immutable. They stay encoded
+ * from the client to the leaf, so that applying one copies its bytes.
+ *
+ * <pre>
+ * (kind:1  {@link TreeEntry}) ...
+ * </pre>
+ *
+ * @param offsets where each operation starts in {@code data}, and then where the last ends
+ */
+public record KeyOperations(byte[] data, int[] offsets) {
+  /** Stored by position, so new kinds go last. */
+  public enum Kind {
+    PUT,
+    /** Its entry has only a key. Removing an absent key still counts as a write of it. */
+    REMOVE,
+    /** Adds its entry's count to the stored one, and wraps around like a {@code long}. */
+    ADD
+  }
+
+  /** One operation, decoded. */
+  public record Operation(Kind kind, TreeEntry entry) {
+    /** Returns the entry that replaces {@code stored}; null stands for no entry. */
+    public @Nullable TreeEntry applyTo(@Nullable TreeEntry stored) {
+      return switch (kind) {
+        case PUT -> entry;
+        case REMOVE -> null;
+        case ADD -> addCounts(stored, entry);
+      };
+    }
+  }
+
+  private static final Kind[] KINDS = Kind.values();
+
+  /** Encodes operations that are in key order and whose entries are within the limits. */
+  public static KeyOperations of(Collection<Operation> operations) {
+    int sizeBytes = 0;
+    for (Operation operation : operations) {
+      sizeBytes += 1 + operation.entry().getSizeBytes();
+    }
+    ByteBuffer output = ByteBuffer.allocate(sizeBytes);
+    for (Operation operation : operations) {
+      operation.entry().write(output.put(encodeKind(operation.kind())));
+    }
+    return wrapBytes(output.array());
+  }
+
+  /** Wraps the {@link #data} of operations that were {@linkplain #checkOperations checked}. */
+  public static KeyOperations wrapBytes(byte[] data) {
+    return new KeyOperations(data, TreeEntry.findOffsets(data, 1));
+  }
+
+  public int getCount() {
+    return offsets.length - 1;
+  }
+
+  public Kind getKind(int index) {
+    return KINDS[data[offsets[index]]];
+  }
+
+  public byte[] getKey(int index) {
+    return TreeEntry.readKey(data, offsets[index] + 1);
+  }
+
+  /** Returns where the key starts in {@link #data}. */
+  public int getKeyOffset(int index) {
+    return offsets[index] + 1 + TreeEntry.HEADER_BYTES;
+  }
+
+  public int getKeyLength(int index) {
+    return TreeEntry.getKeyLength(data, offsets[index] + 1);
+  }
+
+  public TreeEntry getEntry(int index) {
+    return TreeEntry.read(data, offsets[index] + 1);
+  }
+
+  /** Returns the encoded size of the operations in {@code [start, end)}. */
+  public int getSizeBytes(int start, int end) {
+    return offsets[end] - offsets[start];
+  }
+
+  /** Returns the index of the first operation from {@code start} whose key is not below a bound. */
+  public int skipBelow(int start, byte @Nullable [] bound) {
+    if (bound == null) {
+      return getCount();
+    }
+    int index = start;
+    while (index < getCount()
+        && TreeEntry.compareKey(data, offsets[index] + 1, bound, 0, bound.length) < 0) {
+      index++;
+    }
+    return index;
+  }
+
+  /** Visits the OIDs in all entries, with repetitions. */
+  public void visitReferences(LongConsumer visitor) {
+    for (int index = 0; index < getCount(); index++) {
+      TreeEntry.visitReferences(data, offsets[index] + 1, visitor);
+    }
+  }
+
+  /** Throws an {@link IllegalArgumentException} unless a tree can apply every operation. */
+  void checkOperations(int maxNodeBytes) {
+    for (int index = 0; index < getCount(); index++) {
+      int offset = offsets[index] + 1;
+      if (Byte.toUnsignedInt(data[offset - 1]) >= KINDS.length) {
+        throw new IllegalArgumentException("Operation " + index + " has an unknown kind");
+      }
+      NodeLimits.checkStoredEntry(data, offset, maxNodeBytes);
+      if (index > 0 && TreeEntry.compareKeys(data, offsets[index - 1] + 1, data, offset) >= 0) {
+        throw new IllegalArgumentException("The keys of the operations must ascend strictly");
+      }
+      Kind kind = getKind(index);
+      int payloadBytes = offsets[index + 1] - getKeyOffset(index) - getKeyLength(index);
+      if (kind != Kind.PUT
+          && (payloadBytes != (kind == Kind.ADD ? Long.BYTES : 0)
+              || TreeEntry.viewReferences(data, offset).hasRemaining())) {
+        throw new IllegalArgumentException("Operation " + index + " is a malformed " + kind);
+      }
+    }
+  }
+
+  void copyEntry(int index, ByteBuffer output) {
+    output.put(data, offsets[index] + 1, getSizeBytes(index, index + 1) - 1);
+  }
+
+  static TreeEntry addCounts(@Nullable TreeEntry stored, TreeEntry addition) {
+    return TreeEntry.ofCounter(
+        addition.key(), TreeEntry.getCount(stored) + TreeEntry.getCount(addition));
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The order is part of the format.
+  private static byte encodeKind(Kind kind) {
+    return (byte) kind.ordinal();
+  }
+}

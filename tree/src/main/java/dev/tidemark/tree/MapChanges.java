@@ -1,0 +1,254 @@
+package dev.tidemark.tree;
+
+import dev.tidemark.tree.KeyOperations.Kind;
+import dev.tidemark.tree.KeyOperations.Operation;
+import dev.tidemark.tree.MapWrite.Action;
+import dev.tidemark.tree.MapWrite.KeyRead;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One transaction's operations on one map, which its reads see over the stored entries (M3), and
+ * the keys that it read. One thread uses it at a time.
+ */
+public final class MapChanges {
+  /** The read of one key. {@code entry} is the stored one. */
+  private record StoredRead(byte[] key, @Nullable TreeEntry entry) {}
+
+  private final int maxNodeBytes;
+  private final NavigableMap<byte[], Operation> operations = new TreeMap<>(Arrays::compareUnsigned);
+  private final List<KeyInterval> checks = new ArrayList<>();
+  private final List<StoredRead> storedReads = new ArrayList<>();
+  private final List<OverlayCursor> cursors = new ArrayList<>();
+  private Action action = Action.UPDATE;
+  private long sizeBytes;
+
+  public MapChanges(int maxNodeBytes) {
+    NodeLimits.checkNodeBytes(maxNodeBytes);
+    this.maxNodeBytes = maxNodeBytes;
+  }
+
+  public Action getAction() {
+    return action;
+  }
+
+  /** Returns the encoded size of the operations. */
+  public long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  public int getOperationCount() {
+    return operations.size();
+  }
+
+  public boolean hasWrites() {
+    return action != Action.UPDATE || !operations.isEmpty();
+  }
+
+  /** Returns whether the stored entries are part of what the transaction sees. */
+  public boolean showsStoredEntries() {
+    return action == Action.UPDATE;
+  }
+
+  /** Replaces the earlier operations with {@code newAction}, which writes every key. */
+  public void reset(Action newAction) {
+    action = action.isCreate() && newAction == Action.CLEAR ? action : newAction;
+    operations.clear();
+    sizeBytes = 0;
+  }
+
+  public void put(TreeEntry entry) {
+    addOperation(new Operation(Kind.PUT, entry));
+  }
+
+  public void remove(byte[] key) {
+    if (NodeLimits.isStorableKey(key, maxNodeBytes)) {
+      addOperation(new Operation(Kind.REMOVE, TreeEntry.ofKey(key)));
+    }
+  }
+
+  public void add(byte[] key, long delta) {
+    TreeEntry addition = TreeEntry.ofCounter(key, delta);
+    Operation earlier = operations.get(key);
+    addOperation(
+        earlier == null
+            ? new Operation(Kind.ADD, addition)
+            : new Operation(
+                earlier.kind() == Kind.ADD ? Kind.ADD : Kind.PUT,
+                KeyOperations.addCounts(earlier.applyTo(null), addition)));
+  }
+
+  /** Makes the commit conflict if a key in {@code interval} is written after the snapshot. */
+  public void checkCurrent(KeyInterval interval) {
+    checks.add(interval);
+  }
+
+  /** Returns the entry that the transaction sees. It asks {@code storedEntries} only if needed. */
+  public @Nullable TreeEntry findEntry(
+      byte[] key, Function<byte[], @Nullable TreeEntry> storedEntries) {
+    Operation operation = operations.isEmpty() ? null : operations.get(key);
+    TreeEntry stored = null;
+    if (showsStoredEntries() && (operation == null || operation.kind() == Kind.ADD)) {
+      stored = storedEntries.apply(key);
+      storedReads.add(new StoredRead(key, stored));
+    }
+    return operation == null ? stored : operation.applyTo(stored);
+  }
+
+  /**
+   * Returns the entries of {@code interval} that the transaction sees, including the effect of
+   * later operations on keys that the cursor has not reached.
+   *
+   * @param storedEntries the stored ones of the same interval, in the same order
+   */
+  public EntryCursor overlayCursor(
+      EntryCursor storedEntries, KeyInterval interval, boolean descending) {
+    OverlayCursor cursor = new OverlayCursor(storedEntries, interval, descending);
+    cursors.add(cursor);
+    return cursor;
+  }
+
+  /**
+   * Returns what the vote sends, or null if it neither writes nor checks a key.
+   *
+   * @param serializable whether to check every key that was read, absent ones included
+   */
+  public @Nullable MapWrite createWrite(boolean serializable) {
+    List<KeyInterval> intervals = new ArrayList<>();
+    NavigableMap<byte[], KeyRead> reads = new TreeMap<>(Arrays::compareUnsigned);
+    // Any other action writes every key, and so covers every check.
+    if (action == Action.UPDATE) {
+      intervals.addAll(checks);
+      for (StoredRead read : storedReads) {
+        Operation operation = operations.get(read.key());
+        if (operation != null && operation.kind() != Kind.ADD) {
+          reads.putIfAbsent(
+              read.key(), new KeyRead(read.key(), TreeEntry.computeChecksum(read.entry())));
+        } else if (serializable) {
+          intervals.add(KeyInterval.ofKey(read.key()));
+        }
+      }
+      if (serializable) {
+        cursors.forEach(cursor -> cursor.addReadInterval(intervals));
+      }
+    }
+    List<KeyInterval> merged = mergeIntervals(intervals);
+    return merged.isEmpty() && !hasWrites()
+        ? null
+        : new MapWrite(
+            action,
+            maxNodeBytes,
+            KeyOperations.of(operations.values()),
+            merged,
+            List.copyOf(reads.values()));
+  }
+
+  private void addOperation(Operation operation) {
+    NodeLimits.checkEntry(operation.entry(), maxNodeBytes);
+    Operation replaced = operations.put(operation.entry().key(), operation);
+    sizeBytes += operation.entry().getSizeBytes();
+    sizeBytes += replaced == null ? 1 : -replaced.entry().getSizeBytes();
+  }
+
+  /** Returns the same keys as ascending, disjoint intervals. */
+  private static List<KeyInterval> mergeIntervals(List<KeyInterval> intervals) {
+    intervals.removeIf(KeyInterval::isEmpty);
+    intervals.sort(Comparator.comparing(KeyInterval::lowKey, Arrays::compareUnsigned));
+    List<KeyInterval> merged = new ArrayList<>();
+    for (KeyInterval interval : intervals) {
+      byte[] end = merged.isEmpty() ? null : merged.getLast().highKey();
+      if (merged.isEmpty() || (end != null && KeyInterval.isBelow(end, interval.lowKey()))) {
+        merged.add(interval);
+      } else if (end != null && KeyInterval.isBelow(end, interval.highKey())) {
+        merged.add(new KeyInterval(merged.removeLast().lowKey(), interval.highKey()));
+      }
+    }
+    return merged;
+  }
+
+  private final class OverlayCursor implements EntryCursor {
+    private final EntryCursor storedEntries;
+    private final KeyInterval interval;
+    private final boolean descending;
+    private byte @Nullable [] lastKey;
+    private @Nullable TreeEntry nextStored;
+    private boolean finished;
+
+    OverlayCursor(EntryCursor storedEntries, KeyInterval interval, boolean descending) {
+      this.storedEntries = storedEntries;
+      this.interval = interval;
+      this.descending = descending;
+    }
+
+    @Override
+    public @Nullable TreeEntry readNext() {
+      while (!finished) {
+        TreeEntry stored =
+            !showsStoredEntries()
+                ? null
+                : nextStored != null ? nextStored : storedEntries.readNext();
+        Operation operation = findNextOperation();
+        if (operation == null && stored == null) {
+          finished = true;
+          break;
+        }
+        // Below 0 if the operation's key comes first.
+        int order =
+            operation == null
+                ? 1
+                : stored == null ? -1 : compareKeys(operation.entry().key(), stored.key());
+        nextStored = order < 0 ? stored : null;
+        if (operation == null || order > 0) {
+          lastKey = Objects.requireNonNull(stored).key();
+          return stored;
+        }
+        lastKey = operation.entry().key();
+        TreeEntry entry = operation.applyTo(order == 0 ? stored : null);
+        if (entry != null) {
+          return entry;
+        }
+      }
+      return null;
+    }
+
+    /** Adds the part of the interval on which the entries read so far depend. */
+    void addReadInterval(List<KeyInterval> intervals) {
+      if (finished) {
+        intervals.add(interval);
+      } else if (lastKey != null) {
+        intervals.add(
+            descending
+                ? new KeyInterval(lastKey, interval.highKey())
+                : new KeyInterval(interval.lowKey(), KeyInterval.createSuccessor(lastKey)));
+      }
+    }
+
+    private @Nullable Operation findNextOperation() {
+      if (operations.isEmpty()) {
+        return null;
+      }
+      byte[] highKey = lastKey != null ? lastKey : interval.highKey();
+      Map.Entry<byte[], Operation> next;
+      if (descending) {
+        next = highKey == null ? operations.lastEntry() : operations.lowerEntry(highKey);
+      } else if (lastKey == null) {
+        next = operations.ceilingEntry(interval.lowKey());
+      } else {
+        next = operations.higherEntry(lastKey);
+      }
+      return next != null && interval.contains(next.getKey()) ? next.getValue() : null;
+    }
+
+    private int compareKeys(byte[] left, byte[] right) {
+      return descending ? Arrays.compareUnsigned(right, left) : Arrays.compareUnsigned(left, right);
+    }
+  }
+}

@@ -1,0 +1,154 @@
+package dev.tidemark.tree;
+
+import dev.tidemark.protocol.Varints;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one commit does to one map, and what it read there. It travels in the vote and the log as
+ * the bytes of a write of the map's root.
+ *
+ * <pre>
+ * action:1  maxNodeBytes:varint  operations:bytes
+ * checkCount:varint  (lowKey:bytes  highKey:bytes) ...  readCount:varint  (key:bytes  checksum:4) ...
+ * bytes: (length + 1):varint  content, or 0 for no upper bound
+ * </pre>
+ *
+ * @param operations applied after {@code action}
+ * @param checks the commit conflicts if one of these keys was written after its snapshot
+ * @param reads the stored entries on which the operations are based
+ */
+public record MapWrite(
+    Action action,
+    int maxNodeBytes,
+    KeyOperations operations,
+    List<KeyInterval> checks,
+    List<KeyRead> reads) {
+  /** Stored by position, so new actions go last. All but {@link #UPDATE} write every key. */
+  public enum Action {
+    UPDATE,
+    /** Makes the object the root of an empty map. */
+    CREATE,
+    /** Like {@link #CREATE}, for a map whose nodes never reach a client. */
+    CREATE_UNCACHED,
+    CLEAR,
+    /** Deletes every node, the root included. */
+    DELETE;
+
+    public boolean isCreate() {
+      return this == CREATE || this == CREATE_UNCACHED;
+    }
+  }
+
+  /** A key, and the {@linkplain TreeEntry#computeChecksum checksum} of the entry read there. */
+  public record KeyRead(byte[] key, int checksum) {}
+
+  private static final Action[] ACTIONS = Action.values();
+
+  /** Returns whether it only checks keys. */
+  public boolean isReadOnly() {
+    return action == Action.UPDATE && operations.getCount() == 0;
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The order is part of the format.
+  public byte[] encode() {
+    int maxBytes = 1 + 4 * Varints.MAX_BYTES + operations.data().length;
+    for (KeyInterval check : checks) {
+      maxBytes += getMaxBytes(check.lowKey()) + getMaxBytes(check.highKey());
+    }
+    for (KeyRead read : reads) {
+      maxBytes += getMaxBytes(read.key()) + Integer.BYTES;
+    }
+    ByteBuffer output = ByteBuffer.allocate(maxBytes).put((byte) action.ordinal());
+    Varints.put(output, maxNodeBytes);
+    putBytes(output, operations.data());
+    Varints.put(output, checks.size());
+    for (KeyInterval check : checks) {
+      putBytes(output, check.lowKey());
+      putBytes(output, check.highKey());
+    }
+    Varints.put(output, reads.size());
+    for (KeyRead read : reads) {
+      putBytes(output, read.key());
+      output.putInt(read.checksum());
+    }
+    return Arrays.copyOf(output.array(), output.position());
+  }
+
+  /** Decodes the remaining bytes of {@code input}, which {@link #decodeChecked} has accepted. */
+  public static MapWrite decode(ByteBuffer input) {
+    Action action = ACTIONS[input.get()];
+    int maxNodeBytes = Math.toIntExact(Varints.get(input));
+    KeyOperations operations = KeyOperations.wrapBytes(getBytes(input));
+    List<KeyInterval> checks = new ArrayList<>();
+    for (long count = Varints.get(input); count > 0; count--) {
+      checks.add(new KeyInterval(getBytes(input), getOptionalBytes(input)));
+    }
+    List<KeyRead> reads = new ArrayList<>();
+    for (long count = Varints.get(input); count > 0; count--) {
+      reads.add(new KeyRead(getBytes(input), input.getInt()));
+    }
+    return new MapWrite(action, maxNodeBytes, operations, checks, reads);
+  }
+
+  /**
+   * Decodes bytes from a client. Whatever this accepts can be applied to any valid tree.
+   *
+   * @throws MalformedTreeException otherwise
+   */
+  public static MapWrite decodeChecked(ByteBuffer input) {
+    try {
+      MapWrite write = decode(input);
+      NodeLimits.checkNodeBytes(write.maxNodeBytes);
+      write.operations.checkOperations(write.maxNodeBytes);
+      if (input.hasRemaining()
+          || write.checks.stream().anyMatch(KeyInterval::isEmpty)
+          || (write.action == Action.DELETE && write.operations.getCount() > 0)) {
+        throw new MalformedTreeException(
+            "it has trailing bytes, an empty checked range, or operations on a deleted map");
+      }
+      return write;
+    } catch (IllegalArgumentException e) {
+      throw new MalformedTreeException(Objects.requireNonNullElse(e.getMessage(), "invalid"), e);
+    } catch (BufferUnderflowException | IndexOutOfBoundsException | ArithmeticException e) {
+      throw new MalformedTreeException("it is truncated, or has an invalid number", e);
+    }
+  }
+
+  private static int getMaxBytes(byte @Nullable [] bytes) {
+    return Varints.MAX_BYTES + (bytes == null ? 0 : bytes.length);
+  }
+
+  private static void putBytes(ByteBuffer output, byte @Nullable [] bytes) {
+    Varints.put(output, bytes == null ? 0 : bytes.length + 1L);
+    if (bytes != null) {
+      output.put(bytes);
+    }
+  }
+
+  private static byte[] getBytes(ByteBuffer input) {
+    byte[] bytes = getOptionalBytes(input);
+    if (bytes == null) {
+      throw new BufferUnderflowException();
+    }
+    return bytes;
+  }
+
+  private static byte @Nullable [] getOptionalBytes(ByteBuffer input) {
+    long length = Varints.get(input) - 1;
+    if (length == -1) {
+      return null;
+    }
+    if (length < 0 || length > input.remaining()) {
+      throw new BufferUnderflowException();
+    }
+    byte[] bytes = new byte[(int) length];
+    input.get(bytes);
+    return bytes;
+  }
+}

@@ -1,0 +1,139 @@
+package dev.tidemark.tree;
+
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/**
+ * A node's stored bytes. They are CBOR, as typed objects are, but of one fixed shape, so that a
+ * server needs no CBOR library and every server encodes a node identically.
+ *
+ * <pre>
+ * tag 55799  [1, "tidemark.TreeNode", {"level": int, "low": bytes, "high": bytes or null, "entries": bytes}]
+ * </pre>
+ */
+public final class NodeCodec {
+  /** No tree is higher, since every inner node starts with at least two children. */
+  private static final int MAX_LEVEL = 64;
+
+  private static final int UNSIGNED_TYPE = 0x00;
+  private static final int BYTES_TYPE = 0x40;
+  private static final byte NULL = (byte) 0xf6;
+  private static final byte END_OF_MAP = (byte) 0xff;
+  private static final int MAX_HEAD_BYTES = 5;
+
+  private static final byte[] PREFIX = toBytes("\331\331\367\203\001\161tidemark.TreeNode");
+  private static final byte[] LEVEL_FIELD = toBytes("\277\145level");
+  private static final byte[] LOW_FIELD = toBytes("\143low");
+  private static final byte[] HIGH_FIELD = toBytes("\144high");
+  private static final byte[] ENTRIES_FIELD = toBytes("\147entries");
+  private static final int MAX_FIXED_BYTES = 64 + 4 * MAX_HEAD_BYTES;
+
+  private NodeCodec() {}
+
+  /** Returns whether an object's bytes claim to be a node. */
+  public static boolean isNode(byte[] data) {
+    return data.length >= PREFIX.length
+        && Arrays.equals(data, 0, PREFIX.length, PREFIX, 0, PREFIX.length);
+  }
+
+  public static byte[] encode(TreeNode node) {
+    byte[] highKey = node.highKey();
+    int keyBytes = node.lowKey().length + (highKey == null ? 0 : highKey.length);
+    ByteBuffer output = ByteBuffer.allocate(MAX_FIXED_BYTES + keyBytes + node.getSizeBytes());
+    putHead(output.put(PREFIX).put(LEVEL_FIELD), UNSIGNED_TYPE, node.level());
+    putBytes(output.put(LOW_FIELD), node.lowKey());
+    if (highKey == null) {
+      output.put(HIGH_FIELD).put(NULL);
+    } else {
+      putBytes(output.put(HIGH_FIELD), highKey);
+    }
+    putBytes(output.put(ENTRIES_FIELD), node.data());
+    output.put(END_OF_MAP);
+    return Arrays.copyOf(output.array(), output.position());
+  }
+
+  /**
+   * Decodes the remaining bytes of {@code input}. Only {@link TreeChecker} compares the keys.
+   *
+   * @throws MalformedTreeException if they do not have a node's shape
+   */
+  public static TreeNode decode(ByteBuffer input) {
+    try {
+      skipExpected(input, PREFIX);
+      int level = getHead(skipExpected(input, LEVEL_FIELD), UNSIGNED_TYPE);
+      byte[] lowKey = getBytes(skipExpected(input, LOW_FIELD));
+      byte[] highKey = null;
+      if (skipExpected(input, HIGH_FIELD).get() != NULL) {
+        highKey = getBytes(input.position(input.position() - 1));
+      }
+      byte[] data = getBytes(skipExpected(input, ENTRIES_FIELD));
+      if (level > MAX_LEVEL || input.get() != END_OF_MAP || input.hasRemaining()) {
+        throw createException();
+      }
+      return TreeNode.of(level, lowKey, highKey, data);
+    } catch (BufferUnderflowException e) {
+      throw new MalformedTreeException("it is truncated", e);
+    }
+  }
+
+  private static void putBytes(ByteBuffer output, byte[] bytes) {
+    putHead(output, BYTES_TYPE, bytes.length);
+    output.put(bytes);
+  }
+
+  private static void putHead(ByteBuffer output, int type, int argument) {
+    if (argument < 24) {
+      output.put((byte) (type | argument));
+    } else if (argument <= 0xff) {
+      output.put((byte) (type | 24)).put((byte) argument);
+    } else if (argument <= 0xffff) {
+      output.put((byte) (type | 25)).putShort((short) argument);
+    } else {
+      output.put((byte) (type | 26)).putInt(argument);
+    }
+  }
+
+  private static byte[] getBytes(ByteBuffer input) {
+    int length = getHead(input, BYTES_TYPE);
+    if (length > input.remaining()) {
+      throw new BufferUnderflowException();
+    }
+    byte[] bytes = new byte[length];
+    input.get(bytes);
+    return bytes;
+  }
+
+  private static int getHead(ByteBuffer input, int type) {
+    int head = Byte.toUnsignedInt(input.get()) - type;
+    int argument =
+        switch (head) {
+          case 24 -> Byte.toUnsignedInt(input.get());
+          case 25 -> Short.toUnsignedInt(input.getShort());
+          case 26 -> input.getInt();
+          default -> head < 24 ? head : -1;
+        };
+    if (argument < 0) {
+      throw createException();
+    }
+    return argument;
+  }
+
+  private static ByteBuffer skipExpected(ByteBuffer input, byte[] expected) {
+    for (byte value : expected) {
+      if (input.get() != value) {
+        throw createException();
+      }
+    }
+    return input;
+  }
+
+  private static MalformedTreeException createException() {
+    return new MalformedTreeException("it is not a tree node");
+  }
+
+  private static byte[] toBytes(String text) {
+    return text.getBytes(StandardCharsets.ISO_8859_1);
+  }
+}

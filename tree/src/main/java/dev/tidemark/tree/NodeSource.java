@@ -1,0 +1,38 @@
+package dev.tidemark.tree;
+
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes of one snapshot. */
+public interface NodeSource {
+  TreeNode getNode(long oid);
+
+  /** Returns the nodes in the order of {@code oids}. A remote source needs one round trip. */
+  default List<TreeNode> getNodes(long[] oids) {
+    return Arrays.stream(oids).mapToObj(this::getNode).toList();
+  }
+
+  /** Announces nodes that will probably be asked for soon. */
+  default void prefetchNodes(long[] oids) {}
+
+  /** Returns the OID of the leaf whose range contains {@code key}, without reading that leaf. */
+  default long findLeafOid(long rootOid, byte[] key) {
+    long oid = rootOid;
+    for (TreeNode node = getNode(oid); !node.isLeaf(); node = getNode(oid)) {
+      oid = node.getChildOid(node.findChildIndex(key));
+      if (node.level() == 1) {
+        break;
+      }
+    }
+    return oid;
+  }
+
+  default @Nullable TreeEntry findEntry(long rootOid, byte[] key) {
+    TreeNode node = getNode(rootOid);
+    while (!node.isLeaf()) {
+      node = getNode(node.getChildOid(node.findChildIndex(key)));
+    }
+    return node.findEntry(key);
+  }
+}

@@ -1,0 +1,163 @@
+package dev.tidemark.tree;
+
+import dev.tidemark.protocol.Varints;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.function.LongConsumer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One entry of a tree. Nodes and operations store it as:
+ *
+ * <pre>
+ * keyLength:2  valueLength:2  referencesLength:2  key  value  oid:varint ...
+ * </pre>
+ *
+ * @param value empty in an inner node
+ * @param referencedOids the objects that the key and the value refer to, or the child's OID
+ */
+public record TreeEntry(byte[] key, byte[] value, long[] referencedOids) {
+  static final int HEADER_BYTES = 6;
+
+  private static final byte[] NO_VALUE = {};
+  private static final long[] NO_OIDS = {};
+
+  /** Returns an entry without a value or references. */
+  public static TreeEntry ofKey(byte[] key) {
+    return new TreeEntry(key, NO_VALUE, NO_OIDS);
+  }
+
+  /** Returns an entry that additions change. */
+  public static TreeEntry ofCounter(byte[] key, long count) {
+    return new TreeEntry(key, ByteBuffer.allocate(Long.BYTES).putLong(count).array(), NO_OIDS);
+  }
+
+  static TreeEntry ofChild(byte[] lowKey, long childOid) {
+    return new TreeEntry(lowKey, NO_VALUE, new long[] {childOid});
+  }
+
+  /** Returns a counter's value. An absent entry, or one whose value is not 8 bytes, counts as 0. */
+  public static long getCount(@Nullable TreeEntry entry) {
+    return entry == null || entry.value.length != Long.BYTES
+        ? 0
+        : ByteBuffer.wrap(entry.value).getLong();
+  }
+
+  /** Returns what an operation names as the entry that it read; 0 stands for an absent one. */
+  public static int computeChecksum(@Nullable TreeEntry entry) {
+    if (entry == null) {
+      return 0;
+    }
+    ByteBuffer encoded = ByteBuffer.allocate(entry.getSizeBytes());
+    entry.write(encoded);
+    CRC32C crc = new CRC32C();
+    crc.update(encoded.flip());
+    return (int) crc.getValue() | 1;
+  }
+
+  public int getSizeBytes() {
+    return HEADER_BYTES + key.length + value.length + getReferencesLength();
+  }
+
+  /** Writes an entry that passed {@link NodeLimits#checkEntry}, so that its lengths fit. */
+  void write(ByteBuffer output) {
+    output
+        .putShort((short) key.length)
+        .putShort((short) value.length)
+        .putShort((short) getReferencesLength())
+        .put(key)
+        .put(value);
+    for (long oid : referencedOids) {
+      Varints.put(output, oid);
+    }
+  }
+
+  // The methods below read the stored entry at an offset of an array, without decoding the rest.
+
+  static TreeEntry read(byte[] data, int offset) {
+    int valueStart = offset + HEADER_BYTES + getKeyLength(data, offset);
+    int referencesStart = valueStart + getLength(data, offset + 2);
+    long[] oids = NO_OIDS;
+    if (getLength(data, offset + 4) > 0) {
+      LongArrayList list = new LongArrayList(2);
+      visitReferences(data, offset, list::add);
+      oids = list.toLongArray();
+    }
+    return new TreeEntry(
+        readKey(data, offset), Arrays.copyOfRange(data, valueStart, referencesStart), oids);
+  }
+
+  static byte[] readKey(byte[] data, int offset) {
+    int start = offset + HEADER_BYTES;
+    return Arrays.copyOfRange(data, start, start + getKeyLength(data, offset));
+  }
+
+  static int compareKey(byte[] data, int offset, byte[] key, int keyStart, int keyEnd) {
+    int start = offset + HEADER_BYTES;
+    return Arrays.compareUnsigned(
+        data, start, start + getKeyLength(data, offset), key, keyStart, keyEnd);
+  }
+
+  static int compareKeys(byte[] data, int offset, byte[] otherData, int otherOffset) {
+    int start = otherOffset + HEADER_BYTES;
+    return compareKey(data, offset, otherData, start, start + getKeyLength(otherData, otherOffset));
+  }
+
+  static int getKeyLength(byte[] data, int offset) {
+    return getLength(data, offset);
+  }
+
+  static int getEndOffset(byte[] data, int offset) {
+    return offset
+        + HEADER_BYTES
+        + getLength(data, offset)
+        + getLength(data, offset + 2)
+        + getLength(data, offset + 4);
+  }
+
+  /** Returns a buffer whose remaining bytes are the entry's OIDs. */
+  static ByteBuffer viewReferences(byte[] data, int offset) {
+    int length = getLength(data, offset + 4);
+    return ByteBuffer.wrap(data, getEndOffset(data, offset) - length, length);
+  }
+
+  static void visitReferences(byte[] data, int offset, LongConsumer visitor) {
+    for (ByteBuffer oids = viewReferences(data, offset); oids.hasRemaining(); ) {
+      visitor.accept(Varints.get(oids));
+    }
+  }
+
+  /**
+   * Returns where each entry of {@code data} starts, and then where the last ends.
+   *
+   * @param prefixBytes the bytes that precede each entry, and count as its start
+   * @throws MalformedTreeException if the last entry is incomplete
+   */
+  static int[] findOffsets(byte[] data, int prefixBytes) {
+    int minBytes = prefixBytes + HEADER_BYTES;
+    int[] offsets = new int[data.length / minBytes + 1];
+    int count = 0;
+    while (offsets[count] <= data.length - minBytes) {
+      offsets[count + 1] = getEndOffset(data, offsets[count] + prefixBytes);
+      count++;
+    }
+    if (offsets[count] != data.length) {
+      throw new MalformedTreeException("its last entry is incomplete");
+    }
+    return Arrays.copyOf(offsets, count + 1);
+  }
+
+  private int getReferencesLength() {
+    int length = 0;
+    for (long oid : referencedOids) {
+      length += Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(oid | 1), 7);
+    }
+    return length;
+  }
+
+  private static int getLength(byte[] data, int offset) {
+    return (Byte.toUnsignedInt(data[offset]) << Byte.SIZE) | Byte.toUnsignedInt(data[offset + 1]);
+  }
+}

@@ -1,0 +1,172 @@
+package dev.tidemark.tree;
+
+import dev.tidemark.protocol.Varints;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable node for the keys in {@code [lowKey, highKey)}. An inner node has one entry per
+ * child, whose key is that child's {@code lowKey}. Nodes have no sibling links or entry counts.
+ *
+ * <p>The entries stay in their stored form, so decoding allocates no object per entry and a cached
+ * node costs the garbage collector almost nothing (journal/sorted-map.md).
+ *
+ * @param level 0 for a leaf
+ * @param highKey null if the range has no upper bound
+ * @param data the concatenated {@link TreeEntry entries}, in key order
+ * @param offsets where each entry starts in {@code data}, and then where the last ends
+ */
+public record TreeNode(
+    int level, byte[] lowKey, byte @Nullable [] highKey, byte[] data, int[] offsets) {
+  /** The root of a tree without entries. */
+  public static final TreeNode EMPTY = of(0, KeyInterval.ALL.lowKey(), null, new byte[0]);
+
+  static TreeNode of(int level, byte[] lowKey, byte @Nullable [] highKey, byte[] data) {
+    return new TreeNode(level, lowKey, highKey, data, TreeEntry.findOffsets(data, 0));
+  }
+
+  public boolean isLeaf() {
+    return level == 0;
+  }
+
+  public int getEntryCount() {
+    return offsets.length - 1;
+  }
+
+  public int getSizeBytes() {
+    return data.length;
+  }
+
+  public TreeEntry getEntry(int index) {
+    return TreeEntry.read(data, offsets[index]);
+  }
+
+  public @Nullable TreeEntry findEntry(byte[] key) {
+    int index = search(key);
+    return index >= 0 ? getEntry(index) : null;
+  }
+
+  public byte[] getKey(int index) {
+    return TreeEntry.readKey(data, offsets[index]);
+  }
+
+  public long getChildOid(int index) {
+    return Varints.get(TreeEntry.viewReferences(data, offsets[index]));
+  }
+
+  public long[] getChildOids(int start, int end) {
+    return IntStream.range(start, end).mapToLong(this::getChildOid).toArray();
+  }
+
+  /** Returns the OIDs in all entries, in order and with repetitions. */
+  public long[] collectReferencedOids() {
+    LongArrayList oids = new LongArrayList(getEntryCount());
+    for (int index = 0; index < getEntryCount(); index++) {
+      TreeEntry.visitReferences(data, offsets[index], oids::add);
+    }
+    return oids.toLongArray();
+  }
+
+  /** Returns the index of the child whose range contains {@code key}. */
+  public int findChildIndex(byte[] key) {
+    return toChildIndex(search(key));
+  }
+
+  /** Returns the number of entries below {@code key}; null is above all keys. */
+  public int countBelow(byte @Nullable [] key) {
+    int index = key == null ? getEntryCount() : search(key);
+    return index >= 0 ? index : -index - 1;
+  }
+
+  /** Returns this leaf after the operations in {@code [start, end)}, whatever its size then is. */
+  public TreeNode applyOperations(KeyOperations operations, int start, int end) {
+    ByteBuffer output = ByteBuffer.allocate(data.length + operations.getSizeBytes(start, end));
+    int copiedCount = 0;
+    for (int operation = start; operation < end; operation++) {
+      int found = search(operations, operation);
+      int index = found >= 0 ? found : -found - 1;
+      output.put(data, offsets[copiedCount], offsets[index] - offsets[copiedCount]);
+      copiedCount = found >= 0 ? index + 1 : index;
+      switch (operations.getKind(operation)) {
+        case PUT -> operations.copyEntry(operation, output);
+        case REMOVE -> {}
+        case ADD ->
+            KeyOperations.addCounts(
+                    found >= 0 ? getEntry(index) : null, operations.getEntry(operation))
+                .write(output);
+      }
+    }
+    output.put(data, offsets[copiedCount], data.length - offsets[copiedCount]);
+    return of(level, lowKey, highKey, Arrays.copyOf(output.array(), output.position()));
+  }
+
+  /** Returns the index of the key of an operation, or {@code -insertionIndex - 1}. */
+  int search(KeyOperations operations, int operation) {
+    int keyStart = operations.getKeyOffset(operation);
+    return search(operations.data(), keyStart, keyStart + operations.getKeyLength(operation));
+  }
+
+  static int toChildIndex(int searchResult) {
+    return searchResult >= 0 ? searchResult : -searchResult - 2;
+  }
+
+  /** Returns a copy with {@code replacements} instead of the entries in {@code [start, end)}. */
+  TreeNode replaceEntries(int start, int end, List<TreeEntry> replacements) {
+    int growthBytes = offsets[start] - offsets[end];
+    for (TreeEntry entry : replacements) {
+      growthBytes += entry.getSizeBytes();
+    }
+    ByteBuffer output = ByteBuffer.allocate(data.length + growthBytes).put(data, 0, offsets[start]);
+    replacements.forEach(entry -> entry.write(output));
+    output.put(data, offsets[end], data.length - offsets[end]);
+    return of(level, lowKey, highKey, output.array());
+  }
+
+  TreeNode mergeWith(TreeNode right) {
+    return of(
+        level,
+        lowKey,
+        right.highKey,
+        ByteBuffer.allocate(data.length + right.data.length).put(data).put(right.data).array());
+  }
+
+  /** Returns the node of the entries in {@code [start, end)}. Adjacent slices share a bound. */
+  TreeNode slice(int start, int end) {
+    return of(
+        level,
+        start == 0 ? lowKey : createSeparator(start),
+        end == getEntryCount() ? highKey : createSeparator(end),
+        Arrays.copyOfRange(data, offsets[start], offsets[end]));
+  }
+
+  /** In a leaf, that is the shortest key above the previous entry and at most this one. */
+  private byte[] createSeparator(int index) {
+    byte[] key = getKey(index);
+    return isLeaf() ? Arrays.copyOf(key, Arrays.mismatch(getKey(index - 1), key) + 1) : key;
+  }
+
+  private int search(byte[] key) {
+    return search(key, 0, key.length);
+  }
+
+  private int search(byte[] key, int keyStart, int keyEnd) {
+    int low = 0;
+    int high = getEntryCount() - 1;
+    while (low <= high) {
+      int middle = (low + high) >>> 1;
+      int order = TreeEntry.compareKey(data, offsets[middle], key, keyStart, keyEnd);
+      if (order == 0) {
+        return middle;
+      } else if (order < 0) {
+        low = middle + 1;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return -low - 1;
+  }
+}

@@ -1,0 +1,190 @@
+package dev.tidemark.tree;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies one {@link MapWrite} to a valid tree, whose root keeps its OID.
+ *
+ * <p>Every server replays the log with this code and must get the same nodes with the same OIDs, so
+ * the sizes at which it splits and merges, and the order in which it creates nodes, are part of the
+ * log's format.
+ *
+ * <p>It writes each leaf that an operation falls in, even if nothing changes, and each node whose
+ * range changes. So a leaf that is older than a snapshot proves that none of the keys in its range
+ * was written since.
+ */
+public final class TreeUpdate {
+  private final NodeStore store;
+  private final KeyOperations operations;
+  private final int maxNodeBytes;
+
+  private TreeUpdate(NodeStore store, MapWrite write) {
+    this.store = store;
+    this.operations = write.operations();
+    this.maxNodeBytes = write.maxNodeBytes();
+  }
+
+  public static void applyWrite(NodeStore store, long rootOid, MapWrite write) {
+    TreeUpdate update = new TreeUpdate(store, write);
+    switch (write.action()) {
+      case UPDATE -> {}
+      case CREATE, CREATE_UNCACHED -> store.setNode(rootOid, TreeNode.EMPTY);
+      case CLEAR -> {
+        update.deleteDescendants(store.getNode(rootOid));
+        store.setNode(rootOid, TreeNode.EMPTY);
+      }
+      case DELETE -> {
+        update.deleteDescendants(store.getNode(rootOid));
+        store.deleteNode(rootOid);
+      }
+    }
+    if (write.operations().getCount() > 0) {
+      update.updateRoot(rootOid);
+    }
+  }
+
+  private void updateRoot(long rootOid) {
+    int end = operations.getCount();
+    TreeNode root = applyOperations(store.getNode(rootOid), 0, end);
+    if (root == null) {
+      return;
+    }
+    for (List<TreeNode> parts = splitNode(root, end - 1);
+        parts.size() > 1;
+        parts = splitNode(root, end - 1)) {
+      List<TreeEntry> children =
+          parts.stream()
+              .map(part -> TreeEntry.ofChild(part.lowKey(), store.createNode(part)))
+              .toList();
+      root =
+          TreeNode.of(root.level() + 1, root.lowKey(), null, TreeNode.EMPTY.data())
+              .replaceEntries(0, 0, children);
+    }
+    while (!root.isLeaf() && root.getEntryCount() == 1) {
+      long childOid = root.getChildOid(0);
+      root = store.getNode(childOid);
+      store.deleteNode(childOid);
+    }
+    store.setNode(rootOid, root);
+  }
+
+  /**
+   * Applies the operations in {@code [start, end)}, and stores the changed descendants.
+   *
+   * @return what replaces {@code node}, of any size, or null if it is an unchanged inner node
+   */
+  private @Nullable TreeNode applyOperations(TreeNode node, int start, int end) {
+    if (node.isLeaf()) {
+      return node.applyOperations(operations, start, end);
+    }
+    TreeNode changedParent = null;
+    for (int next = start; next < end; ) {
+      TreeNode parent = changedParent == null ? node : changedParent;
+      int index = TreeNode.toChildIndex(parent.search(operations, next));
+      TreeNode child = store.getNode(parent.getChildOid(index));
+      int childEnd = operations.skipBelow(next, child.highKey());
+      TreeNode changed = applyOperations(child, next, childEnd);
+      next = childEnd;
+      if (changed == null) {
+        continue;
+      }
+      int sizeBytes = changed.getSizeBytes();
+      boolean underfull = sizeBytes < maxNodeBytes / 4 && sizeBytes < child.getSizeBytes();
+      if (underfull && parent.getEntryCount() > 1) {
+        changedParent = mergeChild(parent, index, changed);
+      } else if (sizeBytes > maxNodeBytes) {
+        changedParent = replaceChildren(parent, index, index + 1, splitNode(changed, next - 1));
+      } else {
+        store.setNode(parent.getChildOid(index), changed);
+      }
+    }
+    return changedParent;
+  }
+
+  /** Merges a child with its right sibling, or else its left one, and returns the new parent. */
+  private TreeNode mergeChild(TreeNode parent, int index, TreeNode child) {
+    boolean last = index + 1 == parent.getEntryCount();
+    TreeNode sibling = store.getNode(parent.getChildOid(last ? index - 1 : index + 1));
+    TreeNode merged = last ? sibling.mergeWith(child) : child.mergeWith(sibling);
+    int start = last ? index - 1 : index;
+    return replaceChildren(parent, start, start + 2, splitEvenly(merged));
+  }
+
+  /** Stores {@code parts} instead of the children in {@code [start, end)}, reusing their OIDs. */
+  private TreeNode replaceChildren(TreeNode parent, int start, int end, List<TreeNode> parts) {
+    List<TreeEntry> children = new ArrayList<>(parts.size());
+    for (TreeNode part : parts) {
+      int index = start + children.size();
+      long oid;
+      if (index < end) {
+        oid = parent.getChildOid(index);
+        store.setNode(oid, part);
+      } else {
+        oid = store.createNode(part);
+      }
+      children.add(TreeEntry.ofChild(part.lowKey(), oid));
+    }
+    for (int index = start + parts.size(); index < end; index++) {
+      store.deleteNode(parent.getChildOid(index));
+    }
+    return parent.replaceEntries(start, end, children);
+  }
+
+  /**
+   * Splits a node that is too large. If the last operation fell near its end, the keys probably
+   * ascend and the left part will get no more, so that part is filled to seven eighths.
+   */
+  private List<TreeNode> splitNode(TreeNode node, int lastOperation) {
+    int entryCount = node.getEntryCount();
+    int sizeBytes = node.getSizeBytes();
+    if (sizeBytes <= maxNodeBytes || sizeBytes > maxNodeBytes * 3 / 2 || entryCount < 4) {
+      return splitEvenly(node);
+    }
+    int changedIndex = Math.abs(node.search(operations, lastOperation) + 1);
+    if (node.offsets()[changedIndex] <= sizeBytes - sizeBytes / 8) {
+      return splitEvenly(node);
+    }
+    int cut = Math.clamp(findEntryFrom(node, maxNodeBytes * 7 / 8 + 1) - 1, 2, entryCount - 2);
+    return List.of(node.slice(0, cut), node.slice(cut, entryCount));
+  }
+
+  /**
+   * Splits a node that is too large into equal parts, of at most about three quarters of a node.
+   */
+  private List<TreeNode> splitEvenly(TreeNode node) {
+    if (node.getSizeBytes() <= maxNodeBytes) {
+      return List.of(node);
+    }
+    int partCount = Math.ceilDiv(node.getSizeBytes(), maxNodeBytes * 3 / 4);
+    List<TreeNode> parts = new ArrayList<>(partCount);
+    int start = 0;
+    for (int part = 1; part < partCount; part++) {
+      int cut = findEntryFrom(node, (int) ((long) node.getSizeBytes() * part / partCount));
+      // Only entries that were written under a larger maxNodeBytes can fail this condition.
+      if (cut - start >= 2 && node.getEntryCount() - cut >= 2) {
+        parts.add(node.slice(start, cut));
+        start = cut;
+      }
+    }
+    parts.add(node.slice(start, node.getEntryCount()));
+    return parts;
+  }
+
+  /** Returns the index of the first entry that starts at or after {@code offset}. */
+  private static int findEntryFrom(TreeNode node, int offset) {
+    int index = Arrays.binarySearch(node.offsets(), offset);
+    return index >= 0 ? index : -index - 1;
+  }
+
+  private void deleteDescendants(TreeNode node) {
+    for (int index = 0; !node.isLeaf() && index < node.getEntryCount(); index++) {
+      if (node.level() > 1) {
+        deleteDescendants(store.getNode(node.getChildOid(index)));
+      }
+      store.deleteNode(node.getChildOid(index));
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package dev.tidemark.tree;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * The two parsers that a server runs on clients' bytes. Each either refuses its input or accepts
+ * something that applies and leaves a valid tree. {@code bin/fuzz TreeFuzzer} runs it.
+ */
+public final class TreeFuzzer {
+  private static final int NODE_BYTES = 256;
+
+  private TreeFuzzer() {}
+
+  /** Writes the seed corpus to the directory {@code arguments[0]}. */
+  public static void main(String[] arguments) throws IOException {
+    List<byte[]> seeds = createSeeds();
+    for (int index = 0; index < seeds.size(); index++) {
+      Files.write(Path.of(arguments[0], "seed-" + index), seeds.get(index));
+    }
+  }
+
+  public static void fuzzerTestOneInput(byte[] input) {
+    tryInput(input);
+  }
+
+  static List<byte[]> createSeeds() {
+    MemoryNodes nodes = createTree();
+    MapChanges changes = new MapChanges(NODE_BYTES);
+    changes.findEntry(new byte[] {3}, _ -> null);
+    changes.remove(new byte[] {3});
+    changes.add(new byte[] {4}, 7);
+    changes.put(new TreeEntry(new byte[] {9, 9}, new byte[20], new long[] {1, 70_000}));
+    changes.checkCurrent(new KeyInterval(new byte[] {1}, null));
+    return List.of(
+        changes.createWrite(true).encode(),
+        nodes.nodes.get(MemoryNodes.ROOT_OID),
+        nodes.nodes.get(MemoryNodes.ROOT_OID + 1));
+  }
+
+  /** Returns whether {@code input} was accepted as a write, as the root or as the first leaf. */
+  static boolean tryInput(byte[] input) {
+    return tryAsWrite(input)
+        || tryAsNode(input, MemoryNodes.ROOT_OID)
+        || tryAsNode(input, MemoryNodes.ROOT_OID + 1);
+  }
+
+  private static boolean tryAsWrite(byte[] input) {
+    MapWrite write;
+    try {
+      write = MapWrite.decodeChecked(ByteBuffer.wrap(input));
+    } catch (MalformedTreeException _) {
+      return false;
+    }
+    MemoryNodes nodes = createTree();
+    nodes.applyWrite(write);
+    if (write.action() != MapWrite.Action.DELETE) {
+      nodes.assertValid(write.maxNodeBytes());
+    }
+    return true;
+  }
+
+  private static boolean tryAsNode(byte[] input, long oid) {
+    MemoryNodes nodes = createTree();
+    nodes.nodes.put(oid, input);
+    try {
+      TreeChecker.checkTree(nodes, MemoryNodes.ROOT_OID, NODE_BYTES, (_, _) -> {});
+    } catch (MalformedTreeException _) {
+      return false;
+    }
+    nodes.applyWrite(createFill(2));
+    TreeChecker.checkTree(
+        nodes, MemoryNodes.ROOT_OID, NODE_BYTES, (_, node) -> node.collectReferencedOids());
+    return true;
+  }
+
+  private static MemoryNodes createTree() {
+    MemoryNodes nodes = new MemoryNodes();
+    nodes.applyWrite(createFill(1));
+    return nodes;
+  }
+
+  private static MapWrite createFill(int keyLength) {
+    MapChanges changes = new MapChanges(NODE_BYTES);
+    for (int number = 0; number < 40; number++) {
+      byte[] key = ByteBuffer.allocate(keyLength).put((byte) number).array();
+      changes.put(new TreeEntry(key, new byte[4], new long[] {number * 100L}));
+    }
+    return changes.createWrite(false);
+  }
+}
