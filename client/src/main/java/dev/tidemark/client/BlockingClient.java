@@ -1,5 +1,9 @@
 package dev.tidemark.client;
 
+import dev.tidemark.protocol.Message.OidList;
+import java.util.function.LongFunction;
+import java.util.Optional;
+import java.util.stream.LongStream;
 import dev.tidemark.client.core.ClientCore;
 import dev.tidemark.client.core.SnapshotPoint;
 import dev.tidemark.client.core.WritableSnapshot;
@@ -86,6 +90,22 @@ final class BlockingClient implements TidemarkClient {
   @Override
   public long claimOids(long highestOid) {
     return Futures.await(core.claimOids(highestOid));
+  }
+
+  @Override
+  public LongStream listOids(long snapshotTid, long firstOid, long endOid) {
+    if (firstOid < 0 || firstOid > endOid) {
+      throw new IllegalArgumentException(
+          "firstOid must be in [0, " + endOid + "], but is " + firstOid);
+    }
+    SnapshotPoint point = Futures.await(core.chooseSnapshotAt(snapshotTid));
+    LongFunction<OidList> fetchPage = oid -> Futures.await(core.listOids(point, oid, endOid));
+    // An empty page starts the sequence, so that no request precedes the first read.
+    return Stream.iterate(
+            Optional.of(new OidList(new long[0], firstOid)),
+            Optional::isPresent,
+            page -> page.map(OidList::endOid).filter(oid -> oid < endOid).map(fetchPage::apply))
+        .flatMapToLong(page -> LongStream.of(page.orElseThrow().oids()));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.tidemark.client;
 
+import java.util.stream.LongStream;
 import dev.tidemark.protocol.CommitId;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -101,6 +102,13 @@ public interface TidemarkClient extends AutoCloseable {
    * @return the lowest OID that had not been issued before this call
    */
   long claimOids(long highestOid);
+
+  /**
+   * Returns, lazily and in ascending order, the OIDs in {@code [firstOid, endOid)} of all objects
+   * that exist at {@code snapshotTid}. It may include objects that were created later. The time
+   * follows the number of objects ever created in the range, not its length.
+   */
+  LongStream listOids(long snapshotTid, long firstOid, long endOid);
 
   /**
    * Finds the outcome of a commit, and returns its TID, or empty if it was not saved and never will

@@ -1,5 +1,7 @@
 package dev.tidemark.client.core;
 
+import dev.tidemark.protocol.Message.OidList;
+import dev.tidemark.protocol.Message.ListOids;
 import dev.tidemark.client.ClientStatistics;
 import dev.tidemark.client.cache.ObjectCache;
 import dev.tidemark.protocol.CommitId;
@@ -127,6 +129,12 @@ public final class ClientCore {
   public CompletableFuture<Changes> readChanges(Generation generation, long afterTid) {
     return session.submit(
         new Call<>(session, new ReadChanges(afterTid), Changes.class, generation));
+  }
+
+  /** Lists the first OIDs in {@code [firstOid, endOid)} that may exist at {@code point}. */
+  public CompletableFuture<OidList> listOids(SnapshotPoint point, long firstOid, long endOid) {
+    ListOids request = new ListOids(point.tid(), firstOid, endOid);
+    return session.submit(new Call<>(session, request, OidList.class, point.generation()));
   }
 
   /** Runs {@code task} on the scheduler, between two batches of invalidations. */

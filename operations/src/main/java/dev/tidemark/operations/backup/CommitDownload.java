@@ -83,7 +83,7 @@ final class CommitDownload {
   private static ArchivedObject decodeObject(Item item) {
     byte[] stored = item.envelope();
     if (stored == null) {
-      return new ArchivedObject(item.oid(), null, new long[0]);
+      return new ArchivedObject(item.oid(), null, new long[0], false);
     }
     if (!Envelope.isIntact(stored)) {
       throw new ControlException(
@@ -92,6 +92,6 @@ final class CommitDownload {
     }
     byte[] envelope = Compression.expand(stored);
     return new ArchivedObject(
-        item.oid(), Envelope.getData(envelope), Envelope.getReferencedOids(envelope));
+        item.oid(), Envelope.getData(envelope), Envelope.getReferencedOids(envelope), Envelope.hasCompleteReferences(envelope));
   }
 }

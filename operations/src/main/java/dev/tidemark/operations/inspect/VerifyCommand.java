@@ -1,5 +1,8 @@
 package dev.tidemark.operations.inspect;
 
+import dev.tidemark.server.admin.RangeVerifier.Entry;
+import java.util.TreeMap;
+import dev.tidemark.protocol.ImportMarker;
 import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.operations.Cluster;
 import dev.tidemark.operations.Parallel;
@@ -55,10 +58,13 @@ public final class VerifyCommand implements Callable<Integer> {
       long tid = pin.getSnapshotTid();
       long nextOid = cluster.locate(null, tid).nextOid();
       Progress progress = new Progress("Verifying", nextOid);
-      for (long oid = 0; oid < nextOid; oid += RangeVerifier.MAX_OID_COUNT) {
-        long endOid = Math.min(oid + RangeVerifier.MAX_OID_COUNT, nextOid);
-        verifyRange(servers, new RangeVerifier.Request(tid, oid, endOid));
+      for (long oid = 0; oid < nextOid; ) {
+        long endOid = verifyPrefix(servers, new RangeVerifier.Request(tid, oid, nextOid));
         progress.advance(endOid - oid);
+        oid = endOid;
+      }
+      if (nextOid <= ImportMarker.OID && pin.loadVersion(ImportMarker.OID).exists()) {
+        addProblem("An import is unfinished; if it has stopped, repeat its command");
       }
       Result result = new Result(tid, servers.size(), objectCount, problemCount, problems);
       output.printResult(result, () -> formatResult(result));
@@ -68,7 +74,8 @@ public final class VerifyCommand implements Callable<Integer> {
     return (problemCount == 0 ? ExitCode.SUCCESS : ExitCode.CORRUPTION).getCode();
   }
 
-  private void verifyRange(Map<Integer, ControlClient> servers, RangeVerifier.Request request) {
+  /** Verifies the part of the range that every server has answered, and returns its end. */
+  private long verifyPrefix(Map<Integer, ControlClient> servers, RangeVerifier.Request request) {
     List<Integer> memberIds = List.copyOf(servers.keySet());
     List<RangeVerifier.Result> results =
         Parallel.map(
@@ -79,30 +86,39 @@ public final class VerifyCommand implements Callable<Integer> {
                         server.runCommand(RangeVerifier.COMMAND, Json.encode(request)),
                         RangeVerifier.Result.class))
             .toList();
-    objectCount += results.stream().mapToLong(RangeVerifier.Result::objectCount).max().orElse(0);
-    for (int index = 0; index < request.endOid() - request.firstOid(); index++) {
-      long oid = request.firstOid() + index;
-      Set<Long> digests = new HashSet<>();
-      for (int server = 0; server < results.size(); server++) {
-        long digest = results.get(server).digests()[index];
-        if (digest == 0) {
-          addProblem("Object " + oid + " is damaged on server " + memberIds.get(server));
-        } else {
-          digests.add(digest);
+    long endOid = results.stream().mapToLong(RangeVerifier.Result::endOid).min().orElseThrow();
+    Map<Long, List<Entry>> entriesByOid = new TreeMap<>();
+    for (int server = 0; server < results.size(); server++) {
+      for (Entry entry : results.get(server).entries()) {
+        if (entry.oid() < endOid) {
+          entriesByOid.computeIfAbsent(entry.oid(), _ -> new ArrayList<>()).add(entry);
+          if (entry.digest() == 0) {
+            addProblem("Object " + entry.oid() + " is damaged on server " + memberIds.get(server));
+          }
         }
       }
-      if (digests.size() > 1) {
-        addProblem("The servers disagree about object " + oid);
-      }
     }
+    entriesByOid.values().forEach(entries -> compareEntries(entries, results.size()));
     results.stream()
         .flatMap(result -> result.danglingReferences().stream())
+        .filter(reference -> reference.oid() < endOid)
         .distinct()
         .forEach(
             reference ->
                 addProblem(
                     "Object %s refers to object %s, which does not exist"
                         .formatted(reference.oid(), reference.targetOid())));
+    return endOid;
+  }
+
+  /** {@code entries} are of one OID, from the servers that have it. */
+  private void compareEntries(List<Entry> entries, int serverCount) {
+    objectCount += entries.stream().anyMatch(Entry::exists) ? 1 : 0;
+    long digestCount =
+        entries.stream().mapToLong(Entry::digest).filter(digest -> digest != 0).distinct().count();
+    if (digestCount + (entries.size() < serverCount ? 1 : 0) > 1) {
+      addProblem("The servers disagree about object " + entries.getFirst().oid());
+    }
   }
 
   private void addProblem(String description) {

@@ -5,6 +5,8 @@ import dev.tidemark.operations.archive.ArchiveFile;
 import dev.tidemark.protocol.HistoryPosition;
 import java.io.IOException;
 import java.util.List;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The manifest of an export. It is complete when its parts cover the OIDs below {@code nextOid},
@@ -13,21 +15,28 @@ import java.util.List;
 public record ExportManifest(
     String format, HistoryPosition position, long nextOid, List<Part> parts) {
   public static final String FORMAT = "tidemark-export/2";
-  static final int OIDS_PER_PART = 32_768;
+  private static final int VERSION_1_OIDS_PER_PART = 32_768;
 
-  /** The existing objects among the OIDs of one part, in ascending order; parts are in order. */
-  public record Part(long snapshotTid, long objectCount, ArchiveFile file) {}
+  /** The objects from the preceding part's {@code endOid}, or 0, to below this {@code endOid}. */
+  public record Part(long snapshotTid, long endOid, long objectCount, ArchiveFile file) {}
 
   public static ExportManifest readFrom(Archive archive) throws IOException {
-    return archive.readManifest(ExportManifest.class, FORMAT, _ -> {});
+    return archive.readManifest(ExportManifest.class, FORMAT, ExportManifest::addEndOids);
   }
 
-  int getExpectedPartCount() {
-    return Math.toIntExact(Math.ceilDiv(nextOid, OIDS_PER_PART));
+  private static void addEndOids(ObjectNode fields) {
+    long endOid = 0;
+    for (JsonNode part : fields.path("parts")) {
+      endOid += VERSION_1_OIDS_PER_PART;
+      if (part instanceof ObjectNode partFields) {
+        partFields.put("endOid", Math.min(endOid, fields.path("nextOid").asLong(0)));
+      }
+    }
   }
 
   boolean isComplete() {
-    return parts.size() == getExpectedPartCount()
+    return !parts.isEmpty()
+        && parts.getLast().endOid() == nextOid
         && parts.stream().allMatch(part -> part.snapshotTid() == position.tid());
   }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.operations.transfer;
 
+import dev.tidemark.protocol.ImportMarker;
 import dev.tidemark.client.Change;
 import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.ReadTransaction;
@@ -36,8 +37,12 @@ import org.roaringbitmap.longlong.Roaring64Bitmap;
  * what has changed in the parts that it already has, so it never depends on old versions.
  */
 final class Exporter {
+  private static final int OBJECTS_PER_PART = 32_768;
   private static final int LOAD_BATCH_OIDS = 256;
   private static final int LOAD_BATCH_BYTES = 4 << 20;
+
+  /** The part at {@code index}, which covers {@code oids} and nothing else below {@code endOid}. */
+  private record PartPlan(int index, long endOid, long[] oids) {}
 
   private final Cluster cluster;
   private final Archive archive;
@@ -59,6 +64,10 @@ final class Exporter {
       throw new CommandException(ExitCode.IN_USE, "The directory already holds a complete export");
     }
     try (ReadTransaction pin = cluster.pinLatest()) {
+      if (pin.loadVersion(ImportMarker.OID).exists()) {
+        throw new CommandException(
+            ExitCode.UNAVAILABLE, "An import into the database is unfinished; finish it first");
+      }
       long tid = pin.getSnapshotTid();
       Location location = cluster.locate(previous == null ? null : previous.position(), tid);
       List<Part> earlierParts = previous == null ? List.of() : previous.parts();
@@ -67,23 +76,50 @@ final class Exporter {
       ExportManifest manifest =
           new ExportManifest(ExportManifest.FORMAT, location.position(), location.nextOid(), parts);
       archive.writeManifest(manifest);
-      Progress progress = new Progress("Exporting", manifest.getExpectedPartCount());
+      Progress progress = new Progress("Exporting", manifest.nextOid());
       Iterator<Part> written =
           Parallel.map(
-                  IntStream.range(0, manifest.getExpectedPartCount()).boxed(),
+                  Stream.iterate(
+                          planPart(0, 0, earlierParts, location),
+                          plan -> plan.index() >= 0,
+                          plan -> planNextPart(plan, earlierParts, location)),
                   concurrency,
-                  index ->
+                  plan ->
                       writePart(
-                          manifest,
-                          index,
-                          reusable && index < earlierParts.size() ? earlierParts.get(index) : null))
+                          tid,
+                          plan,
+                          reusable && plan.index() < earlierParts.size()
+                              ? earlierParts.get(plan.index())
+                              : null))
               .iterator();
       for (int index = 0; written.hasNext(); index++) {
-        recordPart(manifest, index, written.next());
-        progress.advance(1);
+        Part part = written.next();
+        progress.advance(part.endOid() - (index == 0 ? 0 : parts.get(index - 1).endOid()));
+        recordPart(manifest, index, part);
       }
       return manifest;
     }
+  }
+
+  /** Returns a plan whose index is negative after the last part. */
+  private PartPlan planNextPart(PartPlan plan, List<Part> earlierParts, Location location) {
+    return plan.endOid() == location.nextOid()
+        ? new PartPlan(-1, plan.endOid(), new long[0])
+        : planPart(plan.index() + 1, plan.endOid(), earlierParts, location);
+  }
+
+  /** A part of an interrupted run keeps its range. A new one ends after a number of objects. */
+  private PartPlan planPart(int index, long firstOid, List<Part> earlierParts, Location location) {
+    boolean earlier = index < earlierParts.size();
+    long limitOid = earlier ? earlierParts.get(index).endOid() : location.nextOid();
+    long[] oids =
+        cluster
+            .getClient()
+            .listOids(location.position().tid(), firstOid, limitOid)
+            .limit(earlier ? Long.MAX_VALUE : OBJECTS_PER_PART)
+            .toArray();
+    boolean full = !earlier && oids.length == OBJECTS_PER_PART;
+    return new PartPlan(index, full ? oids[oids.length - 1] + 1 : limitOid, oids);
   }
 
   /** Returns whether the change log still tells what changed since {@code parts} were written. */
@@ -110,18 +146,14 @@ final class Exporter {
     }
   }
 
-  private Part writePart(ExportManifest manifest, int index, @Nullable Part earlier)
-      throws IOException {
-    long tid = manifest.position().tid();
-    long firstOid = (long) index * ExportManifest.OIDS_PER_PART;
-    long endOid = Math.min(firstOid + ExportManifest.OIDS_PER_PART, manifest.nextOid());
+  private Part writePart(long tid, PartPlan plan, @Nullable Part earlier) throws IOException {
     LongAdder objectCount = new LongAdder();
     ArchiveFile file =
         archive.<ArchivedObject>writeRecords(
-            String.format(Locale.ROOT, "part-%06d-%d.cbor", index, tid),
+            String.format(Locale.ROOT, "part-%06d-%d.cbor", plan.index(), tid),
             writer -> {
               Consumer<ArchivedObject> output = writer.andThen(_ -> objectCount.increment());
-              LongStream oids = LongStream.range(firstOid, endOid);
+              LongStream oids = LongStream.of(plan.oids());
               if (earlier != null) {
                 archive.forEachRecord(
                     earlier.file(),
@@ -135,7 +167,7 @@ final class Exporter {
               }
               loadObjects(tid, oids.toArray(), output);
             });
-    return new Part(tid, objectCount.sum(), file);
+    return new Part(tid, plan.endOid(), objectCount.sum(), file);
   }
 
   private synchronized boolean isChanged(long oid) {

@@ -18,8 +18,6 @@ import picocli.CommandLine.Option;
     description = "Create the objects of an export, with their OIDs. Repeat it to resume.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 public final class ImportCommand implements Callable<Integer> {
-  record Result(long createdCount) {}
-
   @Mixin private ConnectionOptions connection;
   @Mixin private OutputOptions output;
   @Mixin private ConcurrencyOptions concurrency;
@@ -31,9 +29,18 @@ public final class ImportCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (Archive archive = Archive.openForReading(directory);
         Cluster cluster = new Cluster(connection, "import")) {
-      long count = new Importer(cluster.getClient(), archive, concurrency.getConcurrency()).run();
-      output.printResult(new Result(count), () -> "Imported " + count + " objects.");
+      Importer.Result result =
+          new Importer(cluster.getClient(), archive, concurrency.getConcurrency()).importObjects();
+      output.printResult(result, () -> formatResult(result));
     }
     return ExitCode.SUCCESS.getCode();
+  }
+
+  private static String formatResult(Importer.Result result) {
+    String summary = "Imported " + result.createdCount() + " objects.";
+    return result.missingTargetCount() == 0
+        ? summary
+        : "%s As in the source, %s referenced objects do not exist; 'tidemark verify' lists them."
+            .formatted(summary, result.missingTargetCount());
   }
 }

@@ -74,7 +74,7 @@ public final class ArchiveFuzzer {
   }
 
   static List<byte[]> createSeeds() throws IOException {
-    ArchivedObject object = new ArchivedObject(7, new byte[] {1, 2, 3}, new long[] {8, 9});
+    ArchivedObject object = new ArchivedObject(7, new byte[] {1, 2, 3}, new long[] {8, 9}, true);
     ArchiveFile file = new ArchiveFile(RECORDS, 10, 11);
     HistoryPosition position = new HistoryPosition(new UUID(1, 2), new UUID(3, 4), 5);
     List<byte[]> seeds = new ArrayList<>();
@@ -91,7 +91,7 @@ public final class ArchiveFuzzer {
       seeds.add(readSeed(0, MANIFEST));
       archive.writeManifest(
           new ExportManifest(
-              ExportManifest.FORMAT, position, 10, List.of(new ExportManifest.Part(5, 1, file))));
+              ExportManifest.FORMAT, position, 10, List.of(new ExportManifest.Part(5, 10, 1, file))));
       seeds.add(readSeed(1, MANIFEST));
       // Version 1 has no checksum, so its mutations reach the fields' validation.
       for (byte[] seed : List.copyOf(seeds)) {

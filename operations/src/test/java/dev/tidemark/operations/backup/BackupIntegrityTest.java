@@ -1,5 +1,7 @@
 package dev.tidemark.operations.backup;
 
+import dev.tidemark.protocol.Envelope;
+import dev.tidemark.client.References;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -107,6 +109,21 @@ class BackupIntegrityTest {
     try (ObjectStore store = SegmentObjectStore.open(objects)) {
       assertThat(store.listOids(0, Long.MAX_VALUE, 9)).containsExactly(highOid);
       assertThat(store.getCurrentTid(highOid)).isEqualTo(targetTid);
+    }
+  }
+
+  @Test
+  void incrementKeepsACompleteEmptyReferenceList() {
+    runBackup().assertSuccess();
+    long tid = client.begin().store(TidemarkClient.ROOT_OID, new byte[1], References.of()).commit();
+    runBackup().assertSuccess();
+
+    runRestore().assertSuccess();
+
+    Path objects = new ClusterDirectory(restored).getRestoredState().getObjectsDirectory();
+    try (ObjectStore store = SegmentObjectStore.open(objects)) {
+      assertThat(store.load(TidemarkClient.ROOT_OID, tid).envelope())
+          .isEqualTo(Envelope.encode(new byte[1], new long[0], true));
     }
   }
 

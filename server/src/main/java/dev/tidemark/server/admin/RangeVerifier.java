@@ -18,50 +18,55 @@ import org.jspecify.annotations.Nullable;
 /** Reads a range of OIDs from one server's store at one snapshot, for {@code tidemark verify}. */
 public final class RangeVerifier {
   public static final String COMMAND = "verify.range";
-  public static final int MAX_OID_COUNT = 8192;
+  private static final int MAX_OID_COUNT = 8192;
 
-  /** Asks for the OIDs in {@code [firstOid, endOid)}. */
+  /** Asks for the first objects in {@code [firstOid, endOid)}. */
   public record Request(long snapshotTid, long firstOid, long endOid) {}
+
+  /**
+   * An object that exists or was deleted at the snapshot.
+   *
+   * @param digest of its TID and checksum; 0 if it is damaged
+   */
+  public record Entry(long oid, long digest, boolean exists) {}
 
   /** A reference from {@code oid} to an object that does not exist. */
   public record DanglingReference(long oid, long targetOid) {}
 
   /**
-   * What a range holds.
+   * What the range holds below {@code endOid}, which may be lower than the request's.
    *
-   * @param digests one for each OID, of its TID and checksum; 0 if it is damaged
    * @param danglingReferences the first of each object
    */
   public record Result(
-      long objectCount, long[] digests, List<DanglingReference> danglingReferences) {}
+      long endOid, List<Entry> entries, List<DanglingReference> danglingReferences) {}
 
   private RangeVerifier() {}
 
   static Result verify(Replica replica, Request request) {
-    long oidCount = request.endOid() - request.firstOid();
-    if (request.firstOid() < 0
-        || request.endOid() > Limits.MAX_OID + 1
-        || oidCount < 0
-        || oidCount > MAX_OID_COUNT) {
+    if (request.firstOid() < 0 || request.endOid() < request.firstOid()) {
       throw new ControlException(
-          ErrorCode.INVALID_REQUEST, "A range has at most " + MAX_OID_COUNT + " valid OIDs");
+          ErrorCode.INVALID_REQUEST,
+          "[%s, %s) is not a range of OIDs".formatted(request.firstOid(), request.endOid()));
     }
     ObjectStore store = replica.getStore();
     long snapshotTid = request.snapshotTid();
-    long objectCount = 0;
-    long[] digests = new long[(int) oidCount];
+    long[] oids = store.listOids(request.firstOid(), request.endOid(), MAX_OID_COUNT);
+    List<Entry> entries = new ArrayList<>();
     List<DanglingReference> dangling = new ArrayList<>();
-    for (int index = 0; index < digests.length; index++) {
-      long oid = request.firstOid() + index;
+    for (long oid : oids) {
       Version version = loadIfIntact(store, oid, snapshotTid);
       if (version == null) {
+        entries.add(new Entry(oid, 0, false));
         continue;
       }
       byte[] envelope = version.envelope();
       long checksum = envelope == null ? 0 : Envelope.getChecksum(envelope);
-      digests[index] = (version.startTid() ^ (checksum << 31)) << 1 | 1;
+      if (version.startTid() != 0) {
+        entries.add(
+            new Entry(oid, (version.startTid() ^ (checksum << 31)) << 1 | 1, envelope != null));
+      }
       if (envelope != null) {
-        objectCount++;
         Arrays.stream(Envelope.getReferencedOids(Compression.expand(envelope)))
             .filter(target -> isAbsent(store, target, snapshotTid))
             .findFirst()
@@ -72,7 +77,8 @@ public final class RangeVerifier {
     if (tooOld != null) {
       throw new ControlException(tooOld.code(), tooOld.reason());
     }
-    return new Result(objectCount, digests, dangling);
+    long endOid = oids.length == MAX_OID_COUNT ? oids[oids.length - 1] + 1 : request.endOid();
+    return new Result(endOid, entries, dangling);
   }
 
   private static boolean isAbsent(ObjectStore store, long oid, long snapshotTid) {

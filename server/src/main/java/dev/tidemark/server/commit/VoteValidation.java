@@ -1,5 +1,6 @@
 package dev.tidemark.server.commit;
 
+import dev.tidemark.server.state.ImportGuard;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message.Conflict;
@@ -36,19 +37,21 @@ final class VoteValidation {
       return CommitCoordinator.DEPOSED;
     }
     Refused tooOld = state.findSnapshotError(vote.snapshotTid());
-    return tooOld != null ? tooOld : new VoteValidation(vote, store).validate(state);
+    Refused refusal = tooOld != null ? tooOld : ImportGuard.findRefusal(vote, store, state);
+    return refusal != null ? refusal : new VoteValidation(vote, store).validate(state);
   }
 
   private @Nullable PrimaryReply validate(ReplicatedState state) {
     Refused refusal = null;
     for (Write write : vote.writes()) {
       long oid = write.oid();
-      if (oid >= state.getNextOid()) {
+      boolean marker = ImportGuard.isMarker(oid, state);
+      if (oid >= state.getNextOid() && !marker) {
         return new Refused(ErrorCode.INVALID_REQUEST, "OID " + oid + " was never allocated");
       }
       long currentTid = store.getCurrentTid(oid);
       compareRead(oid, write.readTid(), Math.abs(currentTid));
-      if (currentTid < 0) {
+      if (currentTid < 0 && !marker) {
         refusal =
             new Refused(
                 ErrorCode.OBJECT_DELETED, "Object " + oid + " was deleted at TID " + -currentTid);

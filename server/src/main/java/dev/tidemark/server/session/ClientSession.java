@@ -1,5 +1,13 @@
 package dev.tidemark.server.session;
 
+import java.io.UncheckedIOException;
+import dev.tidemark.storage.DamagedRecordException;
+import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.server.state.ImportGuard;
+import dev.tidemark.protocol.Message.OidList;
+import dev.tidemark.protocol.Message.ListOids;
+import dev.tidemark.protocol.Limits;
+import java.util.Arrays;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.Message;
@@ -87,7 +95,9 @@ final class ClientSession extends Session {
 
   private void onRequest(long requestId, Message message, long sentTid) {
     switch (message) {
-      case Load load -> loads.add(requestId, load, sentTid);
+      case Load load -> startLoad(requestId, load, sentTid);
+      case ListOids request ->
+          answerOn(context.loadExecutor(), requestId, () -> listOids(request));
       case Audit audit ->
           answerOn(
               context.loadExecutor(),
@@ -107,6 +117,34 @@ final class ClientSession extends Session {
         }
       }
       default -> closeOnUnexpected(message);
+    }
+  }
+
+  private void startLoad(long requestId, Load load, long sentTid) {
+    Refused refusal =
+        ImportGuard.findRefusal(load, context.environment().store(), context.state().get());
+    if (refusal == null) {
+      loads.add(requestId, load, sentTid);
+    } else {
+      connection.send(requestId, refusal);
+    }
+  }
+
+  private Message listOids(ListOids request) {
+    ObjectStore store = context.environment().store();
+    try {
+      long[] oids = store.listOids(request.firstOid(), request.endOid(), Limits.MAX_REQUEST_OIDS);
+      return new OidList(
+          Arrays.stream(oids)
+              .filter(
+                  oid -> {
+                    long tid = store.getCurrentTid(oid);
+                    return tid > 0 || -tid > request.snapshotTid();
+                  })
+              .toArray(),
+          oids.length == Limits.MAX_REQUEST_OIDS ? oids[oids.length - 1] + 1 : request.endOid());
+    } catch (DamagedRecordException | UncheckedIOException failure) {
+      return new Refused(ErrorCode.DAMAGED_RECORD, "Cannot read the object index: " + failure);
     }
   }
 

@@ -1,0 +1,197 @@
+package dev.tidemark.operations.transfer;
+
+import static dev.tidemark.operations.CommandOutcome.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.client.ObjectVersion;
+import dev.tidemark.client.ReadTransaction;
+import dev.tidemark.client.References;
+import dev.tidemark.client.SnapshotTooOldException;
+import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.client.Transaction;
+import dev.tidemark.client.UnavailableException;
+import dev.tidemark.operations.CommandOutcome;
+import dev.tidemark.operations.archive.Archive;
+import dev.tidemark.operations.inspect.VerifyCommand;
+import dev.tidemark.protocol.ImportMarker;
+import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.testkit.EmbeddedServer;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TransferTest {
+  private static final byte[] DATA = {1, 2, 3};
+
+  @TempDir Path directory;
+  private EmbeddedServer source;
+  private EmbeddedServer target;
+  private TidemarkClient writer;
+  private TidemarkClient reader;
+
+  @BeforeEach
+  void startServers() {
+    source = EmbeddedServer.start();
+    target = EmbeddedServer.start();
+    writer = source.createClientBuilder().connect();
+    reader = target.createClientBuilder().connect();
+  }
+
+  @AfterEach
+  void stopServers() {
+    writer.close();
+    reader.close();
+    source.close();
+    target.close();
+  }
+
+  @Test
+  void transfersAndVerifiesSparseOidsInFewParts() throws IOException {
+    long highOid = 1L << 38;
+    long firstOid = createObjects(40_000);
+    writer.claimOids(highOid);
+    writer.run(transaction -> transaction.create(highOid, DATA, firstOid));
+    writer.run(transaction -> transaction.delete(firstOid + 1));
+
+    runExport().assertSuccess("40000 objects");
+    runImport().assertSuccess("40000 objects");
+
+    try (Archive archive = Archive.openForReading(getExport())) {
+      assertThat(ExportManifest.readFrom(archive).parts()).hasSize(2);
+    }
+    runVerify(source).assertSuccess("Verified 40000 objects");
+    runVerify(target).assertSuccess("Verified 40000 objects");
+    try (Transaction transaction = reader.beginLatest()) {
+      assertThat(reader.listOids(transaction.getSnapshotTid(), 0, highOid + 1).toArray())
+          .isEqualTo(
+              LongStream.concat(LongStream.range(firstOid, firstOid + 40_000), LongStream.of(highOid))
+                  .filter(oid -> oid != firstOid + 1)
+                  .toArray());
+      assertThat(transaction.loadVersion(highOid).referencedOids()).containsExactly(firstOid);
+    }
+  }
+
+  @Test
+  void keepsWhetherAReferenceListIsCompleteAndReportsMissingTargets() {
+    long leafOid = writer.run(transaction -> transaction.create(DATA, References.of()));
+    long opaqueOid = writer.run(transaction -> transaction.create(DATA, References.UNKNOWN));
+    long deletedOid = writer.run(transaction -> transaction.create(DATA));
+    writer.run(transaction -> transaction.store(TidemarkClient.ROOT_OID, DATA, deletedOid));
+    writer.run(transaction -> transaction.delete(deletedOid));
+
+    runExport().assertSuccess();
+    runImport().assertSuccess("3 objects", "1 referenced objects do not exist");
+
+    try (Transaction transaction = reader.beginLatest()) {
+      assertThat(transaction.loadVersions(leafOid, opaqueOid, TidemarkClient.ROOT_OID))
+          .map(ObjectVersion::referencesComplete)
+          .containsExactly(true, false, true);
+    }
+  }
+
+  @Test
+  void unfinishedImportIsNotServedUntilItIsResumed() throws IOException {
+    long firstOid = createObjects(5000);
+    runExport().assertSuccess();
+    try (Archive archive = Archive.openForReading(getExport())) {
+      // The first transaction stores the marker, and the second the first batch.
+      Importer importer = new Importer(createFailingClient(3), archive, 1);
+      assertThatThrownBy(importer::importObjects).hasMessageContaining("interrupted");
+    }
+    long partialTid = reader.getLastTid();
+    assertThat(reader.listOids(partialTid, 0, ImportMarker.OID).count()).isBetween(1L, 4999L);
+
+    try (TidemarkClient application =
+        target.createClientBuilder().unavailableTimeout(Duration.ofSeconds(2)).connect()) {
+      assertThatThrownBy(() -> application.begin().load(firstOid))
+          .isInstanceOf(UnavailableException.class)
+          .hasMessageContaining("import");
+      assertThatThrownBy(() -> application.begin().store(TidemarkClient.ROOT_OID, DATA).commit())
+          .isInstanceOf(UnavailableException.class)
+          .hasMessageContaining("import");
+    }
+    runVerify(target).assertFailure(ExitCode.CORRUPTION, "import is unfinished");
+
+    runImport().assertSuccess();
+    runVerify(target).assertSuccess("Verified 5000 objects");
+    assertThat(reader.beginLatest().load(firstOid + 4999)).isEqualTo(DATA);
+    try (ReadTransaction partial = reader.beginAt(partialTid)) {
+      assertThatThrownBy(() -> partial.load(firstOid)).isInstanceOf(SnapshotTooOldException.class);
+    }
+  }
+
+  @Test
+  void databaseWithOtherObjectsIsRefusedAndStaysInService() {
+    createObjects(1);
+    runExport().assertSuccess();
+    reader.run(transaction -> transaction.store(TidemarkClient.ROOT_OID, DATA));
+
+    runImport().assertFailure(ExitCode.IN_USE, "needs a new database");
+
+    try (Transaction transaction = reader.beginLatest()) {
+      assertThat(transaction.loadVersion(ImportMarker.OID).startTid()).isZero();
+    }
+  }
+
+  @Test
+  void changedManifestIsRefused() throws IOException {
+    createObjects(1);
+    runExport().assertSuccess();
+    Path manifest = getExport().resolve("manifest.json");
+    Files.writeString(manifest, Files.readString(manifest).replace("Count\" : 1", "Count\" : 2"));
+
+    runImport().assertFailure(ExitCode.CORRUPTION, "manifest.json", "checksum");
+  }
+
+  /** Returns {@link #reader}, except that call number {@code failingCall} of begin() throws. */
+  private TidemarkClient createFailingClient(int failingCall) {
+    AtomicInteger callCount = new AtomicInteger();
+    return (TidemarkClient)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {TidemarkClient.class},
+            (_, method, arguments) -> {
+              if (method.getName().equals("begin") && callCount.incrementAndGet() == failingCall) {
+                throw new IllegalStateException("The import was interrupted");
+              }
+              return method.invoke(reader, arguments);
+            });
+  }
+
+  private long createObjects(int count) {
+    long firstOid = writer.allocateOids(count);
+    writer.run(
+        transaction -> {
+          for (int index = 0; index < count; index++) {
+            transaction.create(firstOid + index, DATA);
+          }
+        });
+    return firstOid;
+  }
+
+  private Path getExport() {
+    return directory.resolve("export");
+  }
+
+  private CommandOutcome runExport() {
+    return runCommand(
+        new ExportCommand(), "--servers", source.getAddress(), "--output", getExport());
+  }
+
+  private CommandOutcome runImport() {
+    return runCommand(new ImportCommand(), "--servers", target.getAddress(), "--input", getExport());
+  }
+
+  private static CommandOutcome runVerify(EmbeddedServer server) {
+    return runCommand(new VerifyCommand(), "--servers", server.getAddress());
+  }
+}
