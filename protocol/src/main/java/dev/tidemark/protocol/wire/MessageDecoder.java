@@ -1,5 +1,7 @@
 package dev.tidemark.protocol.wire;
 
+import dev.tidemark.protocol.Message.OidList;
+import dev.tidemark.protocol.Message.ListOids;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Limits;
@@ -90,6 +92,8 @@ final class MessageDecoder {
       case LOAD -> new Load(in.getLong(), in.getLongs(MAX_ELEMENTS));
       case LOADED -> decodeLoaded(in);
       case AUDIT -> decodeAudit(in);
+      case LIST_OIDS -> new ListOids(in.getLong(), in.getLong(), in.getLong());
+      case OID_LIST -> new OidList(in.getLongs(MAX_ELEMENTS), in.getLong());
       case AUDIT_RESULT -> new AuditResult(in.getLongs(MAX_ELEMENTS));
       case READ_CHANGES -> new ReadChanges(in.getLong());
       case CHANGES -> new Changes(decodeInvalidations(in));

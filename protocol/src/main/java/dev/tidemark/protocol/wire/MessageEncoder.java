@@ -1,5 +1,7 @@
 package dev.tidemark.protocol.wire;
 
+import dev.tidemark.protocol.Message.OidList;
+import dev.tidemark.protocol.Message.ListOids;
 import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Abort;
@@ -106,6 +108,9 @@ final class MessageEncoder {
               .putLongs(m.oids())
               .putLongs(m.startTids())
               .putInts(m.checksums());
+      case ListOids m ->
+          out.putEnum(MessageType.LIST_OIDS).putLong(m.snapshotTid()).putLong(m.firstOid()).putLong(m.endOid());
+      case OidList m -> out.putEnum(MessageType.OID_LIST).putLongs(m.oids()).putLong(m.endOid());
       case AuditResult m -> out.putEnum(MessageType.AUDIT_RESULT).putLongs(m.mismatchedOids());
       case ReadChanges m -> out.putEnum(MessageType.READ_CHANGES).putLong(m.afterTid());
       case Changes m -> encodeInvalidations(m.batch(), out.putEnum(MessageType.CHANGES));

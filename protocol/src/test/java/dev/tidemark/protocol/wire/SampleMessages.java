@@ -1,5 +1,7 @@
 package dev.tidemark.protocol.wire;
 
+import dev.tidemark.protocol.Message.OidList;
+import dev.tidemark.protocol.Message.ListOids;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.HistoryPosition;
@@ -72,6 +74,8 @@ public final class SampleMessages {
         new Loaded(List.of(new Version(1, 2, 3, bytes), new Version(4, 0, Version.OPEN, null))),
         new Audit(1, oids, tids, new int[] {-1, 0, 1}),
         new AuditResult(oids),
+        new ListOids(1, 2, 3),
+        new OidList(new long[] {2}, 3),
         new ReadChanges(1),
         new Changes(batch),
         new Vote(
