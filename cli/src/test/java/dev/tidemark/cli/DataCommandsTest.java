@@ -197,6 +197,7 @@ class DataCommandsTest {
         TidemarkClient writer = source.createClientBuilder().connect();
         TidemarkClient prober = target.createClientBuilder().connect()) {
       writer.run(tx -> tx.store(TidemarkClient.ROOT_OID, new byte[1]));
+      writer.run(tx -> tx.create(new byte[1]));
       succeed("export", "--servers", source.getAddress(), "--output", export);
       target.setDiskFull(true);
       long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
@@ -204,7 +205,7 @@ class DataCommandsTest {
           .isThrownBy(
               () -> {
                 while (System.nanoTime() - deadlineNanos < 0) {
-                  prober.run(tx -> tx.create(new byte[1]));
+                  prober.run(tx -> tx.store(TidemarkClient.ROOT_OID, new byte[1]));
                 }
               });
 

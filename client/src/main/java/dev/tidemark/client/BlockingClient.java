@@ -1,20 +1,20 @@
 package dev.tidemark.client;
 
-import dev.tidemark.protocol.Message.OidList;
-import java.util.function.LongFunction;
-import java.util.Optional;
-import java.util.stream.LongStream;
 import dev.tidemark.client.core.ClientCore;
 import dev.tidemark.client.core.SnapshotPoint;
 import dev.tidemark.client.core.WritableSnapshot;
 import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.Message.OidList;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

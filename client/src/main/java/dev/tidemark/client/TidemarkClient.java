@@ -1,8 +1,8 @@
 package dev.tidemark.client;
 
-import java.util.stream.LongStream;
 import dev.tidemark.protocol.CommitId;
 import java.util.UUID;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

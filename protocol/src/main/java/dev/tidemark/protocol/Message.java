@@ -121,7 +121,9 @@ public sealed interface Message {
   /** Answers {@link ReadChanges}. The batch is empty at the end of the log. */
   record Changes(Invalidations batch) implements Bulk {}
 
-  /** Asks for the first OIDs in {@code [firstOid, endOid)} that may exist at {@code snapshotTid}. */
+  /**
+   * Asks for the first OIDs in {@code [firstOid, endOid)} that may exist at {@code snapshotTid}.
+   */
   record ListOids(long snapshotTid, long firstOid, long endOid) implements Message {}
 
   /** Answers {@link ListOids} for the OIDs below {@code endOid}, in ascending order. */

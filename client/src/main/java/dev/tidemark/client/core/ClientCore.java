@@ -1,7 +1,5 @@
 package dev.tidemark.client.core;
 
-import dev.tidemark.protocol.Message.OidList;
-import dev.tidemark.protocol.Message.ListOids;
 import dev.tidemark.client.ClientStatistics;
 import dev.tidemark.client.cache.ObjectCache;
 import dev.tidemark.protocol.CommitId;
@@ -10,7 +8,9 @@ import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.AllocateOids;
 import dev.tidemark.protocol.Message.Changes;
 import dev.tidemark.protocol.Message.Done;
+import dev.tidemark.protocol.Message.ListOids;
 import dev.tidemark.protocol.Message.OidBlock;
+import dev.tidemark.protocol.Message.OidList;
 import dev.tidemark.protocol.Message.ReadChanges;
 import dev.tidemark.protocol.Message.Reserve;
 import dev.tidemark.protocol.transport.Connector;

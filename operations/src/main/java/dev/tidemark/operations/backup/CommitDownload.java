@@ -92,6 +92,9 @@ final class CommitDownload {
     }
     byte[] envelope = Compression.expand(stored);
     return new ArchivedObject(
-        item.oid(), Envelope.getData(envelope), Envelope.getReferencedOids(envelope), Envelope.hasCompleteReferences(envelope));
+        item.oid(),
+        Envelope.getData(envelope),
+        Envelope.getReferencedOids(envelope),
+        Envelope.hasCompleteReferences(envelope));
   }
 }

@@ -131,7 +131,10 @@ final class StateRestorer {
     for (ArchivedObject object : commit.objects()) {
       byte[] data = object.data();
       byte[] envelope =
-          data == null ? null : Compression.compress(Envelope.encode(data, object.references(), object.referencesComplete()));
+          data == null
+              ? null
+              : Compression.compress(
+                  Envelope.encode(data, object.references(), object.referencesComplete()));
       writes.add(new Write(object.oid(), Write.BLIND, envelope));
     }
     store.apply(commit.tid(), writes);

@@ -1,6 +1,5 @@
 package dev.tidemark.operations.transfer;
 
-import dev.tidemark.protocol.ImportMarker;
 import dev.tidemark.client.Change;
 import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.ReadTransaction;
@@ -12,6 +11,7 @@ import dev.tidemark.operations.archive.Archive;
 import dev.tidemark.operations.archive.ArchiveFile;
 import dev.tidemark.operations.archive.ArchivedObject;
 import dev.tidemark.operations.transfer.ExportManifest.Part;
+import dev.tidemark.protocol.ImportMarker;
 import dev.tidemark.server.admin.HistoryCommands.Location;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
@@ -26,7 +26,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -80,9 +79,9 @@ final class Exporter {
       Iterator<Part> written =
           Parallel.map(
                   Stream.iterate(
-                          planPart(0, 0, earlierParts, location),
-                          plan -> plan.index() >= 0,
-                          plan -> planNextPart(plan, earlierParts, location)),
+                      planPart(0, 0, earlierParts, location),
+                      plan -> plan.index() >= 0,
+                      plan -> planNextPart(plan, earlierParts, location)),
                   concurrency,
                   plan ->
                       writePart(

@@ -91,7 +91,10 @@ public final class ArchiveFuzzer {
       seeds.add(readSeed(0, MANIFEST));
       archive.writeManifest(
           new ExportManifest(
-              ExportManifest.FORMAT, position, 10, List.of(new ExportManifest.Part(5, 10, 1, file))));
+              ExportManifest.FORMAT,
+              position,
+              10,
+              List.of(new ExportManifest.Part(5, 10, 1, file))));
       seeds.add(readSeed(1, MANIFEST));
       // Version 1 has no checksum, so its mutations reach the fields' validation.
       for (byte[] seed : List.copyOf(seeds)) {

@@ -1,14 +1,14 @@
 package dev.tidemark.operations.backup;
 
-import dev.tidemark.protocol.Envelope;
-import dev.tidemark.client.References;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.client.References;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.operations.CommandOutcome;
 import dev.tidemark.operations.archive.Archive;
 import dev.tidemark.operations.archive.ArchiveFile;
+import dev.tidemark.protocol.Envelope;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.node.ClusterDirectory;

@@ -73,7 +73,8 @@ class TransferTest {
     try (Transaction transaction = reader.beginLatest()) {
       assertThat(reader.listOids(transaction.getSnapshotTid(), 0, highOid + 1).toArray())
           .isEqualTo(
-              LongStream.concat(LongStream.range(firstOid, firstOid + 40_000), LongStream.of(highOid))
+              LongStream.concat(
+                      LongStream.range(firstOid, firstOid + 40_000), LongStream.of(highOid))
                   .filter(oid -> oid != firstOid + 1)
                   .toArray());
       assertThat(transaction.loadVersion(highOid).referencedOids()).containsExactly(firstOid);
@@ -188,7 +189,8 @@ class TransferTest {
   }
 
   private CommandOutcome runImport() {
-    return runCommand(new ImportCommand(), "--servers", target.getAddress(), "--input", getExport());
+    return runCommand(
+        new ImportCommand(), "--servers", target.getAddress(), "--input", getExport());
   }
 
   private static CommandOutcome runVerify(EmbeddedServer server) {

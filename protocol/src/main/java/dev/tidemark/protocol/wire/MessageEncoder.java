@@ -1,7 +1,5 @@
 package dev.tidemark.protocol.wire;
 
-import dev.tidemark.protocol.Message.OidList;
-import dev.tidemark.protocol.Message.ListOids;
 import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Abort;
@@ -23,9 +21,11 @@ import dev.tidemark.protocol.Message.Goodbye;
 import dev.tidemark.protocol.Message.Hello;
 import dev.tidemark.protocol.Message.Invalidations;
 import dev.tidemark.protocol.Message.KeepAlive;
+import dev.tidemark.protocol.Message.ListOids;
 import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.Message.Loaded;
 import dev.tidemark.protocol.Message.OidBlock;
+import dev.tidemark.protocol.Message.OidList;
 import dev.tidemark.protocol.Message.OutcomeUnknown;
 import dev.tidemark.protocol.Message.Ping;
 import dev.tidemark.protocol.Message.Pong;
@@ -109,7 +109,10 @@ final class MessageEncoder {
               .putLongs(m.startTids())
               .putInts(m.checksums());
       case ListOids m ->
-          out.putEnum(MessageType.LIST_OIDS).putLong(m.snapshotTid()).putLong(m.firstOid()).putLong(m.endOid());
+          out.putEnum(MessageType.LIST_OIDS)
+              .putLong(m.snapshotTid())
+              .putLong(m.firstOid())
+              .putLong(m.endOid());
       case OidList m -> out.putEnum(MessageType.OID_LIST).putLongs(m.oids()).putLong(m.endOid());
       case AuditResult m -> out.putEnum(MessageType.AUDIT_RESULT).putLongs(m.mismatchedOids());
       case ReadChanges m -> out.putEnum(MessageType.READ_CHANGES).putLong(m.afterTid());

@@ -1,7 +1,5 @@
 package dev.tidemark.protocol.wire;
 
-import dev.tidemark.protocol.Message.OidList;
-import dev.tidemark.protocol.Message.ListOids;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.HistoryPosition;
@@ -26,9 +24,11 @@ import dev.tidemark.protocol.Message.Goodbye;
 import dev.tidemark.protocol.Message.Hello;
 import dev.tidemark.protocol.Message.Invalidations;
 import dev.tidemark.protocol.Message.KeepAlive;
+import dev.tidemark.protocol.Message.ListOids;
 import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.Message.Loaded;
 import dev.tidemark.protocol.Message.OidBlock;
+import dev.tidemark.protocol.Message.OidList;
 import dev.tidemark.protocol.Message.OutcomeUnknown;
 import dev.tidemark.protocol.Message.Ping;
 import dev.tidemark.protocol.Message.Pong;

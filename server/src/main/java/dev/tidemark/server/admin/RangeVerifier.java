@@ -3,7 +3,6 @@ package dev.tidemark.server.admin;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.ErrorCode;
-import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.transport.ControlException;

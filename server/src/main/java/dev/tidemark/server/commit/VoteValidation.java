@@ -1,6 +1,5 @@
 package dev.tidemark.server.commit;
 
-import dev.tidemark.server.state.ImportGuard;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message.Conflict;
@@ -8,6 +7,7 @@ import dev.tidemark.protocol.Message.PrimaryReply;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Write;
+import dev.tidemark.server.state.ImportGuard;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.ObjectStore;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

@@ -1,15 +1,8 @@
 package dev.tidemark.server.session;
 
-import java.io.UncheckedIOException;
-import dev.tidemark.storage.DamagedRecordException;
-import dev.tidemark.storage.ObjectStore;
-import dev.tidemark.server.state.ImportGuard;
-import dev.tidemark.protocol.Message.OidList;
-import dev.tidemark.protocol.Message.ListOids;
-import dev.tidemark.protocol.Limits;
-import java.util.Arrays;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.HistoryPosition;
+import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.AllocateOids;
 import dev.tidemark.protocol.Message.Audit;
@@ -18,7 +11,9 @@ import dev.tidemark.protocol.Message.Changes;
 import dev.tidemark.protocol.Message.Hello;
 import dev.tidemark.protocol.Message.Invalidations;
 import dev.tidemark.protocol.Message.KeepAlive;
+import dev.tidemark.protocol.Message.ListOids;
 import dev.tidemark.protocol.Message.Load;
+import dev.tidemark.protocol.Message.OidList;
 import dev.tidemark.protocol.Message.Ping;
 import dev.tidemark.protocol.Message.Pong;
 import dev.tidemark.protocol.Message.PrimaryReply;
@@ -31,8 +26,13 @@ import dev.tidemark.protocol.Message.Welcome;
 import dev.tidemark.protocol.transport.Connection;
 import dev.tidemark.protocol.transport.Role;
 import dev.tidemark.replication.Member;
+import dev.tidemark.server.state.ImportGuard;
 import dev.tidemark.server.state.ReplicatedState;
+import dev.tidemark.storage.DamagedRecordException;
+import dev.tidemark.storage.ObjectStore;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -96,8 +96,7 @@ final class ClientSession extends Session {
   private void onRequest(long requestId, Message message, long sentTid) {
     switch (message) {
       case Load load -> startLoad(requestId, load, sentTid);
-      case ListOids request ->
-          answerOn(context.loadExecutor(), requestId, () -> listOids(request));
+      case ListOids request -> answerOn(context.loadExecutor(), requestId, () -> listOids(request));
       case Audit audit ->
           answerOn(
               context.loadExecutor(),

@@ -9,7 +9,9 @@ import dev.tidemark.storage.ObjectStore;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the partial states of an import from every request but its own: see {@link ImportMarker}. */
+/**
+ * Keeps the partial states of an import from every request but its own: see {@link ImportMarker}.
+ */
 public final class ImportGuard {
   private static final Refused UNFINISHED =
       new Refused(
@@ -50,6 +52,7 @@ public final class ImportGuard {
         ? null
         : new Refused(
             ErrorCode.SNAPSHOT_TOO_OLD,
-            "Snapshot %s precedes the end of an import at TID %s".formatted(snapshotTid, -markerTid));
+            "Snapshot %s precedes the end of an import at TID %s"
+                .formatted(snapshotTid, -markerTid));
   }
 }
