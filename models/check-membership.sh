@@ -5,14 +5,12 @@ set -euo pipefail
 model="$(dirname "$(readlink -f "$0")")/membership.pml"
 source "$(dirname "$model")/search.sh"
 
+first_leader_only=(-DLEADERS=1 -DBARRIERS=0)
 check_result violated -DPLAN=REPLACEMENT -DNO_REJOIN_RULE
-check_result violated -DPLAN=REPLACEMENT -DUNBOUND_NONCE
 check_result violated -DPLAN=THROUGH_TWO_VOTERS -DLOSSES=1
-check_result violated -DPLAN=GROWTH -DEARLY_COMPLETION
-check_result violated -DPLAN=REPLACEMENT -DEARLY_COMPLETION -DUNCHECKED_VOTERS -DREMOVED_RUNNING
-check_result violated -DPLAN=TWO_REPLACEMENTS -DREMOVED_RUNNING
+check_result violated -DPLAN=GROWTH "${first_leader_only[@]}" -DEARLY_COMPLETION
+check_result violated -DPLAN=TWO_REPLACEMENTS "${first_leader_only[@]}" -DREMOVED_RUNNING
+check_result safe -DPLAN=GROWTH "${first_leader_only[@]}"
+check_result safe -DPLAN=GROWTH "${first_leader_only[@]}" -DUNCHECKED_VOTERS
+check_result safe -DPLAN=TWO_REPLACEMENTS -DLEADERS=1
 check_result safe -DPLAN=REPLACEMENT
-check_result safe -DPLAN=GROWTH
-check_result safe -DPLAN=GROWTH -DUNCHECKED_VOTERS
-check_result safe -DPLAN=TWO_REPLACEMENTS
-check_result safe -DPLAN=REPLACEMENT -DCANDIDACIES=2

@@ -46,6 +46,9 @@ hidden byte voters[3] = {7, 6, 14};
 #ifndef CANDIDACIES /* after the first leader's */
 #define CANDIDACIES 1
 #endif
+#ifndef LEADERS /* the candidacies, from the first leader's on, that replicate once elected */
+#define LEADERS (CANDIDACIES + 1)
+#endif
 #ifndef LOSSES /* restarts with an old or empty disk */
 #define LOSSES 2
 #endif
@@ -56,7 +59,6 @@ hidden byte voters[3] = {7, 6, 14};
 /*
  * Each of these switches removes a rule, and the search must then find a violation:
  *   NO_REJOIN_RULE     a restarted server counts at once, as in plain Raft
- *   UNBOUND_NONCE      an election by every voter accepts a vote from a process newer than it
  *   EARLY_COMPLETION   a change counts as complete once it is committed
  *   REMOVED_RUNNING    a removed server keeps running after its removal is complete
  * This one removes a rule that limits how long a change stays incomplete, and is safe by itself:
@@ -183,9 +185,6 @@ inline grantVote() {
        :: s != owner[c] -> ADD(unverified, s)
        :: else
        fi;
-#ifdef UNBOUND_NONCE
-       ADD(olderProcesses[c], s);
-#endif
        if
        :: HAS(olderProcesses[c], s) -> ADD(votes[c], s); ADD(exempt[c], s)
        :: else
@@ -333,13 +332,16 @@ inline normalizeState() {
     :: else
     fi;
     for (j : 0 .. SERVERS - 1) {
-      acknowledged[KNOWN(i, j)] = (HAS(running, i) -> acknowledged[KNOWN(i, j)] : 0)
+      last = acknowledged[KNOWN(i, j)];
+      target = membershipEntry[committed[i]];
+      acknowledged[KNOWN(i, j)] =
+        (!HAS(running, i) || last < target -> 0 : (last <= committed[i] -> target : last))
     }
   };
   skip
 }
 
-#define IS_LEADING (HAS(running, c) && HAS(elected, c) && owner[c] == s)
+#define IS_LEADING (HAS(running, c) && HAS(elected, c) && owner[c] == s && c < LEADERS)
 #define MAY_CHANGE \
   IS_LEADING && membership[candidacyLog[c]] < CHANGES && entryTerm[committed[c]] == candidacyTerm[c] \
   && committed[c] >= membershipEntry[candidacyLog[c]]
@@ -392,7 +394,7 @@ end:
             :: IS_LEADING && barrierCount < BARRIERS && unverified != 0 ->
                  d_step { barrierCount++; appendEntry(membership[last]) }
             :: MAY_VOTE -> d_step { adoptTerm(candidacyTerm[c]); grantVote() }
-            :: HAS(elected, c) && owner[c] != s && serverTerm[s] <= candidacyTerm[c] ->
+            :: HAS(elected, c) && c < LEADERS && owner[c] != s && serverTerm[s] <= candidacyTerm[c] ->
                  choose(choice, 1, candidacyLog[c]);
                  if
                  :: CONTAINS(candidacyLog[c], choice) -> d_step { acceptEntries() }

@@ -80,7 +80,8 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
     this.listener = listener;
     verified = log.isVerifiedAtStart();
     members = settings.initialMembers();
-    hello = new Hello(settings.getSelf(), 0, List.of());
+    DiskFence fence = new DiskFence(this, settings.memberId(), thread::fail);
+    hello = new Hello(settings.getSelf(), fence.getProcessId(), 0, List.of());
     publishMembers();
     checkOwnAddresses();
     clock = new ScaledClock(settings.electionTimeout(), System::nanoTime);
@@ -88,7 +89,6 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
         new RejoinGate(
             settings.memberId(), verified ? PeerMessage.VERIFIED : DiskFence.createNonce());
     network = new PeerNetwork(settings, thread.getLoop(), this);
-    DiskFence fence = new DiskFence(this, settings.memberId(), thread::fail);
     elections = new Elections(this, fence, settings.electionTimeout());
     acknowledger = new Acknowledger(this, applier);
     LibraryStore store = new LibraryStore(log, fence, isStandalone(), thread::fail);
@@ -294,7 +294,7 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
       return false;
     }
     members = committed.members();
-    hello = new Hello(settings.getSelf(), committed.membersIndex(), members);
+    hello = new Hello(settings.getSelf(), hello.processId(), committed.membersIndex(), members);
     return true;
   }
 

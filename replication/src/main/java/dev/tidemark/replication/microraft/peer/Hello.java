@@ -7,10 +7,11 @@ import java.util.List;
  * What a server states about itself at the start of each connection.
  *
  * @param sender the server's ID, and its addresses as its own configuration has them
+ * @param processId random for each start of the server
  * @param membersIndex the index of the last membership that it knows as committed, or 0
  * @param members that membership; empty if {@code membersIndex} is 0
  */
-public record Hello(Member sender, long membersIndex, List<Member> members) {
+public record Hello(Member sender, long processId, long membersIndex, List<Member> members) {
   public Hello {
     members = List.copyOf(members);
   }

@@ -18,8 +18,8 @@ import java.util.zip.CRC32C;
  *
  * <pre>
  * frame:   length:i32 crc32c:i32 body      length counts the checksum and the body
- * hello:   magic:i32 formatLevel:i32 clusterId:uuid member minFormatLevel:i32 membersIndex:i64
- *          members
+ * hello:   magic:i32 formatLevel:i32 clusterId:uuid member minFormatLevel:i32 processId:i64
+ *          membersIndex:i64 members
  * message: type:u8 term:i32 fields
  * </pre>
  */
@@ -57,7 +57,7 @@ final class PeerCodec {
     frame.writeLong(clusterId.getMostSignificantBits());
     frame.writeLong(clusterId.getLeastSignificantBits());
     MemberCodec.writeMember(frame, hello.sender());
-    frame.writeInt(MIN_FORMAT_LEVEL).writeLong(hello.membersIndex());
+    frame.writeInt(MIN_FORMAT_LEVEL).writeLong(hello.processId()).writeLong(hello.membersIndex());
     return finishFrame(frame.writeBytes(MemberCodec.encodeMembers(hello.members())));
   }
 
@@ -84,7 +84,7 @@ final class PeerCodec {
           "The peer needs at least format level %s, and this server has %s; upgrade this server"
               .formatted(minFormatLevel, FORMAT_LEVEL));
     }
-    return new Hello(sender, frame.readLong(), MemberCodec.readMembers(frame));
+    return new Hello(sender, frame.readLong(), frame.readLong(), MemberCodec.readMembers(frame));
   }
 
   static ByteBuf encodeMessage(ByteBufAllocator allocator, PeerMessage message) {

@@ -1,5 +1,6 @@
 package dev.tidemark.replication.microraft.peer;
 
+import dev.tidemark.replication.microraft.peer.PeerMessage.VoteRequest;
 import dev.tidemark.protocol.transport.Addresses;
 import dev.tidemark.protocol.transport.NettyTransport;
 import dev.tidemark.replication.LogSettings;
@@ -40,6 +41,9 @@ import org.slf4j.LoggerFactory;
  * on a connection that its sender opened and the reply on the same one, so a new server can answer
  * before it knows the membership. Connections open on demand and close when silent. Messages
  * without a connection are dropped, except for the latest request, which waits for the handshake.
+ *
+ * <p>A cloned machine may state its original's address. So a vote request is delivered only from the
+ * process that answers at that address, and no other process displaces a member's connection.
  */
 public final class PeerNetwork {
   private static final Logger LOG = LoggerFactory.getLogger(PeerNetwork.class);
@@ -77,6 +81,10 @@ public final class PeerNetwork {
   private final @Nullable SslContext clientTls;
   private final Map<Integer, Link> outboundLinks = new HashMap<>();
   private final Map<Integer, Link> inboundLinks = new HashMap<>();
+
+  /** The process that last answered at each member's address. */
+  private final Map<Integer, Long> processIdsByMember = new HashMap<>();
+
   private final List<Channel> unflushedChannels = new ArrayList<>();
   private long lastWarningNanos = System.nanoTime() - WARNING_INTERVAL_NANOS;
 
@@ -163,6 +171,15 @@ public final class PeerNetwork {
     }
   }
 
+  /** Returns whether {@code peer} answers at its address, and otherwise starts to find out. */
+  private boolean confirmAddress(Hello peer) {
+    if (Objects.equals(processIdsByMember.get(peer.sender().id()), peer.processId())) {
+      return true;
+    }
+    ensureConnection(peer.sender());
+    return false;
+  }
+
   private static boolean isReply(PeerMessage message) {
     return message instanceof AppendReply || message instanceof VoteReply;
   }
@@ -239,6 +256,7 @@ public final class PeerNetwork {
     private @Nullable Channel channel;
     private @Nullable Hello peer;
     private @Nullable PeerMessage waitingRequest;
+    private @Nullable VoteRequest unconfirmedRequest;
     private boolean closed;
 
     Link(@Nullable Member target) {
@@ -282,7 +300,16 @@ public final class PeerNetwork {
       if (peer == null) {
         acceptHello(PeerCodec.decodeHello(frame, settings.databaseId()));
       } else {
-        handler.onMessage(peer.sender(), PeerCodec.decodeMessage(frame));
+        deliverMessage(peer, PeerCodec.decodeMessage(frame));
+      }
+    }
+
+    private void deliverMessage(Hello sender, PeerMessage message) {
+      unconfirmedRequest = null;
+      if (message instanceof VoteRequest request && !confirmAddress(sender)) {
+        unconfirmedRequest = request;
+      } else {
+        handler.onMessage(sender.sender(), message);
       }
     }
 
@@ -295,17 +322,34 @@ public final class PeerNetwork {
             "The membership has no member %s at %s; that server was removed or cloned"
                 .formatted(member.id(), member.peerAddress()));
       }
-      peer = hello;
+      Link inbound = inboundLinks.get(member.id());
       if (target == null) {
-        Link replaced = inboundLinks.put(member.id(), this);
-        if (replaced != null) {
-          replaced.close();
-        }
-      } else {
-        if (waitingRequest != null) {
-          writeMessage(waitingRequest);
-        }
-        handler.onConnected(member.id());
+        acceptInbound(hello, inbound);
+        return;
+      }
+      peer = hello;
+      processIdsByMember.put(member.id(), hello.processId());
+      if (waitingRequest != null) {
+        writeMessage(waitingRequest);
+      }
+      handler.onConnected(member.id());
+      if (inbound != null && !inbound.closed && inbound.unconfirmedRequest != null) {
+        inbound.deliverMessage(Objects.requireNonNull(inbound.peer), inbound.unconfirmedRequest);
+      }
+    }
+
+    private void acceptInbound(Hello hello, @Nullable Link replaced) {
+      if (replaced != null
+          && Objects.requireNonNull(replaced.peer).processId() != hello.processId()
+          && !confirmAddress(hello)) {
+        // A restarted member is confirmed by the time that it connects again.
+        close();
+        return;
+      }
+      peer = hello;
+      inboundLinks.put(hello.sender().id(), this);
+      if (replaced != null) {
+        replaced.close();
       }
     }
 

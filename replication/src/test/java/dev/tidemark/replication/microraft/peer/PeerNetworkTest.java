@@ -2,7 +2,10 @@ package dev.tidemark.replication.microraft.peer;
 
 import static dev.tidemark.replication.LogCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.zip.CRC32C;
+import java.net.ServerSocket;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.peer.PeerMessage.VoteRequest;
@@ -30,16 +33,23 @@ import org.junit.jupiter.api.Test;
 class PeerNetworkTest implements PeerNetwork.Handler {
   private static final ByteBufAllocator ALLOCATOR = UnpooledByteBufAllocator.DEFAULT;
   private static final Member SELF = new Member(0, "client:1", "peer:1", true);
-  private static final Member PEER = new Member(1, "client:2", "peer:2", true);
   private static final PeerMessage REQUEST = new VoteRequest(3, false, true, 2, 17, 71, 72, 73);
+  private static final PeerMessage REPLY = new PeerMessage.VoteReply(3, false, true, 0, 0);
+  private static final long PROCESS_ID = 7;
 
   private final UUID databaseId = UUID.randomUUID();
   private final EventLoopGroup group = PeerNetwork.createEventLoopGroup("peer-network-test");
   private final List<PeerMessage> received = new CopyOnWriteArrayList<>();
+  private ServerSocket peerListener;
+  private Member peerMember;
+  private InetSocketAddress address;
   private Socket socket;
 
   @BeforeEach
   void connect() throws IOException {
+    peerListener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+    peerListener.setSoTimeout(30_000);
+    peerMember = new Member(1, "client:2", "127.0.0.1:" + peerListener.getLocalPort(), true);
     LogSettings settings =
         new LogSettings(
             Path.of("unused"),
@@ -52,7 +62,7 @@ class PeerNetworkTest implements PeerNetwork.Handler {
             false,
             null);
     PeerNetwork network = new PeerNetwork(settings, group.next(), this);
-    InetSocketAddress address =
+    address =
         (InetSocketAddress) network.listen().syncUninterruptibly().channel().localAddress();
     socket = new Socket(address.getAddress(), address.getPort());
     socket.setSoTimeout(30_000);
@@ -61,18 +71,58 @@ class PeerNetworkTest implements PeerNetwork.Handler {
   @AfterEach
   void disconnect() throws IOException {
     socket.close();
+    peerListener.close();
     group.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
   }
 
   @Test
-  void deliversMessagesAfterHello() throws IOException {
-    sendFrames(encodeHello(databaseId, PEER), encodeRequest());
-    waitUntil("the request arrives", () -> received.equals(List.of(REQUEST)));
+  void deliversVoteRequestOnceItsSenderAnswersAtItsAddress() throws IOException {
+    sendFrames(encodeHello(databaseId, peerMember), encodeRequest());
+    try (Socket confirmation = peerListener.accept()) {
+      assertThat(received).isEmpty();
+      confirmation.getOutputStream().write(copyAndRelease(encodeHello(databaseId, peerMember)));
+      waitUntil("the request arrives", () -> received.equals(List.of(REQUEST)));
+    }
+  }
+
+  @Test
+  void ignoresVoteRequestOfCloneThatStatesTheMembersAddress() throws IOException {
+    sendFrames(encodeCloneHello(), encodeRequest());
+    try (Socket confirmation = peerListener.accept()) {
+      confirmation.getOutputStream().write(copyAndRelease(encodeHello(databaseId, peerMember)));
+      confirmation.getOutputStream().write(copyAndRelease(PeerCodec.encodeMessage(ALLOCATOR, REPLY)));
+      waitUntil("the member's reply arrives", () -> received.contains(REPLY));
+      assertThat(received).containsExactly(REPLY);
+    }
+  }
+
+  @Test
+  void cloneDoesNotDisplaceTheMembersConnection() throws IOException {
+    sendFrames(encodeHello(databaseId, peerMember), PeerCodec.encodeMessage(ALLOCATOR, REPLY));
+    waitUntil("the first message arrives", () -> received.size() == 1);
+    try (Socket clone = new Socket(address.getAddress(), address.getPort())) {
+      clone.setSoTimeout(30_000);
+      clone.getOutputStream().write(copyAndRelease(encodeCloneHello()));
+      assertThat(clone.getInputStream().readAllBytes()).isEqualTo(copyAndRelease(encodeHello(databaseId, SELF)));
+    }
+    sendFrames(PeerCodec.encodeMessage(ALLOCATOR, REPLY));
+    waitUntil("the second message arrives", () -> received.size() == 2);
+  }
+
+  @Test
+  void refusesServerOfRelease01() throws IOException {
+    ByteBuf hello = encodeHello(databaseId, peerMember).setInt(12, 1);
+    CRC32C checksum = new CRC32C();
+    checksum.update(hello.nioBuffer(8, hello.writerIndex() - 8));
+    hello.setInt(4, (int) checksum.getValue());
+    assertThatThrownBy(() -> PeerCodec.decodeHello(hello.skipBytes(4), databaseId))
+        .hasMessageContaining("format level 1");
+    hello.release();
   }
 
   @Test
   void refusesServerOfAnotherCluster() throws IOException {
-    assertRefused(encodeHello(UUID.randomUUID(), PEER), encodeRequest());
+    assertRefused(encodeHello(UUID.randomUUID(), peerMember), encodeRequest());
   }
 
   @Test
@@ -82,7 +132,7 @@ class PeerNetworkTest implements PeerNetwork.Handler {
 
   @Test
   void refusesMemberAtAnotherAddress() throws IOException {
-    Member clone = new Member(PEER.id(), "client:3", "peer:3", true);
+    Member clone = new Member(peerMember.id(), "client:3", "peer:3", true);
     assertRefused(encodeHello(databaseId, clone), encodeRequest());
   }
 
@@ -99,7 +149,7 @@ class PeerNetworkTest implements PeerNetwork.Handler {
 
   @Test
   void refusesDamagedFrameAndAllThatFollow() throws IOException {
-    assertRefused(encodeHello(databaseId, PEER), encodeRequest().setByte(12, 99), encodeRequest());
+    assertRefused(encodeHello(databaseId, peerMember), encodeRequest().setByte(12, 99), encodeRequest());
   }
 
   @Test
@@ -125,7 +175,11 @@ class PeerNetworkTest implements PeerNetwork.Handler {
   }
 
   private ByteBuf encodeHello(UUID id, Member sender) {
-    return PeerCodec.encodeHello(ALLOCATOR, id, new Hello(sender, 1, List.of(SELF, PEER)));
+    return PeerCodec.encodeHello(ALLOCATOR, id, new Hello(sender, PROCESS_ID, 1, List.of(SELF, peerMember)));
+  }
+
+  private ByteBuf encodeCloneHello() {
+    return PeerCodec.encodeHello(ALLOCATOR, databaseId, new Hello(peerMember, PROCESS_ID + 1, 1, List.of(SELF, peerMember)));
   }
 
   private static ByteBuf encodeRequest() {
@@ -148,7 +202,7 @@ class PeerNetworkTest implements PeerNetwork.Handler {
 
   @Override
   public Hello getHello() {
-    return new Hello(SELF, 1, List.of(SELF, PEER));
+    return new Hello(SELF, PROCESS_ID, 1, List.of(SELF, peerMember));
   }
 
   @Override
