@@ -78,7 +78,8 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
     this.log = log;
     this.applier = applier;
     this.listener = listener;
-    verified = log.isVerifiedAtStart();
+    // A standalone server has no peer that could verify it, and refuses a damaged log instead.
+    verified = log.isVerifiedAtStart() || isStandalone();
     members = settings.initialMembers();
     DiskFence fence = new DiskFence(this, settings.memberId(), thread::fail);
     hello = new Hello(settings.getSelf(), fence.getProcessId(), 0, List.of());

@@ -60,7 +60,8 @@ class MembershipRulesTest {
     members.remove(2);
     changeMembers(members);
     assertThat(promotion).failsWithin(30, TimeUnit.SECONDS);
-    assertThat(cluster.waitForLeader().getLog().getMembers()).containsExactlyInAnyOrderElementsOf(members);
+    assertThat(cluster.waitForLeader().getLog().getMembers())
+        .containsExactlyInAnyOrderElementsOf(members);
   }
 
   @Test
@@ -99,10 +100,21 @@ class MembershipRulesTest {
     LogSettings original = cluster.getSettings(node);
     List<Member> members = new ArrayList<>(original.initialMembers());
     members.replaceAll(
-        member -> member.equals(node.getMember()) ? new Member(member.id(), "clone:1", "127.0.0.1:1", true) : member);
+        member ->
+            member.equals(node.getMember())
+                ? new Member(member.id(), "clone:1", "127.0.0.1:1", true)
+                : member);
     LogSettings cloned =
-        new LogSettings(original.directory(), original.databaseId(), original.memberId(), members,
-            original.listenAddress(), original.electionTimeout(), original.retainedBytes(), false, null);
+        new LogSettings(
+            original.directory(),
+            original.databaseId(),
+            original.memberId(),
+            members,
+            original.listenAddress(),
+            original.electionTimeout(),
+            original.retainedBytes(),
+            false,
+            null);
 
     try (MicroRaftLog log = new MicroRaftLog(cloned)) {
       assertThatThrownBy(() -> log.start(node, LogPosition.START)).hasMessageContaining("cloned");
@@ -111,7 +123,8 @@ class MembershipRulesTest {
 
   /** Returns the servers, the leader first. */
   private List<Node> startCluster(int voterCount) {
-    cluster = new FaultyCluster(directory, voterCount, FaultyCluster.ELECTION_TIMEOUT.multipliedBy(4));
+    cluster =
+        new FaultyCluster(directory, voterCount, FaultyCluster.ELECTION_TIMEOUT.multipliedBy(4));
     cluster.commit();
     cluster.waitUntilCaughtUp();
     return cluster.getNodesByRole();
@@ -131,7 +144,12 @@ class MembershipRulesTest {
         "the change is complete",
         () -> {
           try {
-            cluster.waitForLeader().getLog().changeMembers(members).orTimeout(30, TimeUnit.SECONDS).join();
+            cluster
+                .waitForLeader()
+                .getLog()
+                .changeMembers(members)
+                .orTimeout(30, TimeUnit.SECONDS)
+                .join();
             return true;
           } catch (CompletionException failure) {
             if (failure.getCause() instanceof IllegalStateException) {

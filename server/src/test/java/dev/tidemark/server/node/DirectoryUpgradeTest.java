@@ -34,7 +34,9 @@ class DirectoryUpgradeTest {
   void onlyMemberBecomesStandaloneWhateverItsConfigurationLists() throws IOException {
     writeLog(voters.subList(0, 1));
     assertThat(upgradeDirectory(voters)).isEqualTo(ClusterKind.STANDALONE);
-    assertThat(directory.resolve("data/identity.toml")).content().contains("format_version = 2", "standalone");
+    assertThat(directory.resolve("data/identity.toml"))
+        .content()
+        .contains("format_version = 2", "standalone");
   }
 
   @Test
@@ -58,7 +60,9 @@ class DirectoryUpgradeTest {
   @Test
   void voterWithReadReplicaNeedsTheConversion() throws IOException {
     Member other = voters.get(1);
-    writeLog(List.of(voters.getFirst(), new Member(1, other.clientAddress(), other.peerAddress(), false)));
+    writeLog(
+        List.of(
+            voters.getFirst(), new Member(1, other.clientAddress(), other.peerAddress(), false)));
     assertRefused("tidemark member convert");
   }
 
@@ -70,7 +74,8 @@ class DirectoryUpgradeTest {
   }
 
   private void assertRefused(String expectedMessage) {
-    assertThatThrownBy(() -> upgradeDirectory(voters.subList(0, 1))).hasMessageContaining(expectedMessage);
+    assertThatThrownBy(() -> upgradeDirectory(voters.subList(0, 1)))
+        .hasMessageContaining(expectedMessage);
     assertThat(directory.resolve("data/identity.toml")).content().contains("format_version = 1");
   }
 
@@ -82,8 +87,11 @@ class DirectoryUpgradeTest {
 
   private void writeLog(List<Member> members) throws IOException {
     writeIdentity();
-    var settings = createConfig(members).createLogSettings(directory.resolve("data/log"), ClusterKind.REPLICATED, true, null);
-    try (DurableLog log = new DurableLog(settings, directory.resolve("markers"), new DurableLog.Listener() {})) {
+    var settings =
+        createConfig(members)
+            .createLogSettings(directory.resolve("data/log"), ClusterKind.REPLICATED, true, null);
+    try (DurableLog log =
+        new DurableLog(settings, directory.resolve("markers"), new DurableLog.Listener() {})) {
       log.recover(LogPosition.START);
     }
   }
@@ -97,6 +105,7 @@ class DirectoryUpgradeTest {
   private ServerConfig createConfig(List<Member> members) {
     Map<String, String> settings =
         Map.of("database_id", databaseId.toString(), "member_id", "0", "data_directory", "data");
-    return new ServerConfig(directory.resolve(ServerConfig.FILE_NAME), ConfigFile.create(settings, members), Map.of());
+    return new ServerConfig(
+        directory.resolve(ServerConfig.FILE_NAME), ConfigFile.create(settings, members), Map.of());
   }
 }

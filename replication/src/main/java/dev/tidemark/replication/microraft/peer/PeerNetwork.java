@@ -1,12 +1,12 @@
 package dev.tidemark.replication.microraft.peer;
 
-import dev.tidemark.replication.microraft.peer.PeerMessage.VoteRequest;
 import dev.tidemark.protocol.transport.Addresses;
 import dev.tidemark.protocol.transport.NettyTransport;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.peer.PeerMessage.AppendReply;
 import dev.tidemark.replication.microraft.peer.PeerMessage.VoteReply;
+import dev.tidemark.replication.microraft.peer.PeerMessage.VoteRequest;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
@@ -42,8 +42,8 @@ import org.slf4j.LoggerFactory;
  * before it knows the membership. Connections open on demand and close when silent. Messages
  * without a connection are dropped, except for the latest request, which waits for the handshake.
  *
- * <p>A cloned machine may state its original's address. So a vote request is delivered only from the
- * process that answers at that address, and no other process displaces a member's connection.
+ * <p>A cloned machine may state its original's address. So a vote request is delivered only from
+ * the process that answers at that address, and no other process displaces a member's connection.
  */
 public final class PeerNetwork {
   private static final Logger LOG = LoggerFactory.getLogger(PeerNetwork.class);

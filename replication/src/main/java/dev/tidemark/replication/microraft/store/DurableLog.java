@@ -116,7 +116,7 @@ public final class DurableLog implements AutoCloseable {
             && marker.provesDisk(
                 stateFile.getIncarnation(), stateFile.getWriteCounter(), scan.writeCounter());
     trustedAtStart = diskStatus == DiskStatus.TRUSTED;
-    verifiedAtStart = proven || trustedAtStart || standalone;
+    verifiedAtStart = proven || trustedAtStart;
     if (!proven) {
       stateFile.saveDiskStatus(
           diskStatus == DiskStatus.TRUSTED ? DiskStatus.MEMBER : diskStatus,

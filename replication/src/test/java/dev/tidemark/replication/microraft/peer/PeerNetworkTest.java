@@ -4,8 +4,6 @@ import static dev.tidemark.replication.LogCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.zip.CRC32C;
-import java.net.ServerSocket;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.peer.PeerMessage.VoteRequest;
@@ -18,6 +16,7 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,8 +62,7 @@ class PeerNetworkTest implements PeerNetwork.Handler {
             false,
             null);
     PeerNetwork network = new PeerNetwork(settings, group.next(), this);
-    address =
-        (InetSocketAddress) network.listen().syncUninterruptibly().channel().localAddress();
+    address = (InetSocketAddress) network.listen().syncUninterruptibly().channel().localAddress();
     socket = new Socket(address.getAddress(), address.getPort());
     socket.setSoTimeout(30_000);
   }
@@ -90,7 +89,9 @@ class PeerNetworkTest implements PeerNetwork.Handler {
     sendFrames(encodeCloneHello(), encodeRequest());
     try (Socket confirmation = peerListener.accept()) {
       confirmation.getOutputStream().write(copyAndRelease(encodeHello(databaseId, peerMember)));
-      confirmation.getOutputStream().write(copyAndRelease(PeerCodec.encodeMessage(ALLOCATOR, REPLY)));
+      confirmation
+          .getOutputStream()
+          .write(copyAndRelease(PeerCodec.encodeMessage(ALLOCATOR, REPLY)));
       waitUntil("the member's reply arrives", () -> received.contains(REPLY));
       assertThat(received).containsExactly(REPLY);
     }
@@ -103,7 +104,8 @@ class PeerNetworkTest implements PeerNetwork.Handler {
     try (Socket clone = new Socket(address.getAddress(), address.getPort())) {
       clone.setSoTimeout(30_000);
       clone.getOutputStream().write(copyAndRelease(encodeCloneHello()));
-      assertThat(clone.getInputStream().readAllBytes()).isEqualTo(copyAndRelease(encodeHello(databaseId, SELF)));
+      assertThat(clone.getInputStream().readAllBytes())
+          .isEqualTo(copyAndRelease(encodeHello(databaseId, SELF)));
     }
     sendFrames(PeerCodec.encodeMessage(ALLOCATOR, REPLY));
     waitUntil("the second message arrives", () -> received.size() == 2);
@@ -149,7 +151,8 @@ class PeerNetworkTest implements PeerNetwork.Handler {
 
   @Test
   void refusesDamagedFrameAndAllThatFollow() throws IOException {
-    assertRefused(encodeHello(databaseId, peerMember), encodeRequest().setByte(12, 99), encodeRequest());
+    assertRefused(
+        encodeHello(databaseId, peerMember), encodeRequest().setByte(12, 99), encodeRequest());
   }
 
   @Test
@@ -175,11 +178,13 @@ class PeerNetworkTest implements PeerNetwork.Handler {
   }
 
   private ByteBuf encodeHello(UUID id, Member sender) {
-    return PeerCodec.encodeHello(ALLOCATOR, id, new Hello(sender, PROCESS_ID, 1, List.of(SELF, peerMember)));
+    return PeerCodec.encodeHello(
+        ALLOCATOR, id, new Hello(sender, PROCESS_ID, 1, List.of(SELF, peerMember)));
   }
 
   private ByteBuf encodeCloneHello() {
-    return PeerCodec.encodeHello(ALLOCATOR, databaseId, new Hello(peerMember, PROCESS_ID + 1, 1, List.of(SELF, peerMember)));
+    return PeerCodec.encodeHello(
+        ALLOCATOR, databaseId, new Hello(peerMember, PROCESS_ID + 1, 1, List.of(SELF, peerMember)));
   }
 
   private static ByteBuf encodeRequest() {
