@@ -3,10 +3,10 @@ package dev.tidemark.storage;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.Varints;
-import dev.tidemark.protocol.io.DurableFiles;
+import dev.tidemark.protocol.io.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
+import java.nio.channels.ClosedChannelException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -91,14 +91,28 @@ final class ChangeBlock {
     return block.putInt(0, ChecksummedFiles.computeChecksum(block.array()));
   }
 
-  /** Returns null if the block is truncated, fails its checksum or has another header. */
-  static @Nullable ByteBuffer readBlock(FileChannel channel, Header header) throws IOException {
+  /**
+   * Returns null if the block is unreadable, truncated, fails its checksum or has another header.
+   */
+  static @Nullable ByteBuffer readBlock(DiskFile file, Header header) throws IOException {
     ByteBuffer block = ByteBuffer.allocate(header.length());
     boolean intact =
-        DurableFiles.readFully(channel, block, header.offset())
+        tryRead(file, block, header.offset())
             && block.getInt(0) == ChecksummedFiles.computeChecksum(block.array())
             && Header.parse(header.offset(), block).equals(header);
     return intact ? block : null;
+  }
+
+  /** Fills {@code buffer}. Returns false at the end of the file and for an unreadable sector. */
+  static boolean tryRead(DiskFile file, ByteBuffer buffer, long offset)
+      throws ClosedChannelException {
+    try {
+      return file.readFully(buffer, offset);
+    } catch (ClosedChannelException e) {
+      throw e;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** Visits the records above {@code afterTid}. Returns false if the visitor stopped. */

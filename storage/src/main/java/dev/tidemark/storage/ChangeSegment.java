@@ -1,6 +1,9 @@
 package dev.tidemark.storage;
 
-import dev.tidemark.protocol.io.DurableFiles;
+import dev.tidemark.protocol.io.Disk;
+import dev.tidemark.protocol.io.Disk.OpenFlag;
+import dev.tidemark.protocol.io.DiskFile;
+import dev.tidemark.protocol.io.FileWatch;
 import dev.tidemark.storage.ChangeBlock.Header;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -44,7 +47,10 @@ final class ChangeSegment {
   /** Creates the file, which must not exist. */
   synchronized FileChannel createFile() throws IOException {
     headers = new ArrayList<>();
-    return FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+    FileChannel channel =
+        FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+    FileWatch.recordCreation(path);
+    return channel;
   }
 
   synchronized void addHeader(Header header) {
@@ -54,8 +60,17 @@ final class ChangeSegment {
   /** Returns the headers of the blocks that precede the first damaged one. */
   synchronized List<Header> getHeaders() throws IOException {
     if (headers == null) {
-      headers = scanFile();
+      headers = scanFile(Long.MAX_VALUE);
     }
+    return List.copyOf(headers);
+  }
+
+  /**
+   * Like {@link #getHeaders}, but reads the blocks above {@code syncedTid} from the device. If a
+   * sync of the previous process failed, the page cache holds blocks that no later sync writes.
+   */
+  synchronized List<Header> recoverHeaders(long syncedTid) throws IOException {
+    headers = scanFile(syncedTid);
     return List.copyOf(headers);
   }
 
@@ -72,19 +87,21 @@ final class ChangeSegment {
     }
   }
 
-  private List<Header> scanFile() throws IOException {
+  private List<Header> scanFile(long syncedTid) throws IOException {
     List<Header> intactHeaders = new ArrayList<>();
-    try (FileChannel channel = FileChannel.open(path)) {
-      long fileBytes = channel.size();
+    try (DiskFile file = Disk.SYSTEM.openFile(path);
+        DiskFile directFile = Disk.SYSTEM.openFile(path, OpenFlag.DIRECT)) {
+      long fileBytes = file.getSizeBytes();
       ByteBuffer buffer = ByteBuffer.allocate(ChangeBlock.HEADER_BYTES);
       long offset = 0;
       long tid = afterTid;
-      while (DurableFiles.readFully(channel, buffer.clear(), offset)) {
+      while (ChangeBlock.tryRead(file, buffer.clear(), offset)) {
         Header header = Header.parse(offset, buffer);
         if (header.afterTid() != tid
             || header.length() < ChangeBlock.HEADER_BYTES
             || header.getEndOffset() > fileBytes
-            || ChangeBlock.readBlock(channel, header) == null) {
+            || ChangeBlock.readBlock(header.lastTid() > syncedTid ? directFile : file, header)
+                == null) {
           break;
         }
         intactHeaders.add(header);

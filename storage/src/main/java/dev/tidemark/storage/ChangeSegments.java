@@ -3,6 +3,8 @@ package dev.tidemark.storage;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.Invariant;
+import dev.tidemark.protocol.io.Disk;
+import dev.tidemark.protocol.io.DiskFile;
 import dev.tidemark.protocol.io.DurableFiles;
 import dev.tidemark.protocol.io.FullDisks;
 import dev.tidemark.storage.ChangeBlock.Header;
@@ -75,7 +77,8 @@ final class ChangeSegments implements ChangeRecords {
     long tid = syncedTid;
     long firstTid = Objects.requireNonNullElse(segments.floorKey(syncedTid), syncedTid);
     for (ChangeSegment segment : List.copyOf(segments.tailMap(firstTid).values())) {
-      List<Header> headers = segment.getAfterTid() > tid ? List.of() : segment.getHeaders();
+      List<Header> headers =
+          segment.getAfterTid() > tid ? List.of() : segment.recoverHeaders(syncedTid);
       if (headers.isEmpty() && segment.getAfterTid() >= tid) {
         deleteSegment(segment);
       } else if (!headers.isEmpty()) {
@@ -194,10 +197,10 @@ final class ChangeSegments implements ChangeRecords {
       throw new NoSuchFileException("segment after TID " + afterTid);
     }
     ChangeSegment segment = entry.getValue();
-    try (FileChannel channel = FileChannel.open(segment.getPath())) {
+    try (DiskFile file = Disk.SYSTEM.openFile(segment.getPath())) {
       for (Header header : segment.getHeaders()) {
         if (header.lastTid() > afterTid && header.minBaseTid() <= maxBaseTid) {
-          ByteBuffer block = ChangeBlock.readBlock(channel, header);
+          ByteBuffer block = ChangeBlock.readBlock(file, header);
           if (block == null) {
             break;
           }
@@ -240,6 +243,7 @@ final class ChangeSegments implements ChangeRecords {
       if (segments.ceilingKey(syncedTid) != null) {
         DurableFiles.syncDirectory(directory);
       }
+      StoreFiles.checkNoFileIsLost(directory);
       writeState(directory, tid);
       syncedTid = tid;
     }
@@ -275,7 +279,7 @@ final class ChangeSegments implements ChangeRecords {
 
   private void deleteSegment(ChangeSegment segment) throws IOException {
     segments.remove(segment.getAfterTid());
-    Files.deleteIfExists(segment.getPath());
+    Disk.SYSTEM.deleteFile(segment.getPath());
   }
 
   private static void writeState(Path directory, long syncedTid) throws IOException {

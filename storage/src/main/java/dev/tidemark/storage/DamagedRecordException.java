@@ -1,6 +1,6 @@
 package dev.tidemark.storage;
 
-/** A stored record failed its checksum. */
+/** Stored data is missing or unreadable, or fails its checksum. */
 public final class DamagedRecordException extends RuntimeException {
   public DamagedRecordException(String message) {
     super(message);

@@ -60,6 +60,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   }
 
   @Override
+  public boolean verifyOnDevice(long oid) {
+    return store.verifyOnDevice(oid);
+  }
+
+  @Override
   public void repair(Version version) {
     store.repair(version);
   }

@@ -31,7 +31,7 @@ public interface ObjectStore extends AutoCloseable {
    * <p>If {@code snapshotTid} is below the horizon by the time that the call returns, the result is
    * arbitrary, so callers check the horizon afterwards.
    *
-   * @throws DamagedRecordException if the record fails its checksum
+   * @throws DamagedRecordException if the record is unreadable or fails its checksum
    */
   Version load(long oid, long snapshotTid);
 
@@ -69,6 +69,14 @@ public interface ObjectStore extends AutoCloseable {
 
   /** Allows background reclamation of versions that end at or below {@code horizonTid}. */
   void setHorizon(long horizonTid);
+
+  /**
+   * Reads the current record of {@code oid} past the page cache, and returns false if it is damaged
+   * there. A record that is not synced yet counts as intact.
+   */
+  default boolean verifyOnDevice(long oid) {
+    return true;
+  }
 
   /** Replaces a damaged record with an intact copy of the same version from another server. */
   void repair(Version version);

@@ -1,6 +1,8 @@
 package dev.tidemark.storage;
 
+import dev.tidemark.protocol.io.Disk;
 import dev.tidemark.protocol.io.DurableFiles;
+import dev.tidemark.protocol.io.FileWatch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,7 +30,19 @@ public final class StoreFiles {
   public static void prepareDirectory(Path directory) throws IOException {
     DurableFiles.createDirectories(directory);
     for (String name : listNames(directory, DurableFiles.TEMPORARY_SUFFIX)) {
-      Files.delete(directory.resolve(name));
+      Disk.SYSTEM.deleteFile(directory.resolve(name));
+    }
+  }
+
+  /**
+   * Precedes a checkpoint, after which the log no longer replays what a lost file held.
+   *
+   * @throws DamagedRecordException if another process has deleted or replaced a watched file
+   */
+  public static void checkNoFileIsLost(Path directory) {
+    List<FileWatch.LostFile> lostFiles = FileWatch.findLostFiles(directory);
+    if (!lostFiles.isEmpty()) {
+      throw new DamagedRecordException(FileWatch.describeLoss(lostFiles));
     }
   }
 

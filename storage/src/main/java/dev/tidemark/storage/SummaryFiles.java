@@ -1,9 +1,9 @@
 package dev.tidemark.storage;
 
+import dev.tidemark.protocol.io.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -75,7 +75,7 @@ record SummaryFiles(Path directory) implements SummaryStorage {
   @Override
   public void deleteRange(SummaryRange range) {
     try {
-      Files.deleteIfExists(getPath(range));
+      Disk.SYSTEM.deleteFile(getPath(range));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

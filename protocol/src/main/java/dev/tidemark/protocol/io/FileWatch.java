@@ -6,13 +6,16 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,7 +71,9 @@ public final class FileWatch implements AutoCloseable {
 
   private void addPath(Path path) {
     boolean isRoot = roots.contains(path);
-    if (!isRoot && !roots.contains(path.getParent())) {
+    if (!isRoot
+        && (!roots.contains(path.getParent())
+            || path.toString().endsWith(DurableFiles.TEMPORARY_SUFFIX))) {
       return;
     }
     try {
@@ -96,10 +101,29 @@ public final class FileWatch implements AutoCloseable {
 
   /** Returns the watched paths that another process has changed. Costs one stat call per path. */
   public List<LostFile> findLostFiles() {
+    return checkPaths(_ -> true).toList();
+  }
+
+  /** Like {@link #findLostFiles()}, for what any watch covers in {@code directory}. */
+  public static List<LostFile> findLostFiles(Path directory) {
+    Path prefix = normalizePath(directory);
+    return WATCHES.stream()
+        .flatMap(watch -> watch.checkPaths(path -> path.startsWith(prefix)))
+        .toList();
+  }
+
+  /** Returns an error message for {@code lostFiles}, which is not empty. */
+  public static String describeLoss(List<LostFile> lostFiles) {
+    return "%s %s while the server was running (%s paths in all). Find the program that changes the data directory before you restart the server"
+        .formatted(lostFiles.getFirst().path(), lostFiles.getFirst().reason(), lostFiles.size());
+  }
+
+  private Stream<LostFile> checkPaths(Predicate<Path> isSelected) {
     return inodesByPath.entrySet().stream()
+        .filter(entry -> isSelected.test(entry.getKey()))
         .map(entry -> checkPath(entry.getKey(), entry.getValue()))
         .filter(Objects::nonNull)
-        .toList();
+        .sorted(Comparator.comparing(LostFile::path));
   }
 
   @SuppressWarnings("ReferenceEquality")

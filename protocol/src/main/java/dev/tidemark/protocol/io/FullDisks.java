@@ -1,10 +1,7 @@
 package dev.tidemark.protocol.io;
 
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -32,9 +29,11 @@ public final class FullDisks {
   /** A directory whose writes wait. Closing it makes the waiting writes fail. */
   public static final class Registration implements AutoCloseable {
     private final Path directory;
+    private final List<String> errorMessages;
     private volatile long lastWaitNanos = System.nanoTime() - WAITING_NANOS;
 
-    private Registration(Path directory) {
+    private Registration(Path directory, List<String> errorMessages) {
+      this.errorMessages = List.copyOf(errorMessages);
       this.directory = directory;
     }
 
@@ -51,9 +50,14 @@ public final class FullDisks {
 
   private FullDisks() {}
 
-  /** Applies to the paths that start with {@code directory} as it is spelled here. */
-  public static Registration registerDirectory(Path directory) {
-    Registration registration = new Registration(directory);
+  /**
+   * Applies to the paths that start with {@code directory} as it is spelled here.
+   *
+   * @param errorMessages the C library's texts for ENOSPC and EDQUOT in the process's locale, which
+   *     are all that the JDK reports of an error number
+   */
+  public static Registration registerDirectory(Path directory, List<String> errorMessages) {
+    Registration registration = new Registration(directory, errorMessages);
     REGISTRATIONS.add(registration);
     return registration;
   }
@@ -87,14 +91,9 @@ public final class FullDisks {
     return false;
   }
 
-  /** The JDK reports ENOSPC only as text in the process's locale, which /dev/full also yields. */
   private static boolean isDiskFull(IOException failure) {
-    try (OutputStream device =
-        Files.newOutputStream(Path.of("/dev/full"), StandardOpenOption.WRITE)) {
-      device.write(0);
-      return false;
-    } catch (IOException reference) {
-      return String.valueOf(failure.getMessage()).endsWith(String.valueOf(reference.getMessage()));
-    }
+    return REGISTRATIONS.stream()
+        .flatMap(registration -> registration.errorMessages.stream())
+        .anyMatch(String.valueOf(failure.getMessage())::endsWith);
   }
 }

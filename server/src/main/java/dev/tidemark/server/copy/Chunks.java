@@ -1,9 +1,8 @@
 package dev.tidemark.server.copy;
 
-import dev.tidemark.protocol.io.DurableFiles;
+import dev.tidemark.protocol.io.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import org.jspecify.annotations.Nullable;
@@ -15,14 +14,14 @@ final class Chunks {
   private Chunks() {}
 
   /** Returns the chunk at {@code offset} of a file of {@code fileBytes}, or null if it is short. */
-  static byte @Nullable [] readChunk(FileChannel file, long offset, long fileBytes)
+  static byte @Nullable [] readChunk(DiskFile file, long offset, long fileBytes)
       throws IOException {
     int length = (int) Math.min(CopySource.CHUNK_BYTES, fileBytes - offset);
-    if (file.size() < offset + length) {
+    if (file.getSizeBytes() < offset + length) {
       return null;
     }
     ByteBuffer chunk = ByteBuffer.allocate(length);
-    return DurableFiles.readFully(file, chunk, offset) ? chunk.array() : null;
+    return file.readFully(chunk, offset) ? chunk.array() : null;
   }
 
   /** A digest decides whether two chunks are equal, so a 32-bit checksum would be too short. */

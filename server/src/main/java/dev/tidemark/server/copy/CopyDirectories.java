@@ -1,9 +1,7 @@
 package dev.tidemark.server.copy;
 
-import dev.tidemark.protocol.io.DurableFiles;
-import dev.tidemark.protocol.io.FileTrees;
+import dev.tidemark.protocol.io.Disk;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
@@ -16,7 +14,7 @@ import java.nio.file.Path;
  *
  * @param root holds the intermediate directories, on the filesystem of {@code state}
  */
-public record CopyDirectories(Path root, Path state) {
+public record CopyDirectories(Disk disk, Path root, Path state) {
   /** Returns the directory of the exports that other members copy. */
   public Path getExports() {
     return root.resolve("exports");
@@ -28,25 +26,25 @@ public record CopyDirectories(Path root, Path state) {
 
   /** Decides that the incoming copy, whose files are all durable, replaces the state. */
   void markComplete() throws IOException {
-    DurableFiles.moveAtomically(getIncoming(), root.resolve("complete"));
+    disk.renameDurably(getIncoming(), root.resolve("complete"));
   }
 
   /** Moves a complete copy, if there is one, into place. The state must not be open. */
   public void finishInstallation() throws IOException {
     Path complete = root.resolve("complete");
     Path replaced = root.resolve("replaced");
-    if (Files.exists(complete)) {
-      if (Files.exists(state)) {
-        FileTrees.deleteTree(replaced);
-        DurableFiles.moveAtomically(state, replaced);
+    if (disk.fileExists(complete)) {
+      if (disk.fileExists(state)) {
+        disk.deleteTree(replaced);
+        disk.renameDurably(state, replaced);
       }
-      DurableFiles.moveAtomically(complete, state);
+      disk.renameDurably(complete, state);
     }
-    FileTrees.deleteTree(replaced);
+    disk.deleteTree(replaced);
   }
 
   /** Frees the space of a partial copy that turned out not to be needed. */
-  public void deleteIncoming() {
-    FileTrees.deleteTree(getIncoming());
+  public void deleteIncoming() throws IOException {
+    disk.deleteTree(getIncoming());
   }
 }

@@ -1,17 +1,16 @@
 package dev.tidemark.server.copy;
 
-import dev.tidemark.protocol.io.DurableFiles;
-import dev.tidemark.protocol.io.FileTrees;
+import dev.tidemark.protocol.io.Disk;
+import dev.tidemark.protocol.io.Disk.FileStatus;
+import dev.tidemark.protocol.io.Disk.OpenFlag;
+import dev.tidemark.protocol.io.DiskFile;
 import dev.tidemark.server.copy.CopySource.ChunkRequest;
 import dev.tidemark.server.copy.CopySource.Export;
 import dev.tidemark.server.copy.CopySource.ExportedFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Objects;
@@ -19,11 +18,14 @@ import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a directory a durable copy of an {@link Export}. It keeps no record of its progress: each
  * chunk that an earlier attempt left is compared with the source's by digest, so resuming is safe
- * after a power loss, with a newer export and with another source. One thread uses it.
+ * after a power loss, with a newer export and with another source. It reads those chunks from the
+ * device, because after a failed sync the page cache holds bytes that are never written. One thread
+ * uses it.
  */
 final class CopyDownload {
   /** Bounds the dirty pages, whose write-back would delay the fsyncs of the log. */
@@ -35,6 +37,7 @@ final class CopyDownload {
   /** A verified chunk; {@code missingBytes} is empty if the file already holds it. */
   private record Chunk(long offset, long length, ByteBuffer missingBytes) {}
 
+  private final Disk disk;
   private final CopySource source;
   private final Export export;
   private final Path root;
@@ -42,7 +45,9 @@ final class CopyDownload {
   private long copiedBytes;
 
   /** Reports the bytes that are in place to {@code progressListener}, which may throw to cancel. */
-  CopyDownload(CopySource source, Export export, Path root, LongConsumer progressListener) {
+  CopyDownload(
+      Disk disk, CopySource source, Export export, Path root, LongConsumer progressListener) {
+    this.disk = disk;
     this.source = source;
     this.export = export;
     this.root = root.toAbsolutePath().normalize();
@@ -51,18 +56,19 @@ final class CopyDownload {
 
   /** Deletes files that the export lacks, and returns the disk space that the copy still needs. */
   long prepareDirectory() throws IOException {
-    DurableFiles.createDirectories(root);
+    disk.createDirectories(root);
     Set<Path> expectedFiles = new HashSet<>();
     long missingBytes = 0;
     for (ExportedFile file : export.files()) {
       Path path = resolvePath(file);
       expectedFiles.add(path);
-      missingBytes += file.sizeBytes() - (Files.exists(path) ? Files.size(path) : 0);
+      FileStatus status = disk.findStatus(path);
+      missingBytes += file.sizeBytes() - (status == null ? 0 : status.sizeBytes());
     }
-    for (Path path : FileTrees.listFiles(root)) {
+    for (Path path : disk.listFiles(root)) {
       if (!expectedFiles.contains(path)) {
-        Files.delete(path);
-        DurableFiles.syncDirectory(Objects.requireNonNull(path.getParent()));
+        disk.deleteFile(path);
+        disk.syncDirectory(Objects.requireNonNull(path.getParent()));
       }
     }
     return missingBytes;
@@ -72,38 +78,49 @@ final class CopyDownload {
     for (int fileIndex = 0; fileIndex < export.files().size(); fileIndex++) {
       Path path = resolvePath(export.files().get(fileIndex));
       Path parent = Objects.requireNonNull(path.getParent());
-      DurableFiles.createDirectories(parent);
-      try (FileChannel channel =
-          FileChannel.open(
-              path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
-        copyFile(fileIndex, channel);
+      disk.createDirectories(parent);
+      try (DiskFile file = disk.openFile(path, OpenFlag.WRITE, OpenFlag.CREATE);
+          DiskFile directFile = disk.openFile(path, OpenFlag.DIRECT)) {
+        copyFile(fileIndex, file, directFile);
       }
-      DurableFiles.syncDirectory(parent);
+      // An earlier attempt may have created any of these directories without syncing it.
+      for (Path directory = parent;
+          directory != null && directory.startsWith(root);
+          directory = directory.getParent()) {
+        disk.syncDirectory(directory);
+      }
+    }
+    for (ExportedFile file : export.files()) {
+      FileStatus status = disk.findStatus(resolvePath(file));
+      if (status == null || status.sizeBytes() != file.sizeBytes()) {
+        throw new IOException(
+            "Another process deleted or changed " + resolvePath(file) + " during the copy");
+      }
     }
   }
 
-  private void copyFile(int fileIndex, FileChannel channel) throws IOException {
+  private void copyFile(int fileIndex, DiskFile file, DiskFile directFile) throws IOException {
     long fileBytes = export.files().get(fileIndex).sizeBytes();
-    channel.truncate(fileBytes);
+    file.truncateFile(fileBytes);
     try {
       LongStream.range(0, Math.ceilDiv(fileBytes, CopySource.CHUNK_BYTES))
           .mapToObj(chunkIndex -> chunkIndex * CopySource.CHUNK_BYTES)
           .gather(
               Gatherers.mapConcurrent(
-                  CHUNKS_IN_FLIGHT, offset -> fetchChunk(fileIndex, channel, offset)))
-          .forEachOrdered(chunk -> writeChunk(channel, chunk));
+                  CHUNKS_IN_FLIGHT, offset -> fetchChunk(fileIndex, directFile, offset)))
+          .forEachOrdered(chunk -> writeChunk(file, chunk));
     } catch (UncheckedIOException failure) {
       throw failure.getCause();
     }
-    channel.force(true);
+    file.syncFile();
   }
 
-  /** Runs on a virtual thread, and only reads {@code channel}. */
-  private Chunk fetchChunk(int fileIndex, FileChannel channel, long offset) {
+  /** Runs on a virtual thread, and only reads {@code directFile}. */
+  private Chunk fetchChunk(int fileIndex, DiskFile directFile, long offset) {
     ExportedFile file = export.files().get(fileIndex);
     long length = Math.min(CopySource.CHUNK_BYTES, file.sizeBytes() - offset);
     try {
-      byte[] present = Chunks.readChunk(channel, offset, file.sizeBytes());
+      byte[] present = findPresentChunk(directFile, offset, file.sizeBytes());
       byte[] presentDigest = present == null ? null : Chunks.computeDigest(present, 0);
       byte[] reply =
           source.readChunk(new ChunkRequest(export.id(), fileIndex, offset, presentDigest));
@@ -122,11 +139,19 @@ final class CopyDownload {
     }
   }
 
-  private void writeChunk(FileChannel channel, Chunk chunk) {
+  private static byte @Nullable [] findPresentChunk(DiskFile file, long offset, long fileBytes) {
     try {
-      DurableFiles.writeFully(channel, chunk.missingBytes(), chunk.offset());
+      return Chunks.readChunk(file, offset, fileBytes);
+    } catch (IOException _) {
+      return null; // Writing an unreadable sector again makes the device remap it.
+    }
+  }
+
+  private void writeChunk(DiskFile file, Chunk chunk) {
+    try {
+      file.writeFully(chunk.missingBytes(), chunk.offset());
       if ((chunk.offset() / CopySource.CHUNK_BYTES + 1) % CHUNKS_PER_SYNC == 0) {
-        channel.force(false);
+        file.syncFile();
       }
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);

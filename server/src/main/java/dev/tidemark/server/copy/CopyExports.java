@@ -1,15 +1,14 @@
 package dev.tidemark.server.copy;
 
 import dev.tidemark.protocol.ErrorCode;
-import dev.tidemark.protocol.io.FileTrees;
+import dev.tidemark.protocol.io.Disk;
+import dev.tidemark.protocol.io.DiskFile;
 import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.ReplicatedLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -54,17 +53,19 @@ public final class CopyExports implements CopySource {
     }
   }
 
+  private final Disk disk;
   private final Path directory;
   private final Exporter exporter;
   private final Throttle throttle;
   private final Map<UUID, Lease> leases = new HashMap<>();
 
   /** Takes over {@code directory}, and deletes the exports of an earlier process from it. */
-  public CopyExports(Path directory, Exporter exporter, long bytesPerSecond) {
+  public CopyExports(Disk disk, Path directory, Exporter exporter, long bytesPerSecond) {
+    this.disk = disk;
     this.directory = directory;
     this.exporter = exporter;
     this.throttle = new Throttle(bytesPerSecond);
-    FileTrees.deleteTree(directory);
+    deleteTree(directory);
   }
 
   @Override
@@ -80,7 +81,7 @@ public final class CopyExports implements CopySource {
     Path root = getRoot(id);
     Runnable releaseWholeLog = exporter.retainLogFrom(0);
     try {
-      Files.createDirectories(root);
+      disk.createDirectories(root);
       LogPosition position = exporter.exportState(root);
       if (position.index() < request.minimumIndex()) {
         throw new ControlException(
@@ -98,7 +99,7 @@ public final class CopyExports implements CopySource {
     } finally {
       releaseWholeLog.run();
       if (!leases.containsKey(id)) {
-        FileTrees.deleteTree(root);
+        deleteTree(root);
       }
     }
   }
@@ -140,7 +141,7 @@ public final class CopyExports implements CopySource {
     for (Lease lease : leases.values().stream().filter(condition).toList()) {
       leases.remove(lease.export.id());
       lease.releaseLog.run();
-      FileTrees.deleteTree(getRoot(lease.export.id()));
+      deleteTree(getRoot(lease.export.id()));
     }
   }
 
@@ -157,17 +158,27 @@ public final class CopyExports implements CopySource {
     return directory.resolve(exportId.toString());
   }
 
-  private static List<ExportedFile> listFiles(Path root) throws IOException {
+  private List<ExportedFile> listFiles(Path root) throws IOException {
     List<ExportedFile> files = new ArrayList<>();
-    for (Path file : FileTrees.listFiles(root)) {
-      files.add(new ExportedFile(root.relativize(file).toString(), Files.size(file)));
+    for (Path file : disk.listFiles(root)) {
+      try (DiskFile opened = disk.openFile(file)) {
+        files.add(new ExportedFile(root.relativize(file).toString(), opened.getSizeBytes()));
+      }
     }
     return files;
   }
 
-  private static byte[] readFile(Path root, ExportedFile file, long offset) {
-    try (FileChannel channel = FileChannel.open(root.resolve(file.path()))) {
-      byte[] chunk = Chunks.readChunk(channel, offset, file.sizeBytes());
+  private void deleteTree(Path root) {
+    try {
+      disk.deleteTree(root);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private byte[] readFile(Path root, ExportedFile file, long offset) {
+    try (DiskFile opened = disk.openFile(root.resolve(file.path()))) {
+      byte[] chunk = Chunks.readChunk(opened, offset, file.sizeBytes());
       if (chunk == null) {
         throw new IOException("Exported file " + file.path() + " has become shorter");
       }

@@ -50,7 +50,11 @@ public final class CopyReceiver {
     long totalBytes = export.files().stream().mapToLong(ExportedFile::sizeBytes).sum();
     CopyDownload download =
         new CopyDownload(
-            source, export, directories.getIncoming(), bytes -> reportProgress(bytes, totalBytes));
+            directories.disk(),
+            source,
+            export,
+            directories.getIncoming(),
+            bytes -> reportProgress(bytes, totalBytes));
     long missingBytes = download.prepareDirectory();
     LOGGER.info(
         "Copying {} bytes from server {}; {} bytes remain from an earlier attempt",

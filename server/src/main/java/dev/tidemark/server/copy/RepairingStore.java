@@ -94,6 +94,27 @@ public final class RepairingStore extends ForwardingObjectStore {
     }
   }
 
+  /**
+   * Replaces the current record of {@code oid} if it is damaged on the device: with the page
+   * cache's copy if that is intact, which also serves a standalone server, or else with a peer's.
+   *
+   * @throws DamagedRecordException if no copy is intact
+   */
+  void scrubRecord(long oid, long lastTid) {
+    if (store.verifyOnDevice(oid)) {
+      return;
+    }
+    Version version = load(oid, lastTid);
+    if (version.endTid() == Version.OPEN && !store.verifyOnDevice(oid)) {
+      store.repair(version);
+      onRepair.run();
+      LOGGER.warn(
+          "Replaced object {} of TID {}, which is damaged on the device, with the page cache's copy",
+          oid,
+          version.startTid());
+    }
+  }
+
   private @Nullable Version fetchVersion(Member peer, long oid, long snapshotTid) {
     byte[] request = ByteBuffer.allocate(HEADER_BYTES).putLong(oid).putLong(snapshotTid).array();
     try {

@@ -1,9 +1,9 @@
 package dev.tidemark.server.copy;
 
+import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Units;
 import dev.tidemark.server.ServerCore;
 import dev.tidemark.storage.DamagedRecordException;
-import dev.tidemark.storage.ObjectStore;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
@@ -13,7 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads the current version of every object through a {@link RepairingStore}, so that damage to
+ * Reads the current version of every object from the device, past the page cache, so that damage to
  * objects that nobody loads is repaired while a peer still has them. It has one read in flight on
  * its own thread, and shares no lock with loads or commits except during a repair. Thread-safe.
  */
@@ -26,14 +26,19 @@ public final class Scrubber implements AutoCloseable {
   private static final int MIN_READ_BYTES = 4 << 10;
   private static final int INDEX_ENTRY_BYTES = 16;
   private static final int BURST_BYTES = 64 << 10;
+  private static final int OIDS_PER_LIST = 4096;
 
-  private final ObjectStore store;
+  private final RepairingStore store;
   private final ServerCore core;
   private final Duration interval;
   private final long bytesPerSecond;
   private final CountDownLatch closed = new CountDownLatch(1);
   private final Thread thread =
       Thread.ofPlatform().name("tidemark-scrubber").daemon().unstarted(this::runPasses);
+
+  // The totals of the current pass, owned by the thread.
+  private long objectCount;
+  private long totalBytes;
 
   /** Pauses for {@code interval} between passes. A {@code bytesPerSecond} of 0 turns it off. */
   public Scrubber(RepairingStore store, ServerCore core, Duration interval, long bytesPerSecond) {
@@ -58,33 +63,45 @@ public final class Scrubber implements AutoCloseable {
 
   /** Returns false if it was closed. The random start makes up for passes that a restart ends. */
   private boolean runPass() {
-    long oidCount = core.getState().getNextOid();
-    long firstOid = ThreadLocalRandom.current().nextLong(oidCount);
-    long totalBytes = 0;
-    long burstBytes = 0;
-    for (long count = 0; count < oidCount; count++) {
-      long readBytes = readObject((firstOid + count) % oidCount);
-      totalBytes += readBytes;
-      burstBytes += readBytes;
-      if (burstBytes >= BURST_BYTES) {
-        if (!pauseUnlessClosed(TimeUnit.SECONDS.toNanos(burstBytes) / bytesPerSecond)) {
-          return false;
-        }
-        burstBytes = 0;
-      }
+    long startOid = ThreadLocalRandom.current().nextLong(core.getState().getNextOid());
+    objectCount = 0;
+    totalBytes = 0;
+    if (!scrubRange(startOid, Limits.MAX_OID + 1) || !scrubRange(0, startOid)) {
+      return false;
     }
-    LOGGER.info("Scrubbed {} OIDs ({})", oidCount, Units.formatBytes(totalBytes));
+    LOGGER.info("Scrubbed {} OIDs ({})", objectCount, Units.formatBytes(totalBytes));
+    return true;
+  }
+
+  private boolean scrubRange(long firstOid, long endOid) {
+    long burstBytes = 0;
+    // Objects that are created meanwhile must not keep the pass from ending.
+    long passTid = core.getState().getLastTid();
+    long[] oids = store.listOids(firstOid, endOid, OIDS_PER_LIST);
+    while (oids.length > 0) {
+      for (long oid : oids) {
+        long tid = store.getCurrentTid(oid);
+        long readBytes = tid > 0 && tid <= passTid ? scrubObject(oid) : INDEX_ENTRY_BYTES;
+        objectCount++;
+        totalBytes += readBytes;
+        burstBytes += readBytes;
+        if (burstBytes >= BURST_BYTES) {
+          if (!pauseUnlessClosed(TimeUnit.SECONDS.toNanos(burstBytes) / bytesPerSecond)) {
+            return false;
+          }
+          burstBytes = 0;
+        }
+      }
+      oids = store.listOids(oids[oids.length - 1] + 1, endOid, OIDS_PER_LIST);
+    }
     return true;
   }
 
   /** Returns the bytes that count toward the rate. */
-  private long readObject(long oid) {
+  private long scrubObject(long oid) {
     try {
-      if (store.getCurrentTid(oid) <= 0) {
-        return INDEX_ENTRY_BYTES;
-      }
-      byte[] envelope = store.load(oid, core.getState().getLastTid()).envelope();
-      return Math.max(MIN_READ_BYTES, envelope == null ? 0 : envelope.length);
+      store.scrubRecord(oid, core.getState().getLastTid());
+      return Math.max(MIN_READ_BYTES, store.estimateLoadBytes(oid, Long.MAX_VALUE));
     } catch (DamagedRecordException | UncheckedIOException failure) {
       LOGGER.error("Object {} cannot be read or repaired: {}", oid, failure.getMessage());
       core.getCounters().damagedRecords.increment();

@@ -1,5 +1,6 @@
 package dev.tidemark.server.copy;
 
+import dev.tidemark.protocol.io.Disk;
 import dev.tidemark.protocol.transport.ControlClient;
 import dev.tidemark.server.copy.CopySource.Export;
 import dev.tidemark.server.copy.CopySource.ExportRequest;
@@ -33,6 +34,7 @@ public final class StateDownload {
     AtomicLong reportedBytes = new AtomicLong();
     CopyDownload download =
         new CopyDownload(
+            Disk.SYSTEM,
             source,
             export,
             directory,

@@ -1,13 +1,12 @@
 package dev.tidemark.server.node;
 
-import dev.tidemark.protocol.io.DurableFiles;
+import dev.tidemark.protocol.io.Disk;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.Failures;
 import dev.tidemark.storage.DamagedRecordException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.UUID;
@@ -26,12 +25,13 @@ final class DamageRecovery {
 
   static Replica openReplica(NodeResources node) throws IOException {
     Path report = node.directory().getState().getDamageReportFile();
-    if (Files.exists(report)) {
+    Disk disk = node.directory().getState().disk();
+    if (disk.fileExists(report)) {
       if (hasPeerWithData(node)) {
-        quarantineState(node, Files.readString(report));
+        quarantineState(node, new String(disk.readFile(report), StandardCharsets.UTF_8));
       } else {
         // The state may serve until the damage is met again, which is better than not starting.
-        Files.delete(report);
+        disk.deleteFile(report);
       }
     }
     try {
@@ -56,9 +56,11 @@ final class DamageRecovery {
     CommandException expected = Failures.classify(failure);
     if (expected != null && expected.getExitCode() == ExitCode.CORRUPTION) {
       try {
-        DurableFiles.replaceFile(
-            state.getDamageReportFile(),
-            String.valueOf(expected.getMessage()).getBytes(StandardCharsets.UTF_8));
+        state
+            .disk()
+            .replaceFile(
+                state.getDamageReportFile(),
+                String.valueOf(expected.getMessage()).getBytes(StandardCharsets.UTF_8));
       } catch (IOException writeFailure) {
         failure.addSuppressed(writeFailure);
       }
@@ -73,9 +75,10 @@ final class DamageRecovery {
 
   private static void quarantineState(NodeResources node, String damage) throws IOException {
     Path state = node.directory().getState().path();
-    DurableFiles.createDirectories(node.directory().getDamagedDirectory());
+    Disk disk = node.directory().getState().disk();
+    disk.createDirectories(node.directory().getDamagedDirectory());
     Path target = node.directory().getDamagedDirectory().resolve(UUID.randomUUID().toString());
-    DurableFiles.moveAtomically(state, target);
+    disk.renameDurably(state, target);
     LOGGER.error("Moved the damaged state to {} and starting without it: {}", target, damage);
   }
 }

@@ -161,7 +161,7 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   CopyDirectories getCopyDirectories() {
-    return new CopyDirectories(path.resolve("copy"), getState().path());
+    return new CopyDirectories(getState().disk(), path.resolve("copy"), getState().path());
   }
 
   Path getRecoveredDirectory() {

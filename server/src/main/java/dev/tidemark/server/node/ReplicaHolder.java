@@ -1,6 +1,5 @@
 package dev.tidemark.server.node;
 
-import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.protocol.transport.Role;
 import dev.tidemark.replication.LogListener;
 import dev.tidemark.replication.LogPosition;
@@ -66,7 +65,10 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
     directories.finishInstallation();
     exports =
         new CopyExports(
-            directories.getExports(), new StateExporter(), node.config().get(Settings.COPY_RATE));
+            directories.disk(),
+            directories.getExports(),
+            new StateExporter(),
+            node.config().get(Settings.COPY_RATE));
     replica = DamageRecovery.openReplica(node);
     resources.add(() -> replica.close());
     PeerConnections connections = resources.add(node.createPeerConnections(COPY_REQUEST_TIMEOUT));
@@ -190,9 +192,9 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
     try {
       if (replica.getCore().isServing()) {
         directories.deleteIncoming();
-        FileTrees.deleteTree(node.directory().getDamagedDirectory());
+        directories.disk().deleteTree(node.directory().getDamagedDirectory());
       }
-    } catch (UncheckedIOException failure) {
+    } catch (IOException failure) {
       LOGGER.warn("Unneeded files cannot be deleted: {}", failure.getMessage());
     }
   }

@@ -1,7 +1,7 @@
 package dev.tidemark.server.node;
 
 import dev.tidemark.protocol.Invariant;
-import dev.tidemark.protocol.io.DurableFiles;
+import dev.tidemark.protocol.io.Disk;
 import dev.tidemark.server.state.CheckpointCodec;
 import dev.tidemark.server.state.DataEnd;
 import dev.tidemark.server.state.ReplicatedState;
@@ -9,13 +9,16 @@ import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.FileChangeLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.UUID;
 
 /** The files that a server derives from the replicated log. */
-public record StateDirectory(Path path) {
+public record StateDirectory(Disk disk, Path path) {
+  public StateDirectory(Path path) {
+    this(Disk.SYSTEM, path);
+  }
+
   public Path getObjectsDirectory() {
     return path.resolve("objects");
   }
@@ -35,8 +38,8 @@ public record StateDirectory(Path path) {
 
   /** Returns the stored checkpoint, or the state of a new database if there is none. */
   public ReplicatedState readCheckpoint(UUID databaseId) throws IOException {
-    return Files.exists(getCheckpointFile())
-        ? CheckpointCodec.decode(Files.readAllBytes(getCheckpointFile()))
+    return disk.fileExists(getCheckpointFile())
+        ? CheckpointCodec.decode(disk.readFile(getCheckpointFile()))
         : ReplicatedState.createEmpty(databaseId);
   }
 
@@ -59,7 +62,7 @@ public record StateDirectory(Path path) {
 
   public void writeCheckpoint(ReplicatedState state) {
     try {
-      DurableFiles.replaceFile(getCheckpointFile(), CheckpointCodec.encode(state));
+      disk.replaceFile(getCheckpointFile(), CheckpointCodec.encode(state));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

@@ -19,6 +19,7 @@ import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
+import dev.tidemark.storage.segment.Libc;
 import dev.tidemark.storage.segment.SpaceReserve;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -85,8 +86,9 @@ public final class TidemarkServer implements AutoCloseable {
     TlsCredentials credentials = loadCredentials(config);
     try {
       DataDirectory directory = resources.add(DataDirectory.open(config));
-      spaceWaits = FullDisks.registerDirectory(directory.getPath());
+      spaceWaits = FullDisks.registerDirectory(directory.getPath(), Libc.listDiskFullMessages());
       resources.add(spaceWaits);
+      FileMonitor fileMonitor = resources.add(new FileMonitor(directory));
       checkPortIsFree(config.getListenAddress());
       checkPortIsFree(config.getPeerListenAddress());
       String metricsAddress = config.findMetricsAddress().orElse(null);
@@ -140,6 +142,7 @@ public final class TidemarkServer implements AutoCloseable {
       status.register();
       log.start(replicaHolder, replicaHolder.getPosition());
       directory.completeBootstrap();
+      resources.add(fileMonitor.startChecks(this::getCore, node.failureHandler()));
       acceptor.complete(connection -> interceptor.accept(connection, getCore()::accept));
       // The port closes before the core does.
       resources.add(earlyListener == null ? listen.get() : earlyListener);

@@ -1,34 +1,49 @@
 package dev.tidemark.server.copy;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.tidemark.protocol.io.MemoryDisk;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
 
 class CopyDirectoriesTest {
-  @TempDir Path directory;
+  private static final Path STATE = Path.of("/data/state");
+  private static final byte OLD = 1;
+  private static final byte NEW = 2;
 
-  /** Each row is what a crash leaves between two renames. */
-  @ParameterizedTest
-  @CsvSource({
-    "state, copy/incoming, old",
-    "state, copy/complete, new",
-    "copy/replaced, copy/complete, new",
-    "copy/replaced, state, new"
-  })
-  void opensOldOrNewStateAfterCrash(String oldPath, String newPath, String expected)
-      throws IOException {
-    Files.writeString(Files.createDirectories(directory.resolve(oldPath)).resolve("file"), "old");
-    Files.writeString(Files.createDirectories(directory.resolve(newPath)).resolve("file"), "new");
+  @Test
+  void opensOldOrNewStateAfterPowerLossAtEverySystemCall() throws IOException {
+    Set<Byte> outcomes = new HashSet<>();
+    for (int seed = 0; seed < 400; seed++) {
+      MemoryDisk disk = new MemoryDisk(seed);
+      CopyDirectories directories = new CopyDirectories(disk, Path.of("/data/copy"), STATE);
+      writeState(disk, STATE, OLD);
+      writeState(disk, directories.getIncoming(), NEW);
 
-    new CopyDirectories(directory.resolve("copy"), directory.resolve("state")).finishInstallation();
+      disk.haltAfter(seed % 20);
+      boolean markedComplete = catchThrowable(directories::markComplete) == null;
+      var _ = catchThrowable(directories::finishInstallation);
+      disk.losePower();
+      directories.finishInstallation();
 
-    assertThat(directory.resolve("state/file")).hasContent(expected);
-    assertThat(directory.resolve("copy/complete")).doesNotExist();
-    assertThat(directory.resolve("copy/replaced")).doesNotExist();
+      byte outcome = disk.readFile(STATE.resolve("first"))[0];
+      outcomes.add(outcome);
+      assertThat(disk.readFile(STATE.resolve("second"))).containsExactly(outcome);
+      assertThat(outcome).isIn(markedComplete ? List.of(NEW) : List.of(OLD, NEW));
+      assertThat(disk.fileExists(Path.of("/data/copy/complete"))).isFalse();
+      assertThat(disk.fileExists(Path.of("/data/copy/replaced"))).isFalse();
+    }
+    assertThat(outcomes).containsExactlyInAnyOrder(OLD, NEW);
+  }
+
+  private static void writeState(MemoryDisk disk, Path directory, byte content) throws IOException {
+    disk.createDirectories(directory);
+    disk.replaceFile(directory.resolve("first"), new byte[] {content});
+    disk.replaceFile(directory.resolve("second"), new byte[] {content});
   }
 }

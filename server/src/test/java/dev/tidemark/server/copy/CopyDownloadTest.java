@@ -2,8 +2,11 @@ package dev.tidemark.server.copy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.tidemark.protocol.io.Disk;
 import dev.tidemark.protocol.io.FileTrees;
+import dev.tidemark.protocol.io.MemoryDisk;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.server.copy.CopySource.ChunkRequest;
 import dev.tidemark.server.copy.CopySource.Export;
@@ -17,6 +20,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -27,6 +31,8 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CopyDownloadTest {
   private static final int CHUNK_BYTES = CopySource.CHUNK_BYTES;
@@ -37,6 +43,7 @@ class CopyDownloadTest {
   private final List<Long> heldIndexes = new ArrayList<>();
   private UnaryOperator<byte[]> network = UnaryOperator.identity();
   private long transferredBytes;
+  private Disk disk = Disk.SYSTEM;
   private CopyExports exports;
   private Path target;
 
@@ -68,6 +75,78 @@ class CopyDownloadTest {
     files.forEach((path, bytes) -> assertThat(target.resolve(path)).hasBinaryContent(bytes));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void resumesAfterFailedSyncWithoutTrustingThePageCache(int syncCount) throws IOException {
+    MemoryDisk memory = useMemoryDisk(1);
+    memory.failSyncAfter(syncCount);
+    assertThatThrownBy(() -> download(Long.MAX_VALUE)).hasMessage("Input/output error");
+
+    download(Long.MAX_VALUE);
+
+    memory.losePower();
+    checkCopy();
+  }
+
+  @Test
+  void resumesAfterCrashAtEverySystemCall() throws IOException {
+    files.put("objects/large", createBytes(10_000));
+    for (int operationCount = 0; ; operationCount++) {
+      MemoryDisk memory = useMemoryDisk(operationCount);
+      memory.createDirectories(target);
+      memory.haltAfter(operationCount / 2);
+      if (catchThrowable(() -> download(Long.MAX_VALUE)) == null) {
+        assertThat(operationCount).isGreaterThan(20);
+        return;
+      }
+      if (operationCount % 2 == 0) {
+        memory.losePower();
+      }
+      memory.killProcess();
+
+      download(Long.MAX_VALUE);
+
+      memory.losePower();
+      checkCopy();
+    }
+  }
+
+  @Test
+  void rewritesUnreadableChunk() throws IOException {
+    MemoryDisk memory = useMemoryDisk(1);
+    download(Long.MAX_VALUE);
+    memory.markUnreadable(target.resolve("objects/large"), CHUNK_BYTES, 1);
+    transferredBytes = 0;
+
+    download(Long.MAX_VALUE);
+
+    assertThat(transferredBytes).isEqualTo(CHUNK_BYTES);
+    checkCopy();
+  }
+
+  @Test
+  void failsIfCopiedFileIsDeletedBeforeTheEnd() {
+    network =
+        reply -> {
+          FileTrees.deleteTree(target.resolve("checkpoint"));
+          return reply;
+        };
+    assertThatThrownBy(() -> download(Long.MAX_VALUE)).hasMessageContaining("during the copy");
+  }
+
+  private MemoryDisk useMemoryDisk(long seed) {
+    MemoryDisk memory = new MemoryDisk(seed);
+    disk = memory;
+    return memory;
+  }
+
+  private void checkCopy() throws IOException {
+    for (Map.Entry<String, byte[]> file : files.entrySet()) {
+      byte[] content = disk.readFile(target.resolve(file.getKey()));
+      assertThat(Arrays.mismatch(content, file.getValue())).as(file.getKey()).isEqualTo(-1);
+    }
+  }
+
   @Test
   void refusesChunkDamagedInTransfer() {
     network =
@@ -81,7 +160,8 @@ class CopyDownloadTest {
   @Test
   void refusesPathOutsideTarget() {
     Export export = new Export(UUID.randomUUID(), POSITION, List.of(new ExportedFile("../x", 1)));
-    assertThatThrownBy(() -> new CopyDownload(exports, export, target, _ -> {}).prepareDirectory())
+    assertThatThrownBy(
+            () -> new CopyDownload(disk, exports, export, target, _ -> {}).prepareDirectory())
         .hasMessageContaining("outside the export");
   }
 
@@ -138,6 +218,7 @@ class CopyDownloadTest {
         };
     CopyDownload download =
         new CopyDownload(
+            disk,
             source,
             source.createExport(new ExportRequest(1, 0)),
             target,
@@ -152,6 +233,7 @@ class CopyDownloadTest {
 
   private CopyExports createExports(long bytesPerSecond) {
     return new CopyExports(
+        Disk.SYSTEM,
         directory.resolve("exports"),
         new CopyExports.Exporter() {
           @Override

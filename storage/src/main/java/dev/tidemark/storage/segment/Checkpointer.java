@@ -122,6 +122,7 @@ final class Checkpointer {
             List.copyOf(snapshot.segments().values()),
             new TreeMap<>(store.indexFiles.getSizesByFileId().tailMap(firstFileId)),
             pages);
+    StoreFiles.checkNoFileIsLost(store.directory);
     manifest.writeTo(store.directory);
     store.indexFiles.deleteFilesBefore(firstFileId);
     snapshot.unreferencedSegments().forEach(segment -> segment.unreferenced = true);

@@ -1,5 +1,6 @@
 package dev.tidemark.storage.segment;
 
+import dev.tidemark.protocol.io.Disk;
 import dev.tidemark.storage.DamagedRecordException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -102,10 +103,11 @@ final class Compactor {
 
   /** Relocates the records that start in one buffer's worth. Returns the length consumed. */
   private long relocateWindow(Segment segment, long offset, MemorySegment buffer) {
+    long requestedBytes = Math.min(READ_BYTES, segment.sizeBytes - offset);
     MemorySegment window =
-        readExactly(
-            segment, offset, buffer.asSlice(0, Math.min(READ_BYTES, segment.sizeBytes - offset)));
-    boolean last = offset + window.byteSize() == segment.sizeBytes;
+        buffer.asSlice(0, segment.readBytes(buffer.asSlice(0, requestedBytes), offset, true));
+    boolean unreadable = window.byteSize() < requestedBytes;
+    boolean last = unreadable || offset + window.byteSize() == segment.sizeBytes;
     long limit = window.byteSize() - (last ? RecordHeader.MIN_BYTES : RecordHeader.MAX_BYTES);
     List<LiveRecord> batch = new ArrayList<>();
     long position = 0;
@@ -123,8 +125,10 @@ final class Compactor {
           MemorySegment bytes =
               position + recordBytes <= window.byteSize()
                   ? window.asSlice(position, recordBytes)
-                  : readExactly(segment, offset + position, arena.allocate(recordBytes));
-          batch.add(new LiveRecord(header, address, bytes));
+                  : readRecord(segment, offset + position, arena.allocate(recordBytes));
+          if (bytes != null) {
+            batch.add(new LiveRecord(header, address, bytes));
+          }
         }
         position += recordBytes;
       }
@@ -132,14 +136,15 @@ final class Compactor {
         relocateBatch(batch.subList(start, Math.min(batch.size(), start + MAX_BATCH_RECORDS)));
       }
     }
-    return position;
+    // The records after an unreadable block are found by the search for an intact header.
+    long nextBlockOffset = ((offset + window.byteSize()) / Disk.BLOCK_BYTES + 1) * Disk.BLOCK_BYTES;
+    return unreadable ? Math.max(position, nextBlockOffset - offset) : position;
   }
 
-  private static MemorySegment readExactly(Segment segment, long offset, MemorySegment target) {
-    if (segment.readBytes(target, offset, true) < target.byteSize()) {
-      throw new DamagedRecordException("Segment " + segment.getPath() + " is truncated");
-    }
-    return target;
+  /** Returns null for an unreadable record, which stays where it is until it is repaired. */
+  private static @Nullable MemorySegment readRecord(
+      Segment segment, long offset, MemorySegment target) {
+    return segment.readBytes(target, offset, true) < target.byteSize() ? null : target;
   }
 
   /** Copies records, then points the index at the copies of those that are still current. */

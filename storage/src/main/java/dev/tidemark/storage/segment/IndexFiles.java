@@ -1,11 +1,11 @@
 package dev.tidemark.storage.segment;
 
+import dev.tidemark.protocol.io.Disk;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.segment.IndexChunk.Pointer;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -82,7 +82,7 @@ final class IndexFiles implements AutoCloseable {
       if (file != null) {
         file.close();
       }
-      Files.deleteIfExists(getPath(obsoleteId));
+      Disk.SYSTEM.deleteFile(getPath(obsoleteId));
     }
   }
 

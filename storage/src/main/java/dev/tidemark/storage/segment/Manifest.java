@@ -1,12 +1,12 @@
 package dev.tidemark.storage.segment;
 
+import dev.tidemark.protocol.io.Disk;
 import dev.tidemark.protocol.io.DurableFiles;
 import dev.tidemark.storage.ChecksummedFiles;
 import dev.tidemark.storage.StoreFiles;
 import dev.tidemark.storage.segment.IndexChunk.Pointer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -50,7 +50,7 @@ record Manifest(
     manifest.indexFileSizes.keySet().forEach(id -> obsoleteNames.remove(IndexFiles.formatName(id)));
     for (String name : obsoleteNames) {
       if (name.endsWith(Segment.SUFFIX) || name.endsWith(IndexFiles.SUFFIX)) {
-        Files.delete(directory.resolve(name));
+        Disk.SYSTEM.deleteFile(directory.resolve(name));
       }
     }
     return manifest;

@@ -1,5 +1,6 @@
 package dev.tidemark.storage.segment;
 
+import dev.tidemark.protocol.io.FileWatch;
 import dev.tidemark.protocol.io.FullDisks;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.segment.Libc.CFunction;
@@ -7,22 +8,28 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A file descriptor with non-blocking reads and explicit write-back. Unlike a channel, it is not
  * closed by an interrupt. The owner keeps buffers alive during a call and closes it after the last.
  */
 final class NativeFile implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(NativeFile.class);
   private static final CFunction OPEN = CFunction.findFunction("open", true);
-  private static final CFunction CLOSE = CFunction.findFunction("close", true);
   private static final CFunction PREAD = CFunction.findFunction("pread", false);
-  private static final CFunction PREADV2 = CFunction.findFunction("preadv2", false);
   private static final CFunction PWRITE = CFunction.findFunction("pwrite", false);
   private static final CFunction FDATASYNC = CFunction.findFunction("fdatasync", true);
   private static final CFunction FTRUNCATE = CFunction.findFunction("ftruncate", true);
   private static final CFunction FALLOCATE = CFunction.findFunction("fallocate", true);
   private static final CFunction FADVISE = CFunction.findFunction("posix_fadvise", true);
   private static final CFunction SYNC_FILE_RANGE = CFunction.findFunction("sync_file_range", true);
+
+  /** musl has it only since 1.2.5. Without it, every load goes to a load thread. */
+  private static final @Nullable CFunction PREADV2 =
+      CFunction.findOptionalFunction("preadv2", false);
 
   private static final int O_RDONLY_CLOEXEC = 0x80000;
   private static final int O_RDWR = 0x2;
@@ -56,7 +63,9 @@ final class NativeFile implements AutoCloseable {
   }
 
   static NativeFile createFile(Path path) {
-    return new NativeFile(path, O_RDONLY_CLOEXEC | O_RDWR | O_CREAT_EXCL);
+    NativeFile file = new NativeFile(path, O_RDONLY_CLOEXEC | O_RDWR | O_CREAT_EXCL);
+    FileWatch.recordCreation(path);
+    return file;
   }
 
   static NativeFile openForWriting(Path path) {
@@ -76,7 +85,10 @@ final class NativeFile implements AutoCloseable {
     FADVISE.call(descriptor, 0, 0, POSIX_FADV_RANDOM);
   }
 
-  /** Fills {@code target} unless the file ends first. Returns the number of bytes read. */
+  /**
+   * Fills {@code target} unless the file ends first or a sector is unreadable, and returns the
+   * number of bytes read. Callers treat missing bytes as damage.
+   */
   long readBytes(MemorySegment target, long offset) {
     long byteCount = 0;
     while (byteCount < target.byteSize()) {
@@ -86,6 +98,15 @@ final class NativeFile implements AutoCloseable {
               target.address() + byteCount,
               target.byteSize() - byteCount,
               offset + byteCount);
+      // File systems report their own failed checksums as EBADMSG or EUCLEAN.
+      if (result == -Libc.EIO || result == -Libc.EBADMSG || result == -Libc.EUCLEAN) {
+        logger.warn(
+            "Cannot read {} at offset {}: {}",
+            path,
+            offset + byteCount,
+            Libc.describeError(-result));
+        break;
+      }
       if (PREAD.checkResult(result, path) == 0) {
         break;
       }
@@ -96,6 +117,9 @@ final class NativeFile implements AutoCloseable {
 
   /** Reads the prefix of {@code target} that the page cache holds, and returns its length. */
   long readResidentBytes(MemorySegment target, long offset) {
+    if (PREADV2 == null) {
+      return 0;
+    }
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment vector = arena.allocate(ValueLayout.JAVA_LONG, 2);
       vector.setAtIndex(ValueLayout.JAVA_LONG, 0, target.address());
@@ -121,7 +145,7 @@ final class NativeFile implements AutoCloseable {
 
   /** Returns whether a call with this {@code result} found the disk full and is to be repeated. */
   private boolean awaitSpace(long result) {
-    return result == -Libc.ENOSPC && FullDisks.awaitSpace(path);
+    return (result == -Libc.ENOSPC || result == -Libc.EDQUOT) && FullDisks.awaitSpace(path);
   }
 
   /** Sends a range to the device, and waits for it if {@code wait}. It does not make it durable. */
@@ -136,6 +160,6 @@ final class NativeFile implements AutoCloseable {
 
   @Override
   public void close() {
-    CLOSE.call(descriptor);
+    Libc.closeDescriptor(descriptor);
   }
 }

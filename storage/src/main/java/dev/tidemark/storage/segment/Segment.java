@@ -34,8 +34,8 @@ final class Segment {
   /** Whether a compaction pass left damaged records behind, so that another would be useless. */
   volatile boolean damaged;
 
-  /** Guarded by the store's checkpoint lock. */
-  private long syncedBytes;
+  /** Changed under the store's checkpoint lock, and always at the end of a record. */
+  private volatile long syncedBytes;
 
   private boolean trimmed;
 
@@ -97,8 +97,8 @@ final class Segment {
 
   /**
    * Reads from {@code offset} and returns the length read, which is short at the end of the file,
-   * if the segment is deleted, or if the read would wait for the disk and not {@code blocking}.
-   * Bytes beyond the last record are arbitrary.
+   * if the segment is deleted, at an unreadable sector, or if the read would wait for the disk and
+   * not {@code blocking}. Bytes beyond the last record are arbitrary.
    */
   long readBytes(MemorySegment target, long offset, boolean blocking) {
     long stamp = closeLock.tryReadLock();
@@ -133,6 +133,11 @@ final class Segment {
     }
     NativeFile openFile = file;
     return openFile == null ? 0 : openFile.readResidentBytes(target, offset);
+  }
+
+  /** Returns whether a checkpoint has synced the record at {@code offset}. */
+  boolean isSynced(long offset) {
+    return offset < syncedBytes;
   }
 
   /** Makes the first {@code byteCount} bytes durable. The writer has already written them. */

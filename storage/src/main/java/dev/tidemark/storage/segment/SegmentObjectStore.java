@@ -217,6 +217,11 @@ public final class SegmentObjectStore implements ObjectStore {
   }
 
   @Override
+  public boolean verifyOnDevice(long oid) {
+    return reader.verifyOnDevice(oid);
+  }
+
+  @Override
   public void repair(Version version) {
     long oid = version.oid();
     long damagedAddress = store.index.getAddress(oid);

@@ -1,11 +1,11 @@
 package dev.tidemark.storage.segment;
 
+import dev.tidemark.protocol.io.Disk;
 import dev.tidemark.protocol.io.FullDisks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -34,7 +34,7 @@ final class SpareFiles {
     if (Files.exists(path) && Files.getAttribute(path, "unix:nlink").equals(1)) {
       spares.add(new Spare(path, Files.size(path), System.nanoTime()));
     } else {
-      Files.deleteIfExists(path);
+      Disk.SYSTEM.deleteFile(path);
     }
   }
 
@@ -46,7 +46,11 @@ final class SpareFiles {
     }
     try {
       FullDisks.writeWhenSpace(
-          path, () -> Files.move(spare.path(), path, StandardCopyOption.ATOMIC_MOVE));
+          path,
+          () -> {
+            Disk.SYSTEM.renameFile(spare.path(), path);
+            return path;
+          });
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -64,7 +68,7 @@ final class SpareFiles {
         && (spares.size() > MAX_FILE_COUNT || startNanos - oldest.addedNanos() > lifetime.toNanos())
         && (startNanos - nextDeletionNanos >= 0 || isSpaceScarce(oldest.path()))
         && spares.remove(oldest)) {
-      Files.deleteIfExists(oldest.path());
+      Disk.SYSTEM.deleteFile(oldest.path());
       nextDeletionNanos = startNanos + DELETION_INTERVAL_FACTOR * (System.nanoTime() - startNanos);
     }
   }

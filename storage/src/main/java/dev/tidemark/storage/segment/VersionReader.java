@@ -2,11 +2,18 @@ package dev.tidemark.storage.segment;
 
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Version;
+import dev.tidemark.protocol.io.Disk;
+import dev.tidemark.protocol.io.Disk.OpenFlag;
+import dev.tidemark.protocol.io.DiskFile;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ObjectStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -143,6 +150,36 @@ final class VersionReader {
     try (Arena arena = Arena.ofConfined()) {
       return parseHeader(readRecord(address, false, true, arena), oid, endTid);
     }
+  }
+
+  /** Returns whether the device, not the page cache, holds the current record of {@code oid}. */
+  boolean verifyOnDevice(long oid) {
+    long address = store.index.getAddress(oid);
+    Segment segment = store.segments.findSegment(address);
+    if (segment == null || !segment.isSynced(RecordAddress.getOffset(address))) {
+      return true;
+    }
+    long tid = Math.abs(store.index.getTid(oid));
+    ByteBuffer buffer = ByteBuffer.allocate((int) RecordAddress.getRoundedBytes(address));
+    DiskFile file;
+    try {
+      file = Disk.SYSTEM.openFile(segment.getPath(), OpenFlag.DIRECT);
+    } catch (NoSuchFileException _) {
+      return store.index.getAddress(oid) != address;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    try (file) {
+      file.readFully(buffer, RecordAddress.getOffset(address));
+    } catch (IOException _) {
+      // An unreadable sector leaves the record short.
+    }
+    MemorySegment bytes = MemorySegment.ofBuffer(buffer.flip());
+    RecordHeader header = parseHeader(bytes, oid, Version.OPEN);
+    return (header != null
+            && header.tid() == tid
+            && decodeVersion(header, bytes, Version.OPEN) != null)
+        || store.index.getAddress(oid) != address;
   }
 
   /** Returns the address of the version at {@code snapshotTid}, or NONE if it is unreadable. */

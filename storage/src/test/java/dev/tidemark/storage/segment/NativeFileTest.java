@@ -21,7 +21,8 @@ class NativeFileTest {
     Path path = Files.createSymbolicLink(directory.resolve("segment"), Path.of("/dev/full"));
     try (NativeFile file = NativeFile.openForWriting(path)) {
       CompletableFuture<Void> write;
-      try (FullDisks.Registration registration = FullDisks.registerDirectory(directory)) {
+      try (FullDisks.Registration registration =
+          FullDisks.registerDirectory(directory, Libc.listDiskFullMessages())) {
         write =
             CompletableFuture.runAsync(
                 () -> file.writeBytes(Arena.global().allocate(8), 0), Thread::startVirtualThread);
