@@ -18,6 +18,8 @@ that ordering has been wrong, and ZEO's client serves its cache while it is disc
 
 Only the last was built; the others were rejected by reasoning.
 
+[zodb-failures.md](zodb-failures.md) covers forks, signals and restarts, and replaced the `io.FileIO` reader below.
+
 `TidemarkStorage` implements `IMVCCStorage`, so ZODB gives each connection its own instance and calls
 `poll_invalidations` at each boundary. That one request checks the lease, takes the snapshot and
 returns the OIDs changed since the previous one. Every load names that snapshot, so no invalidation

@@ -5,6 +5,7 @@ import shutil
 import signal
 import socket
 import subprocess
+from collections.abc import Sequence
 from pathlib import Path
 
 _LAUNCHER = str(Path(__file__).resolve().parents[3] / "bin" / "tidemark")
@@ -30,9 +31,13 @@ def _reserve_ports() -> socket.socket:
 class Deployment:
     """A local cluster and one agent, all under ``directory``."""
 
-    def __init__(self, directory: Path, server_count: int = 1) -> None:
+    def __init__(
+        self, directory: Path, server_count: int = 1, settings: Sequence[str] = ()
+    ) -> None:
         self._directory = directory
         self._server_count = server_count
+        self._settings = settings
+        self._cluster_directory = directory / "cluster"
         self._port_reservation = _reserve_ports()
         self._first_port = self._port_reservation.getsockname()[1] + 1 - _PORT_COUNT
         self._agent: subprocess.Popen[bytes] | None = None
@@ -60,15 +65,27 @@ class Deployment:
 
     def start_servers(self) -> None:
         self.run(
-            *("cluster", "start", "--directory", self._directory / "cluster"),
+            *("cluster", "start", "--directory", self._cluster_directory),
             *("--servers", self._server_count, "--port", self._first_port),
+            *(f"--set={setting}" for setting in self._settings),
         )
 
     def stop_servers(self) -> None:
-        self.run("cluster", "stop", "--directory", self._directory / "cluster")
+        self.run("cluster", "stop", "--directory", self._cluster_directory)
+
+    def create_backup(self) -> None:
+        self.run("backup", "--servers", self.servers, "--output", self._directory / "backup")
+
+    def restore_backup(self) -> None:
+        """Replace the cluster with a restored one on the same addresses."""
+        self.stop_servers()
+        self._cluster_directory = self._directory / "restored"
+        backup = self._directory / "backup"
+        self.run("restore", "--input", backup, "--directory", self._cluster_directory)
+        self.start_servers()
 
     def kill_server(self, index: int) -> None:
-        pid_path = self._directory / "cluster" / f"server-{index}" / "pid"
+        pid_path = self._cluster_directory / f"server-{index}" / "pid"
         os.kill(int(pid_path.read_text()), signal.SIGKILL)
 
     def start_agent(self) -> None:
@@ -84,8 +101,16 @@ class Deployment:
         shutil.rmtree(self._directory / "cache")
         self.start_agent()
 
-    def kill_agent(self) -> None:
+    def restart_agent(self, signal_number: int = signal.SIGKILL) -> None:
+        self.kill_agent(signal_number)
+        self.start_agent()
+
+    def signal_agent(self, signal_number: int) -> None:
+        assert self._agent is not None
+        self._agent.send_signal(signal_number)
+
+    def kill_agent(self, signal_number: int = signal.SIGKILL) -> None:
         if self._agent is not None:
-            self._agent.kill()
+            self.signal_agent(signal_number)
             self._agent.communicate()
             self._agent = None

@@ -1,3 +1,4 @@
+import contextlib
 import tempfile
 from pathlib import Path
 
@@ -6,26 +7,34 @@ import transaction
 from deployment import Deployment
 
 
-def _deploy(server_count):
+@contextlib.contextmanager
+def _deploy(server_count=1, settings=()):
     # A socket's path is limited to 107 bytes, which pytest's own directories can exceed.
     with (
         tempfile.TemporaryDirectory() as directory,
-        Deployment(Path(directory), server_count) as deployment,
+        Deployment(Path(directory), server_count, settings) as deployment,
     ):
         yield deployment
         transaction.abort()
 
 
 @pytest.fixture
-def deployment():
-    yield from _deploy(1)
+def create_deployment():
+    with contextlib.ExitStack() as deployments:
+        yield lambda **options: deployments.enter_context(_deploy(**options))
+
+
+@pytest.fixture
+def deployment(create_deployment):
+    return create_deployment()
 
 
 @pytest.fixture(scope="class")
 def shared_deployment():
-    yield from _deploy(1)
+    with _deploy() as deployment:
+        yield deployment
 
 
 @pytest.fixture
-def cluster():
-    yield from _deploy(3)
+def cluster(create_deployment):
+    return create_deployment(server_count=3)

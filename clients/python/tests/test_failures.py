@@ -14,7 +14,7 @@ from BTrees.Length import Length
 from BTrees.OOBTree import OOBTree
 from transaction.interfaces import TransientError
 
-from tidemark_zodb import TidemarkStorage
+from tidemark_zodb import FinishFailedError, TidemarkStorage
 
 WORKER_COUNT = 20
 COMMITS_BETWEEN_FAULTS = 300
@@ -39,7 +39,7 @@ def insert_keys(socket_path, worker_index, commit_count, stop, results):
                 root["names"][str(key)] = worker_index
                 root["counts"][worker_index % 4].change(1)
                 transaction.commit()
-            except TransientError:
+            except (TransientError, FinishFailedError):
                 transaction.abort()
                 continue
             acknowledged_keys.append(key)

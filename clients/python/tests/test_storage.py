@@ -1,31 +1,31 @@
+import json
+import select
 import socket
-import subprocess
-import sys
 from contextlib import closing
-from pathlib import Path
 
 import pytest
-import transaction
 import ZODB
 import ZODB.config
 from BTrees.Length import Length
-from BTrees.OOBTree import OOBTree
+from helpers import Resource, call_in_child, open_connection, open_database, wait_until
 from persistent.mapping import PersistentMapping
 from ZODB.blob import Blob
 from ZODB.Connection import TransactionMetaData
-from ZODB.POSException import ReadConflictError, Unsupported
+from ZODB.POSException import ReadConflictError, StorageTransactionError, Unsupported
 from ZODB.utils import load_current, z64
 
-from tidemark_zodb import TidemarkStorage, UnavailableError
+from tidemark_zodb import TidemarkStorage
 
 
-def open_database(deployment, **options):
-    return closing(ZODB.DB(TidemarkStorage(deployment.socket_path, **options)))
+class CooperativeSocket(socket.socket):
+    """Like gevent's socket: the descriptor never blocks, and the methods wait for it."""
 
+    def settimeout(self, timeout):
+        super().settimeout(0)
 
-def open_connection(database):
-    manager = transaction.TransactionManager()
-    return manager, database.open(manager).root()
+    def recv(self, size):
+        select.select([self], [], [])
+        return super().recv(size)
 
 
 class TestHealthyDeployment:
@@ -53,6 +53,8 @@ class TestHealthyDeployment:
             first_root["length"].change(1)
             second_root["length"].change(2)
             first.commit()
+            # This reloads the merged object at the old snapshot, after the vote.
+            second.get().join(Resource(on_finish=second_root["length"]))
             second.commit()
             first.begin()
             assert first_root["length"]() == second_root["length"]() == 3
@@ -90,67 +92,123 @@ class TestHealthyDeployment:
             assert b"Unknown opcode" in reply or b"the limit is" in reply
             assert load_current(database.storage, z64)
 
+    def test_read_current_conflicts_without_writes(self, shared_deployment):
+        with open_database(shared_deployment) as database:
+            manager, root = open_connection(database)
+            root["read"] = read = PersistentMapping()
+            manager.commit()
 
-def test_objects_in_memory_are_not_used_without_the_agent(deployment):
-    with open_database(deployment, timeout=0.1) as database:
-        manager, root = open_connection(database)
-        root["value"] = 1
-        manager.commit()
-        deployment.kill_agent()
-        with pytest.raises(UnavailableError):
+            def commit_check(change_first):
+                read._p_jar.readCurrent(read)
+                root["discarded"] = True
+                root._p_invalidate()
+                if change_first:
+                    with database.transaction() as connection:
+                        connection.root()["read"]["key"] = 1
+                manager.commit()
+
+            commit_check(change_first=False)
+            with pytest.raises(ReadConflictError):
+                commit_check(change_first=True)
+            manager.abort()
+
+    def test_database_storage_loads_current_records(self, shared_deployment):
+        with open_database(shared_deployment) as database:
+            for title in "first title", "second title":
+                with database.transaction() as connection:
+                    connection.root()["title"] = title
+                assert title.encode() in database.storage.load(z64)[0]
+
+    @pytest.mark.parametrize("directory_name", ["short", "long" * 30])
+    def test_relative_socket_path_survives_chdir(
+        self, shared_deployment, tmp_path, monkeypatch, directory_name
+    ):
+        directory = tmp_path / directory_name
+        directory.mkdir()
+        (directory / "agent.sock").symlink_to(shared_deployment.socket_path)
+        monkeypatch.chdir(directory)
+        storage = TidemarkStorage("agent.sock", timeout=0)
+        monkeypatch.chdir(tmp_path)
+        assert storage.sortKey() == TidemarkStorage(shared_deployment.socket_path).sortKey()
+
+    @pytest.mark.parametrize("socket_class", [socket.socket, CooperativeSocket])
+    def test_non_blocking_sockets(self, shared_deployment, monkeypatch, request, socket_class):
+        monkeypatch.setattr(socket, "socket", socket_class)
+        socket.setdefaulttimeout(1e-6)
+        request.addfinalizer(lambda: socket.setdefaulttimeout(None))
+        with open_database(shared_deployment) as database:
+            manager, root = open_connection(database)
+            root["pages"] = [PersistentMapping(index=index) for index in range(50)]
+            manager.commit()
+            database.cacheMinimize()
+            assert [page["index"] for page in root["pages"]] == list(range(50))
+
+    def test_record_that_starts_like_a_header_reads_back(self, shared_deployment):
+        with closing(TidemarkStorage(shared_deployment.socket_path)) as storage:
+            oid, commit, record = storage.new_oid(), TransactionMetaData(), b"\0TMZ" + bytes(20)
+            storage.tpc_begin(commit)
+            storage.store(oid, z64, record, "", commit)
+            storage.tpc_vote(commit)
+            serial = storage.tpc_finish(commit)
+            assert storage.load(oid) == (record, serial)
+
+    @pytest.mark.parametrize("runs_fork_hooks", [True, False])
+    def test_child_shares_no_invalidations_or_oids(
+        self, shared_deployment, monkeypatch, runs_fork_hooks
+    ):
+        def read_and_allocate():
             manager.begin()
-        manager.abort()
-        with pytest.raises(UnavailableError):
-            root["value"]
+            return root["price"], root._p_jar.new_oid()
 
-        deployment.start_agent()
-        with database.transaction() as connection:
-            connection.root()["value"] = 2
-        manager.begin()
-        assert root["value"] == 2
+        with open_database(shared_deployment) as database:
+            manager, root = open_connection(database)
+            root.update(price="old", page=PersistentMapping())
+            manager.commit()
+            with database.transaction() as connection:
+                connection.root()["price"] = "new"
+            if not runs_fork_hooks:
+                monkeypatch.setattr("tidemark_zodb.transport._open_transports", set())
+            results = call_in_child(read_and_allocate), read_and_allocate()
+            assert [price for price, _ in results] == ["new", "new"]
+            assert results[0][1] != results[1][1]
+
+    def test_child_cannot_end_its_parents_commit(self, shared_deployment):
+        def finish_and_abort():
+            with pytest.raises(StorageTransactionError, match="fork"):
+                storage.tpc_finish(commit)
+            storage.tpc_abort(commit)
+
+        with closing(TidemarkStorage(shared_deployment.socket_path)) as storage:
+            oid, commit = storage.new_oid(), TransactionMetaData()
+            storage.tpc_begin(commit)
+            storage.store(oid, z64, b"data", "", commit)
+            storage.tpc_vote(commit)
+            call_in_child(finish_and_abort)
+            serial = storage.tpc_finish(commit)
+            assert storage.load(oid) == (b"data", serial)
 
 
-def test_no_transaction_begins_while_the_agent_is_unverified(deployment):
+def test_revision_that_starts_below_the_horizon_is_readable_and_merges(create_deployment):
+    deployment = create_deployment(settings=["history.retention=1s", "history.pin_grace=2s"])
+
+    def read_status():
+        output = deployment.run("status", "--servers", deployment.servers, "--format", "json")
+        return json.loads(output)["servers"][0]["status"]
+
     with open_database(deployment) as database:
-        manager, _ = open_connection(database)
-        deployment.stop_servers()
-        with pytest.raises(UnavailableError):
-            manager.begin()
+        with database.transaction() as connection:
+            connection.root()["count"] = Length()
+        created_tid = read_status()["lastTid"]
+        with database.transaction() as connection:
+            connection.root()["later"] = True
+        wait_until(lambda: read_status()["horizonTid"] > created_tid)
+        deployment.clear_agent_cache()
 
-
-def test_finish_without_the_agent_learns_that_nothing_was_saved(deployment):
-    with closing(TidemarkStorage(deployment.socket_path)) as storage:
-        commit = TransactionMetaData()
-        storage.tpc_begin(commit)
-        storage.store(z64, z64, b"data", "", commit)
-        storage.tpc_vote(commit)
-        deployment.kill_agent()
-        deployment.start_agent()
-        with pytest.raises(UnavailableError, match="not saved"):
-            storage.tpc_finish(commit)
-        assert storage.lastTransaction() == z64
-
-
-def test_file_storage_round_trip_keeps_oids(deployment, tmp_path):
-    def copy(direction, name):
-        command = [Path(sys.executable).with_name("tidemark-zodb"), direction, name]
-        command += ["--socket", deployment.socket_path]
-        return subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
-
-    def read_records(name):
-        with closing(ZODB.FileStorage.FileStorage(str(tmp_path / name))) as storage:
-            return {oid: load_current(storage, oid)[0] for oid in storage._index}
-
-    for name, count in ("Data.fs", 5000), ("Other.fs", 0):
-        with closing(ZODB.DB(str(tmp_path / name))) as source, source.transaction() as connection:
-            connection.root()[name] = OOBTree({k: PersistentMapping(k=k) for k in range(count)})
-
-    assert copy("import", "Data.fs").stdout == f"Copied {len(read_records('Data.fs'))} objects\n"
-    assert copy("import", "Data.fs").stdout == "Copied 0 objects\n"
-    assert "needs a new database" in copy("import", "Other.fs").stderr
-    assert "already exists" in copy("export", "Data.fs").stderr
-    assert copy("export", "Copy.fs").returncode == 0
-    assert read_records("Copy.fs") == read_records("Data.fs")
-    with open_database(deployment) as database, database.transaction() as connection:
-        connection.root()["Data.fs"][-1] = PersistentMapping(k=-1)
-        assert connection.root()["Data.fs"][4999]["k"] == 4999
+        manager, root = open_connection(database)
+        count = root["count"]
+        count.change(10)
+        with database.transaction() as connection:
+            connection.root()["count"].change(1)
+        assert count._p_jar.oldstate(count, count._p_serial) == 0
+        manager.commit()
+        assert count() == 11

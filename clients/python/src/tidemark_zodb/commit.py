@@ -1,56 +1,173 @@
-"""The writes of one two-phase commit, and their vote with conflict resolution."""
+"""One two-phase commit: its vote with conflict resolution, and its finish."""
 
-from collections.abc import Callable
+import os
+import time
 
-from ZODB.POSException import ConflictError, ReadConflictError
+from ZODB.Connection import TransactionMetaData
+from ZODB.POSException import ConflictError, POSError, ReadConflictError, StorageTransactionError
+from ZODB.utils import z64
 
-from tidemark_zodb.agent import AgentConnection, VoteConflict
-from tidemark_zodb.serials import to_serial, to_tid
+from tidemark_zodb.agent import AgentConnection, DanglingReference, VoteConflict, Write
+from tidemark_zodb.conflicts import Store, WriteBuilder
+from tidemark_zodb.errors import CommitOutcomeUnknownError, FinishFailedError, UnavailableError
+from tidemark_zodb.pool import ConnectionPool
+from tidemark_zodb.serials import to_tid
 
 _MAX_VOTES = 100
-_ZERO = bytes(8)
+_MAX_FINISHES = 10
 
-# Takes the OID, the committed serial, the serial that was read and the new data.
-Resolver = Callable[[bytes, bytes, bytes, bytes], bytes]
+
+class ImportTransaction(TransactionMetaData):
+    """A batch of an import. Its records keep ``serials``, and may refer to later batches."""
+
+    def __init__(self, serials: dict[bytes, bytes]) -> None:
+        super().__init__(description="tidemark-zodb import")
+        self.serials = serials
+        self.deleted_serials: dict[bytes, bytes] = {}
 
 
 class PendingCommit:
-    """What ZODB has stored since ``tpc_begin``."""
+    """What ZODB has stored since ``tpc_begin``. One thread uses it at a time.
 
-    def __init__(self, transaction: object) -> None:
-        self.transaction = transaction
-        self.stores: dict[bytes, tuple[bytes, bytes]] = {}
+    From the vote on it owns a connection, whose end releases the vote's locks.
+    """
+
+    def __init__(self, pool: ConnectionPool, transaction: TransactionMetaData) -> None:
+        self._pool = pool
+        self.process_id = os.getpid()
+        self.stores: dict[bytes, Store] = {}
         self.checks: dict[bytes, bytes] = {}
-        self.voted_on: AgentConnection | None = None
+        self.merged_oids: set[bytes] = set()
+        self._label = ""
+        self._writes: dict[bytes, Write] = {}
+        self._checked_tids: dict[bytes, int] = {}
+        self._builder: WriteBuilder | None = None
+        self._connection: AgentConnection | None = None
+        self._commit_id = b""
+        self._imported_serials: dict[bytes, bytes] = {}
+        self._allow_dangling_references = False
+        if isinstance(transaction, ImportTransaction):
+            self._imported_serials = transaction.serials
+            self._allow_dangling_references = True
+            for oid, serial in transaction.deleted_serials.items():
+                self._writes[oid] = Write(to_tid(serial), None)
 
-    def vote(self, connection: AgentConnection, label: str, resolve: Resolver) -> list[bytes]:
-        """Vote, merging refused writes with ``resolve``. Return the OIDs that were merged."""
-        checks = {oid: _to_read_tid(serial) for oid, serial in self.checks.items()}
-        writes = {oid: (_to_read_tid(serial), data) for oid, (serial, data) in self.stores.items()}
-        resolved_oids: set[bytes] = set()
+    def add_store(self, oid: bytes, read_serial: bytes, record: bytes) -> None:
+        self.stores[oid] = Store(read_serial, record, self._imported_serials.get(oid))
+
+    def vote(self, builder: WriteBuilder, label: str) -> None:
+        self._builder = builder
+        self._label = label
+        for oid, store in self.stores.items():
+            self._writes[oid] = builder.create_write(oid, store)
+        self._checked_tids = {
+            oid: builder.find_read_tid(oid, serial) for oid, serial in self.checks.items()
+        }
+        self._vote_until_granted(builder, may_merge=True)
+
+    def finish(self, may_merge: bool) -> int:
+        """Return the commit's TID. No error that it raises is transient.
+
+        A vote that was lost with an agent or a primary is repeated. ``merged_oids`` afterwards
+        holds only the objects that this call merged.
+        """
+        if self._builder is None or not self._commit_id:
+            raise StorageTransactionError("tpc_finish needs a successful tpc_vote")
+        self.merged_oids = set()
+        try:
+            for _ in range(_MAX_FINISHES):
+                if tid := self._try_finish():
+                    return tid
+                self._vote_until_granted(self._builder, may_merge)
+            raise UnavailableError(f"The vote was lost {_MAX_FINISHES} times")
+        except CommitOutcomeUnknownError:
+            raise
+        except POSError as error:
+            raise FinishFailedError(
+                f"The commit was not saved after its vote ({type(error).__name__}: {error})."
+                " Other resources of the transaction may have committed; check them before a retry"
+            ) from error
+
+    def close(self) -> None:
+        """Abort an unfinished vote. It is idempotent, so it can be repeated after an exception."""
+        connection = self._connection
+        if connection is not None:
+            connection.abort()
+            self._release_connection()
+
+    def _release_connection(self) -> None:
+        connection, self._connection = self._connection, None
+        if connection is not None:
+            self._pool.return_connection(connection)
+
+    def _vote_until_granted(self, builder: WriteBuilder, may_merge: bool) -> None:
+        self._commit_id = b""
         for _ in range(_MAX_VOTES):
             try:
-                connection.vote(label, writes, checks)
+                self._commit_id = self._pool.retry_while_disconnected(
+                    lambda: self._send_vote(builder.snapshot)
+                )
+                return
             except VoteConflict as conflict:
-                current_tids = conflict.current_tids
-            else:
-                self.voted_on = connection
-                return list(resolved_oids)
-            for oid, current_tid in current_tids.items():
-                writes[oid] = current_tid, self._merge(oid, to_serial(current_tid), resolve)
-                resolved_oids.add(oid)
-        raise ConflictError(f"The objects changed again in each of {_MAX_VOTES} votes", oid=oid)
+                conflicting_oids = list(conflict.current_tids)
+                self._release_connection()
+                for oid in conflicting_oids:
+                    self._resolve_conflict(builder, oid, may_merge)
+            except DanglingReference:
+                self._release_connection()
+                builder.check_new_references(self._writes)
+                self._allow_dangling_references = True
+        raise ConflictError(f"The objects changed again in each of {_MAX_VOTES} votes")
 
-    def _merge(self, oid: bytes, current_serial: bytes, resolve: Resolver) -> bytes:
+    def _send_vote(self, snapshot: bytes) -> bytes:
+        self._release_connection()
+        self._connection = self._pool.take_connection()
+        return self._connection.vote(
+            self._label, self._writes, self._checked_tids, snapshot, self._allow_dangling_references
+        )
+
+    def _resolve_conflict(self, builder: WriteBuilder, oid: bytes, may_merge: bool) -> None:
+        # A current revision with the serial that was read is an imported one, under another TID.
+        current = builder.find_current(oid)
         if oid in self.checks:
-            raise ReadConflictError(oid=oid, serials=(current_serial, self.checks[oid]))
-        read_serial, data = self.stores[oid]
-        if _ZERO in (read_serial, current_serial):
-            raise ConflictError(oid=oid, serials=(current_serial, read_serial), data=data)
-        return resolve(oid, current_serial, read_serial, data)
+            if current is None or current.serial != self.checks[oid]:
+                serials = current.serial if current else z64, self.checks[oid]
+                raise ReadConflictError(oid=oid, serials=serials)
+            self._checked_tids[oid] = current.start_tid
+        store = self.stores.get(oid)
+        if store is None:
+            if oid in self._writes:
+                raise ConflictError(oid=oid)
+            return  # A checked object, or the target of a reference.
+        if current is not None and current.serial == store.read_serial:
+            self._writes[oid] = self._writes[oid]._replace(read_tid=current.start_tid)
+        elif may_merge:
+            self._writes[oid] = builder.merge_write(oid, store, current)
+            self.merged_oids.add(oid)
+        else:
+            raise ConflictError(oid=oid)
+
+    def _try_finish(self) -> int:
+        """Return the commit's TID, or 0 if it was not saved and never will be."""
+        assert self._connection is not None
+        try:
+            tid = self._connection.finish()
+        except (ConnectionError, UnavailableError):
+            is_refusal = self._connection.is_usable()
+            self._release_connection()
+            return 0 if is_refusal else resolve_commit(self._pool, self._commit_id)
+        except (VoteConflict, DanglingReference):
+            tid = 0  # The agent repeated the vote after a failover.
+        self._release_connection()
+        return tid
 
 
-def _to_read_tid(serial: bytes) -> int:
-    """Return the TID of ``serial``; one that no commit can have gives TID 1, which conflicts."""
-    tid = to_tid(serial)
-    return tid if tid < 1 << 60 and to_serial(tid) == serial else 1
+def resolve_commit(pool: ConnectionPool, commit_id: bytes) -> int:
+    """Return the commit's TID, or 0 if it was not saved and never will be."""
+    deadline = time.monotonic() + pool.endpoint.timeout
+    while True:
+        try:
+            return pool.call(lambda connection: connection.resolve_commit(commit_id))
+        except POSError as error:
+            if not isinstance(error, UnavailableError) or time.monotonic() >= deadline:
+                raise CommitOutcomeUnknownError(commit_id) from error

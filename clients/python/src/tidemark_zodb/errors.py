@@ -18,3 +18,11 @@ class CommitOutcomeUnknownError(StorageError):
     def __init__(self, commit_id: bytes) -> None:
         super().__init__(f"The outcome of commit {commit_id.hex()} is unknown; call resolve_commit")
         self.commit_id = commit_id
+
+
+class FinishFailedError(StorageError):
+    """``tpc_finish`` saved nothing after a successful vote.
+
+    It is not transient: another resource of the transaction may have committed, and a retry would
+    commit that resource twice.
+    """

@@ -1,41 +1,53 @@
 """The ZODB storage. It holds no cache: the agent's is the only one."""
 
 import contextlib
+import itertools
 import os
-import threading
-import time
+import weakref
 from collections.abc import Callable, Iterable, Iterator
+from pathlib import Path
 from typing import NoReturn
 
-from ZODB.ConflictResolution import ConflictResolvingStorage
 from ZODB.Connection import TransactionMetaData
-from ZODB.interfaces import IMultiCommitStorage, IMVCCAfterCompletionStorage, ReadVerifyingStorage
+from ZODB.interfaces import (
+    IMultiCommitStorage,
+    IMVCCAfterCompletionStorage,
+    IStorageWrapper,
+    ReadVerifyingStorage,
+)
 from ZODB.POSException import (
+    ConflictError,
     POSKeyError,
-    ReadConflictError,
     ReadOnlyError,
     StorageTransactionError,
     Unsupported,
 )
 from ZODB.TimeStamp import TimeStamp
-from ZODB.utils import maxtid, p64, u64, z64
+from ZODB.utils import p64, u64, z64
 from zope.interface import implementer
 
-from tidemark_zodb.agent import AT_SNAPSHOT, AgentConnection
-from tidemark_zodb.commit import PendingCommit
-from tidemark_zodb.errors import CommitOutcomeUnknownError, UnavailableError
+from tidemark_zodb.agent import NO_SNAPSHOT, AgentConnection
+from tidemark_zodb.commit import PendingCommit, resolve_commit
+from tidemark_zodb.conflicts import WriteBuilder
+from tidemark_zodb.errors import UnavailableError
+from tidemark_zodb.export_errors import defer_error_in_export
+from tidemark_zodb.oids import OidAllocator
+from tidemark_zodb.pool import ConnectionPool, Endpoint
+from tidemark_zodb.records import decode_record
+from tidemark_zodb.revisions import RevisionReader
 from tidemark_zodb.serials import MAX_TID, to_serial, to_tid
-
-_OID_BLOCK_SIZE = 64
+from tidemark_zodb.snapshots import SnapshotTracker
+from tidemark_zodb.wrappers import Wrapping
 
 
 @implementer(IMVCCAfterCompletionStorage, IMultiCommitStorage, ReadVerifyingStorage)
-class TidemarkStorage(ConflictResolvingStorage):
+class TidemarkStorage:
     """A storage behind the ``tidemark agent`` at ``socket_path``.
 
-    ZODB gives each of its connections an instance, and each instance has its own socket. A
+    ZODB gives each of its connections an instance, which reads one snapshot per transaction. A
     transaction starts with one request, which checks the agent's lease, takes the snapshot and
     returns what changed before it. No thread delivers invalidations, so none can race a load.
+    The storage that the application constructs is thread-safe, and reads current revisions.
 
     ``timeout`` is how many seconds a call waits for an absent agent. With ``server_sync``, each
     snapshot includes every commit saved before it, at the cost of a round through the cluster.
@@ -48,161 +60,146 @@ class TidemarkStorage(ConflictResolvingStorage):
         timeout: float = 10.0,
         server_sync: bool = False,
     ) -> None:
-        self.socket_path = os.fspath(socket_path)
+        self.socket_path = str(Path(socket_path).absolute())
         self._read_only = read_only
-        self._timeout = timeout
         self._server_sync = server_sync
-        self._lock = threading.RLock()
-        self._commit_lock = threading.Lock()
-        self._commit: PendingCommit | None = None
-        self._connection: AgentConnection | None = None
-        self._snapshot_connection: AgentConnection | None = None
-        self._must_begin = True
-        self._objects_may_be_stale = False
-        self._free_oids: Iterator[int] = iter(())
-        self._issued_oid_limit = 1
+        self._pool = ConnectionPool(Endpoint(self.socket_path, timeout))
+        self._snapshots = SnapshotTracker(self._pool, server_sync)
+        self._revisions = RevisionReader(self._pool)
+        self._oids = OidAllocator(self._pool)
+        self._wrapping = Wrapping()
+        self._reads_snapshots = False
+        self._is_explicit_begin = True
+        # The server orders concurrent commits, so there is no commit lock to be left held.
+        self._commits: weakref.WeakKeyDictionary[TransactionMetaData, PendingCommit] = (
+            weakref.WeakKeyDictionary()
+        )
 
     def new_instance(self) -> "TidemarkStorage":
-        instance = type(self)(self.socket_path, self._read_only, self._timeout, self._server_sync)
-        instance._crs_transform_record_data = self._crs_transform_record_data
-        instance._crs_untransform_record_data = self._crs_untransform_record_data
+        endpoint = self._pool.endpoint
+        instance = type(self)(
+            self.socket_path, self._read_only, endpoint.timeout, self._server_sync
+        )
+        instance._pool.endpoint = endpoint
+        instance._wrapping = self._wrapping.derive_for_instance()
+        instance._reads_snapshots = True
         return instance
 
+    def registerDB(self, wrapper: IStorageWrapper) -> None:
+        self._wrapping = self._wrapping.add_wrapper(wrapper)
+
     def close(self) -> None:
-        if self._connection is not None:
-            self._connection.close()
+        self._abort_commits()
+        self._pool.close_connections()
 
     release = close
-
-    def _connect(self) -> AgentConnection:
-        with self._lock:
-            if self._connection is None or not self._connection.is_open:
-                self._connection = AgentConnection(self.socket_path, self._timeout)
-                self._free_oids = iter(())
-                self._issued_oid_limit = 1
-            return self._connection
 
     # Snapshots.
 
     def sync(self, force: bool = True) -> None:
-        self._must_begin = force
+        self._is_explicit_begin = force
+        if force and self._server_sync and not self._reads_snapshots:
+            self._pool.call(lambda connection: connection.begin(latest=True))
+            self._pool.release_snapshots()
 
     def poll_invalidations(self) -> list[bytes] | None:
         """Start a transaction. Return the changed OIDs, or None to drop every object in memory."""
-        self._snapshot_connection = None
-        self._objects_may_be_stale = True
-        try:
-            changed_oids = self._begin()
-        except UnavailableError:
-            # ZODB also polls after a commit, which must not appear to fail. With all objects
-            # dropped, the first access begins the transaction or raises.
-            if self._must_begin:
-                raise
-            changed_oids = None
-        self._objects_may_be_stale = False
-        return changed_oids
-
-    def _begin(self) -> list[bytes] | None:
-        connection = self._connect()
-        try:
-            changed_oids = connection.begin(self._server_sync)
-        except UnavailableError:
-            if connection.is_open:
-                raise
-            connection = self._connect()
-            changed_oids = connection.begin(self._server_sync)
-        self._snapshot_connection = connection
-        return changed_oids
+        self._reads_snapshots = True
+        self._abort_commits()
+        return self._snapshots.advance(wait_for_agent=self._is_explicit_begin)
 
     def afterCompletion(self) -> None:
-        if self._snapshot_connection is not None:
-            self._snapshot_connection.release()
+        self._abort_commits()
+        self._pool.release_snapshots()
 
     # Reads.
 
     def load(self, oid: bytes, version: str = "") -> tuple[bytes, bytes]:
-        if self._snapshot_connection is None:
-            if self._objects_may_be_stale:
-                raise UnavailableError("The transaction failed to begin; begin another")
-            self._begin()
-        assert self._snapshot_connection is not None
-        data, start_tid, _ = self._snapshot_connection.load(oid, AT_SNAPSHOT)
-        if data is None:
-            raise POSKeyError(oid)
-        return data, to_serial(start_tid)
+        try:
+            return self._load_record(oid)
+        except POSKeyError:
+            raise
+        except BaseException as error:
+            failed_record = defer_error_in_export(error)
+            if failed_record is None:
+                raise
+            return failed_record, z64
+
+    def _load_record(self, oid: bytes) -> tuple[bytes, bytes]:
+        if self._reads_snapshots:
+            stored_bytes, start_tid, _ = self._snapshots.load(oid)
+            if stored_bytes is None:
+                raise POSKeyError(oid)
+            record, serial = decode_record(stored_bytes, start_tid)
+        else:
+            record, serial, _ = self._revisions.load_current(oid)
+        return self._wrapping.applied.untransform(record), serial
 
     def loadBefore(self, oid: bytes, tid: bytes) -> tuple[bytes, bytes, bytes | None] | None:
-        before = to_tid(p64(max(u64(tid) - 1, 0)))
-        data, start_tid, end_tid = self._connect().load(oid, before)
-        if data is not None:
-            return data, to_serial(start_tid), None if end_tid == MAX_TID else to_serial(end_tid)
-        if end_tid == MAX_TID:
-            raise POSKeyError(oid)
-        return None
+        found = self._revisions.load_with_end(oid, to_tid(p64(max(u64(tid) - 1, 0))))
+        if found is None:
+            return None
+        record, serial, end_serial = found
+        return self._wrapping.applied.untransform(record), serial, end_serial
 
     def loadSerial(self, oid: bytes, serial: bytes) -> bytes:
-        data, start_tid, _ = self._connect().load(oid, to_tid(serial))
-        if data is None or to_serial(start_tid) != serial:
+        revision = self._revisions.find_by_serial(oid, serial)
+        if revision is None:
             raise POSKeyError(oid)
-        return data
+        return self._wrapping.applied.untransform(revision.record)
 
     def getTid(self, oid: bytes) -> bytes:
-        data, start_tid, _ = self._connect().load(oid, MAX_TID)
-        if data is None:
-            raise POSKeyError(oid)
-        return to_serial(start_tid)
+        return self._revisions.load_current(oid).serial
 
     def history(self, oid: bytes, size: int = 1) -> list[dict[str, object]]:
         """Return the retained revisions, newest first. Tidemark stores no user or description."""
-        revisions: list[dict[str, object]] = []
-        before: bytes = maxtid
-        with contextlib.suppress(ReadConflictError):
-            while len(revisions) < size and (revision := self.loadBefore(oid, before)):
-                data, before, _ = revision
-                revisions.append(
-                    {
-                        "tid": before,
-                        "time": TimeStamp(before).timeTime(),
-                        "size": len(data),
-                        "user_name": b"",
-                        "description": b"",
-                    }
-                )
-        return revisions
+        self._revisions.load_current(oid)  # Raises for an absent object.
+        return [
+            {
+                "tid": revision.serial,
+                "time": TimeStamp(revision.serial).timeTime(),
+                "size": len(revision.record),
+                "user_name": b"",
+                "description": b"",
+            }
+            for revision in itertools.islice(self._revisions.iterate_history(oid), size)
+        ]
 
     def prefetch(self, oids: Iterable[bytes]) -> None:
-        self._connect().prefetch(oids)
+        oid_list = list(oids)
+        with contextlib.suppress(UnavailableError):  # The load that needs an object reports it.
+            self._pool.call(lambda connection: connection.prefetch(oid_list), timeout=0)
 
     def lastTransaction(self) -> bytes:
         """Return a serial at or after the last commit that the agent knows, or zero if none."""
-        connection = self._connect()
-        is_empty = connection.load(z64, MAX_TID)[1] == 0 and self.get_oid_limit() == 1
-        return to_serial(0 if is_empty else connection.get_last_tid())
+        # ZODB's adapter for storages without snapshots calls this first.
+        self._wrapping.check_snapshots_are_exposed()
+        has_root = self._revisions.find_at(z64, MAX_TID) is not None
+        if not has_root and self.get_oid_limit() == 1:
+            return to_serial(0)
+        return to_serial(self._pool.call(AgentConnection.get_last_tid))
+
+    def scan_oids(self) -> Iterator[bytes]:
+        """Yield the OID of every object in the snapshot, and maybe absent ones, in order."""
+        return self._snapshots.scan_oids()
 
     def get_oid_limit(self) -> int:
-        """Return the lowest OID that has not been issued."""
-        return self._connect().claim_oids(0)
+        """Return the lowest OID above all that have been issued."""
+        return self._pool.call(AgentConnection.get_oid_limit)
 
     # Commits.
 
     def new_oid(self) -> bytes:
         self._check_writable()
-        with self._lock:
-            oid = next(self._free_oids, None)
-            if oid is None:
-                oid = self._connect().allocate_oids(_OID_BLOCK_SIZE)
-                self._issued_oid_limit = oid + _OID_BLOCK_SIZE
-                self._free_oids = iter(range(oid + 1, self._issued_oid_limit))
-        return oid.to_bytes(8, "big")
+        return self._oids.allocate_oid(self._snapshots.snapshot)
 
     def tpc_begin(self, transaction: TransactionMetaData, tid: bytes | None = None) -> None:
         self._check_writable()
         if tid is not None:
             raise Unsupported("The server assigns transaction IDs")
-        if self._commit is not None and self._commit.transaction is transaction:
+        if transaction in self._commits:
             raise StorageTransactionError("Duplicate tpc_begin calls for the same transaction")
-        self._commit_lock.acquire()
-        self._commit = PendingCommit(transaction)
+        self._commits[transaction] = PendingCommit(self._pool, transaction)
 
     def store(
         self,
@@ -213,7 +210,13 @@ class TidemarkStorage(ConflictResolvingStorage):
         transaction: TransactionMetaData,
     ) -> None:
         self._check_writable()
-        self._get_commit(transaction).stores[oid] = serial or z64, data
+        commit = self._get_commit(transaction)
+        read_serial = serial or z64
+        if self._snapshots.is_superseded(oid):
+            raise ConflictError(oid=oid)
+        if read_serial != z64:
+            self._snapshots.record_store(oid)
+        commit.add_store(oid, read_serial, self._wrapping.applied.transform(data))
 
     def checkCurrentSerialInTransaction(
         self, oid: bytes, serial: bytes, transaction: TransactionMetaData
@@ -222,64 +225,51 @@ class TidemarkStorage(ConflictResolvingStorage):
 
     def tpc_vote(self, transaction: TransactionMetaData) -> list[bytes]:
         commit = self._get_commit(transaction)
-        connection = self._snapshot_connection or self._connect()
-        # A caller may choose the OIDs of new objects, as a copy from another storage does.
-        created_oids = (oid for oid, (serial, _) in commit.stores.items() if serial == z64)
-        highest_oid = u64(max(created_oids, default=z64))
-        if highest_oid >= self._issued_oid_limit:
-            self._issued_oid_limit = max(connection.claim_oids(highest_oid), highest_oid + 1)
-        label = transaction.description.decode(errors="replace")
-        return commit.vote(connection, label, self.tryToResolveConflict)
+        snapshot = self._snapshots.require_snapshot() if self._reads_snapshots else NO_SNAPSHOT
+        builder = WriteBuilder(self._pool, snapshot, self._wrapping.stored)
+        commit.vote(builder, transaction.description.decode(errors="replace"))
+        return list(commit.merged_oids)
 
     def tpc_finish(
         self, transaction: TransactionMetaData, func: Callable[[bytes], object] = lambda _: None
     ) -> bytes:
-        connection = self._get_commit(transaction).voted_on
-        if connection is None:
-            raise StorageTransactionError("tpc_finish needs a successful tpc_vote")
-        try:
-            serial = self._finish(connection)
-            func(serial)
-            return serial
-        finally:
-            self._end_commit()
-
-    def _finish(self, connection: AgentConnection) -> bytes:
-        try:
-            return to_serial(connection.finish())
-        except CommitOutcomeUnknownError as unknown:
-            if connection.is_open:
-                raise
-            serial = self.resolve_commit(unknown.commit_id)
-            if serial is None:
-                raise UnavailableError("The agent stopped; the commit was not saved") from None
-            return serial
+        commit = self._get_commit(transaction)
+        merged_in_vote = commit.merged_oids
+        # Only an invalidation can report a merge after the vote.
+        tid = commit.finish(may_merge=self._snapshots.was_polled)
+        if commit.stores:
+            self._snapshots.record_commit(tid, merged_in_vote, commit.merged_oids)
+        del self._commits[transaction]
+        serial = to_serial(tid)
+        func(serial)
+        return serial
 
     def resolve_commit(self, commit_id: bytes) -> bytes | None:
         """Return the serial of a commit whose outcome was unknown, or None if it was not saved."""
-        deadline = time.monotonic() + self._timeout
-        while True:
-            try:
-                tid = self._connect().resolve_commit(commit_id)
-                return to_serial(tid) if tid else None
-            except UnavailableError as error:
-                if time.monotonic() >= deadline:
-                    raise CommitOutcomeUnknownError(commit_id) from error
+        tid = resolve_commit(self._pool, commit_id)
+        return to_serial(tid) if tid else None
 
     def tpc_abort(self, transaction: TransactionMetaData) -> None:
-        if self._commit is not None and self._commit.transaction is transaction:
-            if self._commit.voted_on is not None:
-                self._commit.voted_on.abort()
-            self._end_commit()
+        commit = self._commits.get(transaction)
+        if commit is not None:
+            commit.close()
+            del self._commits[transaction]
+
+    def _abort_commits(self) -> None:
+        """Release the vote of a commit whose ``tpc_abort`` was interrupted."""
+        if self._commits:
+            for transaction in list(self._commits):
+                self.tpc_abort(transaction)
 
     def _get_commit(self, transaction: TransactionMetaData) -> PendingCommit:
-        if self._commit is None or self._commit.transaction is not transaction:
-            raise StorageTransactionError("The transaction is not the one that is committing")
-        return self._commit
-
-    def _end_commit(self) -> None:
-        self._commit = None
-        self._commit_lock.release()
+        commit = self._commits.get(transaction)
+        if commit is None:
+            raise StorageTransactionError("The transaction is not committing; call tpc_begin")
+        if commit.process_id != os.getpid():
+            raise StorageTransactionError(
+                f"Process {commit.process_id} began this commit before a fork; abort it here"
+            )
+        return commit
 
     def _check_writable(self) -> None:
         if self._read_only:
@@ -290,7 +280,13 @@ class TidemarkStorage(ConflictResolvingStorage):
     def getName(self) -> str:
         return f"tidemark:{self.socket_path}"
 
-    sortKey = getName
+    def sortKey(self) -> str:
+        """Name the database, so that all hosts vote on several databases in the same order."""
+        endpoint = self._pool.endpoint
+        if endpoint.database_id is None:
+            self._pool.call(lambda _: None)
+        # A copy that was restored from a backup has the same database ID.
+        return f"tidemark:{endpoint.database_id}:{endpoint.cluster_id}"
 
     def isReadOnly(self) -> bool:
         return self._read_only

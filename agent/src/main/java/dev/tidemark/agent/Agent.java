@@ -1,23 +1,19 @@
 package dev.tidemark.agent;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.tidemark.client.TidemarkClient;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.BindException;
-import java.net.StandardProtocolFamily;
-import java.net.UnixDomainSocketAddress;
 import java.nio.channels.ClosedChannelException;
-import java.nio.channels.FileChannel;
-import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.ClosedSelectorException;
 import java.nio.channels.SocketChannel;
-import java.nio.file.FileAlreadyExistsException;
-import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.util.Set;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,13 +24,22 @@ import org.slf4j.LoggerFactory;
 public final class Agent implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Agent.class);
   private static final int MAX_CONNECTIONS = 4096;
+  private static final Duration LINK_CHECK_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(100);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(5);
+
+  private record Worker(SocketChannel socket, Thread thread) {}
 
   private final TidemarkClient client;
   private final Path socketPath;
-  private final FileChannel lockFile;
-  private final ServerSocketChannel listener;
+  private final long agentId = new SecureRandom().nextLong();
+  private final int maxConnections = computeMaxConnections();
   private final RecentChanges recentChanges = new RecentChanges();
-  private final Set<SocketChannel> connections = ConcurrentHashMap.newKeySet();
+  private final IssuedOids issuedOids;
+  private final Map<WorkerSession, Worker> workers = new ConcurrentHashMap<>();
+  private volatile AgentSocket listener;
+  private volatile boolean isClosed;
+  private boolean isRefusing;
 
   /**
    * Listens on {@code socketPath}, which only its owner may use, and replaces a dead agent's
@@ -45,74 +50,128 @@ public final class Agent implements AutoCloseable {
   public Agent(TidemarkClient client, Path socketPath) throws IOException {
     this.client = client;
     this.socketPath = socketPath;
-    lockFile =
-        FileChannel.open(
-            socketPath.resolveSibling(socketPath.getFileName() + ".lock"),
-            StandardOpenOption.CREATE,
-            StandardOpenOption.WRITE);
-    listener = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
-    try {
-      bindSocket();
-    } catch (IOException e) {
-      listener.close();
-      lockFile.close();
-      throw e;
-    }
+    issuedOids = new IssuedOids(client);
+    listener = new AgentSocket(socketPath);
     recentChanges.follow(client);
   }
 
-  private void bindSocket() throws IOException {
-    if (lockFile.tryLock() == null) {
-      throw new BindException("Another agent is listening on " + socketPath);
-    }
-    if (Files.exists(socketPath, LinkOption.NOFOLLOW_LINKS)) {
-      if (!Files.readAttributes(socketPath, BasicFileAttributes.class).isOther()) {
-        throw new FileAlreadyExistsException(socketPath.toString(), null, "not a socket");
-      }
-      Files.delete(socketPath);
-    }
-    listener.bind(UnixDomainSocketAddress.of(socketPath), MAX_CONNECTIONS);
-    Files.setPosixFilePermissions(socketPath, PosixFilePermissions.fromString("rw-------"));
+  /** Leaves a quarter of the file descriptors to the cache and the servers' connections. */
+  private static int computeMaxConnections() {
+    var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    long freeDescriptors = system.getMaxFileDescriptorCount() - system.getOpenFileDescriptorCount();
+    return Math.clamp(freeDescriptors / 4 * 3, 1, MAX_CONNECTIONS);
   }
 
-  /** Accepts workers until the agent is closed. */
+  /**
+   * Accepts workers until the agent is closed.
+   *
+   * @throws IOException if the socket was deleted and cannot be created again
+   */
   public void serve() throws IOException {
-    try {
-      while (true) {
-        SocketChannel socket = listener.accept();
-        if (connections.size() >= MAX_CONNECTIONS) {
-          LOG.warn("Refused a worker: the limit is {} connections", MAX_CONNECTIONS);
-          socket.close();
-        } else {
-          connections.add(socket);
-          Thread.ofPlatform().daemon().name("agent-worker").start(() -> serveWorker(socket));
+    while (!isClosed) {
+      try {
+        SocketChannel socket = listener.accept(LINK_CHECK_INTERVAL);
+        if (socket != null) {
+          admitWorker(socket);
         }
+      } catch (ClosedChannelException | ClosedSelectorException _) {
+        return;
+      } catch (IOException e) {
+        reportRefusal(e.toString());
+        LockSupport.parkNanos(ACCEPT_RETRY_DELAY.toNanos());
       }
-    } catch (ClosedChannelException _) {
-      LOG.debug("The agent on {} has stopped", socketPath);
+      bindAgainIfUnlinked();
     }
   }
 
-  private void serveWorker(SocketChannel socket) {
+  private synchronized void bindAgainIfUnlinked() throws IOException {
+    if (!isClosed && !listener.isLinked()) {
+      LOG.warn("The socket {} or its lock file was deleted; creating both again", socketPath);
+      listener.close();
+      listener = new AgentSocket(socketPath);
+    }
+  }
+
+  private synchronized void admitWorker(SocketChannel socket) throws IOException {
+    if (isClosed || workers.size() >= maxConnections) {
+      reportRefusal(isClosed ? "the agent is stopping" : "the limit is " + maxConnections);
+      socket.close();
+      return;
+    }
+    WorkerSnapshot snapshot = new WorkerSnapshot(client, recentChanges, agentId);
+    WorkerSession session =
+        new WorkerSession(client, new WorkerChannel(socket), snapshot, issuedOids);
+    Thread thread =
+        Thread.ofPlatform()
+            .daemon()
+            .name("agent-worker")
+            .unstarted(() -> serveWorker(socket, session));
+    workers.put(session, new Worker(socket, thread));
+    try {
+      thread.start();
+      isRefusing = false;
+    } catch (OutOfMemoryError e) {
+      workers.remove(session);
+      socket.close();
+      throw new IOException("Cannot start a thread: " + e.getMessage(), e);
+    }
+  }
+
+  /** Logs only the first of consecutive refusals. A refused worker retries. */
+  private void reportRefusal(String reason) {
+    if (!isRefusing) {
+      LOG.warn("Refusing connections beyond the current {}: {}", workers.size(), reason);
+    }
+    isRefusing = true;
+  }
+
+  private void serveWorker(SocketChannel socket, WorkerSession session) {
     try (socket;
-        WorkerSession session =
-            new WorkerSession(client, recentChanges, new WorkerChannel(socket))) {
+        session) {
       session.run();
     } catch (IOException | InterruptedException e) {
       LOG.debug("A worker's connection ended", e);
     } finally {
-      connections.remove(socket);
+      workers.remove(session);
     }
   }
 
+  /**
+   * Stops listening, gives running requests and granted votes up to 5 s to finish, and disconnects
+   * the workers. Close the client afterwards, so that no worker sees its errors.
+   */
   @Override
-  public void close() throws IOException {
-    listener.close();
-    for (SocketChannel socket : connections) {
-      socket.close();
+  public synchronized void close() throws IOException {
+    if (isClosed) {
+      return;
     }
-    client.removeListener(recentChanges);
-    Files.deleteIfExists(socketPath);
-    lockFile.close();
+    isClosed = true;
+    try {
+      listener.close();
+      drainWorkers();
+    } finally {
+      for (Worker worker : workers.values()) {
+        worker.socket().close();
+      }
+      client.removeListener(recentChanges);
+    }
+  }
+
+  private void drainWorkers() {
+    for (WorkerSession session : workers.keySet()) {
+      try {
+        session.stopAfterCommit();
+      } catch (IOException e) {
+        LOG.debug("A worker's connection had already ended", e);
+      }
+    }
+    long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
+    try {
+      for (Worker worker : workers.values()) {
+        worker.thread().join(Duration.ofNanos(deadlineNanos - System.nanoTime()));
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 }

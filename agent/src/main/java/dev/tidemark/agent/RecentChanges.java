@@ -17,9 +17,6 @@ final class RecentChanges implements InvalidationListener {
   /** Past this many changes, dropping its objects costs a worker less than going through them. */
   private static final int MAX_OIDS = 200_000;
 
-  /** A snapshot in one cache generation. TIDs of different generations are not comparable. */
-  record Snapshot(long generation, long tid) {}
-
   private final Deque<Change> changes = new ArrayDeque<>();
   private int oidCount;
   private long generation;
@@ -37,26 +34,23 @@ final class RecentChanges implements InvalidationListener {
   }
 
   /**
-   * Returns the commits after {@code from} up to {@code to}, or null if they are not all known.
-   * Waits for the listener, which runs just behind the watermark.
+   * Returns the commits in {@code (fromTid, toTid]} of one cache generation, or null if they are
+   * not all known. Waits for the listener, which runs just behind the watermark.
    */
-  synchronized @Nullable List<Change> findChanges(Snapshot from, Snapshot to)
+  synchronized @Nullable List<Change> findChanges(long cacheGeneration, long fromTid, long toTid)
       throws InterruptedException {
-    if (from.generation() != to.generation()) {
-      return null;
-    }
-    while (generation < to.generation() || (generation == to.generation() && lastTid < to.tid())) {
+    while (generation < cacheGeneration || (generation == cacheGeneration && lastTid < toTid)) {
       wait();
     }
-    if (generation != to.generation() || from.tid() < floorTid) {
+    if (generation != cacheGeneration || fromTid < floorTid) {
       return null;
     }
     List<Change> found = new ArrayList<>();
     for (Change change : changes.reversed()) {
-      if (change.tid() <= from.tid()) {
+      if (change.tid() <= fromTid) {
         break;
       }
-      if (change.tid() <= to.tid()) {
+      if (change.tid() <= toTid) {
         found.add(change);
       }
     }

@@ -1,6 +1,8 @@
 package dev.tidemark.agent;
 
+import dev.tidemark.client.References;
 import dev.tidemark.client.Transaction;
+import dev.tidemark.protocol.ImportMarker;
 import dev.tidemark.protocol.Limits;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -12,43 +14,89 @@ import org.jspecify.annotations.Nullable;
  * A worker's commit. Each object names the TID that the worker read, because its copy may be older
  * than the agent's.
  *
- * @param checks pairs of an OID and the TID that must be current
+ * @param checks pairs of an OID and the TID that must be current, or 0 if it must never have
+ *     existed
+ * @param snapshot the snapshot that the worker read, if any
  */
-record VoteRequest(String label, List<ObjectWrite> writes, long[] checks) {
+record VoteRequest(
+    String label,
+    List<ObjectWrite> writes,
+    long[] checks,
+    @Nullable SnapshotToken snapshot,
+    boolean allowsDanglingReferences) {
+  private static final int MAX_REFERENCES = Limits.ENVELOPE_ALLOWANCE_BYTES;
+
+  private static final long IMPOSSIBLE_TID = 1;
+
   /** {@code readTid} is 0 for a new object, and {@code data} is null for a delete. */
-  record ObjectWrite(long oid, long readTid, byte @Nullable [] data) {}
+  record ObjectWrite(
+      long oid, long readTid, byte @Nullable [] data, long @Nullable [] referencedOids) {}
 
   static VoteRequest read(WorkerChannel channel) throws IOException {
     String label =
         new String(channel.readBytes(4 * Limits.MAX_LABEL_CHARS), StandardCharsets.UTF_8);
     List<ObjectWrite> writes = new ArrayList<>();
     int remainingBytes = Limits.MAX_COMMIT_BYTES;
+    int remainingReferences = Limits.MAX_COMMIT_BYTES / Long.BYTES;
     for (int count = channel.readCount(Limits.MAX_COMMIT_OBJECTS); count > 0; count--) {
       long oid = channel.in.readLong();
       long readTid = channel.in.readLong();
-      byte[] data = null;
-      if (channel.in.readBoolean()) {
-        data = channel.readBytes(Math.min(Limits.MAX_OBJECT_BYTES, remainingBytes));
-        remainingBytes -= data.length;
+      if (!channel.in.readBoolean()) {
+        writes.add(new ObjectWrite(oid, readTid, null, null));
+        continue;
       }
-      writes.add(new ObjectWrite(oid, readTid, data));
+      byte[] data = channel.readBytes(Math.min(Limits.MAX_OBJECT_BYTES, remainingBytes));
+      remainingBytes -= data.length;
+      boolean isComplete = channel.in.readBoolean();
+      long[] referencedOids =
+          channel.readLongs(channel.readCount(Math.min(MAX_REFERENCES, remainingReferences)));
+      remainingReferences -= referencedOids.length;
+      writes.add(new ObjectWrite(oid, readTid, data, isComplete ? referencedOids : null));
     }
     long[] checks = channel.readLongs(2 * channel.readCount(Limits.MAX_COMMIT_OBJECTS));
-    return new VoteRequest(label, writes, checks);
+    return new VoteRequest(
+        label, writes, checks, SnapshotToken.read(channel.in), channel.in.readBoolean());
+  }
+
+  /** Returns the highest OID that the commit creates, or 0. */
+  long findHighestCreatedOid() {
+    return writes.stream()
+        .filter(write -> write.readTid() == 0 && write.oid() != ImportMarker.OID)
+        .mapToLong(ObjectWrite::oid)
+        .max()
+        .orElse(0);
   }
 
   void addTo(Transaction transaction) {
     transaction.setLabel(label);
+    if (allowsDanglingReferences) {
+      transaction.allowDanglingReferences();
+    }
     for (ObjectWrite write : writes) {
       byte[] data = write.data();
+      long[] referencedOids = write.referencedOids();
       if (data == null) {
         transaction.deleteIfCurrent(write.oid(), write.readTid());
       } else {
-        transaction.storeIfCurrent(write.oid(), write.readTid(), data);
+        transaction.storeIfCurrent(
+            write.oid(),
+            write.readTid(),
+            data,
+            referencedOids == null ? References.UNKNOWN : References.of(referencedOids));
       }
     }
     for (int index = 0; index < checks.length; index += 2) {
-      transaction.checkCurrent(checks[index], checks[index + 1]);
+      addCheck(transaction, checks[index], checks[index + 1]);
+    }
+  }
+
+  private static void addCheck(Transaction transaction, long oid, long readTid) {
+    if (readTid != 0) {
+      transaction.checkCurrent(oid, readTid);
+    } else if (transaction.getStartTid(oid) == 0) {
+      transaction.checkCurrent(oid);
+    } else {
+      transaction.checkCurrent(oid, IMPOSSIBLE_TID);
     }
   }
 }

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
+import java.util.UUID;
 import java.util.concurrent.Semaphore;
 
 /** The framing of one worker's socket, as docs/agent.md describes it. */
@@ -20,7 +21,8 @@ final class WorkerChannel {
     UNAVAILABLE,
     SNAPSHOT_TOO_OLD,
     OUTCOME_UNKNOWN,
-    ERROR
+    ERROR,
+    DANGLING_REFERENCE
   }
 
   private static final int COMMIT_ID_BYTES = 24;
@@ -104,6 +106,15 @@ final class WorkerChannel {
   static ByteBuffer createReply(Status status, Exception failure) {
     byte[] message = String.valueOf(failure.getMessage()).getBytes(StandardCharsets.UTF_8);
     return createReply(status, message.length).put(message);
+  }
+
+  static ByteBuffer putUuid(ByteBuffer buffer, UUID id) {
+    return buffer.putLong(id.getMostSignificantBits()).putLong(id.getLeastSignificantBits());
+  }
+
+  /** Ends the stream of requests, from any thread. Replies can still be sent. */
+  void shutdownInput() throws IOException {
+    socket.shutdownInput();
   }
 
   void send(ByteBuffer reply) throws IOException {

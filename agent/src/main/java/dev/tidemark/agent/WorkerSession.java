@@ -1,28 +1,32 @@
 package dev.tidemark.agent;
 
 import static dev.tidemark.agent.WorkerChannel.createReply;
+import static dev.tidemark.agent.WorkerChannel.putUuid;
 
 import dev.tidemark.agent.WorkerChannel.Status;
 import dev.tidemark.client.CommitOutcomeUnknownException;
 import dev.tidemark.client.ConflictException;
+import dev.tidemark.client.HistoryDivergedException;
 import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.ReadTransaction;
+import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.TidemarkException;
-import dev.tidemark.client.Transaction;
 import dev.tidemark.client.UnavailableException;
 import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.ImportMarker;
 import dev.tidemark.protocol.Limits;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Executes one worker's requests in order, on that worker's thread. */
 final class WorkerSession implements AutoCloseable {
-  private static final long GREETING = 0x544d_4147_0000_0001L; // "TMAG", version 1
-  private static final long AT_SNAPSHOT = -1;
+  private static final long GREETING = 0x544d_4147_0000_0002L; // "TMAG", version 2
 
   /** The first byte of a request. The wire carries the ordinal: append only. */
   private enum Opcode {
@@ -31,12 +35,14 @@ final class WorkerSession implements AutoCloseable {
     LOAD,
     PREFETCH,
     ALLOCATE,
-    CLAIM,
+    OID_LIMIT,
     VOTE,
     FINISH,
     ABORT,
     RESOLVE,
-    LAST_TID
+    LAST_TID,
+    LOAD_AT,
+    LIST_OIDS
   }
 
   private static final Opcode[] OPCODES = Opcode.values();
@@ -44,31 +50,49 @@ final class WorkerSession implements AutoCloseable {
   private final TidemarkClient client;
   private final WorkerChannel channel;
   private final WorkerSnapshot snapshot;
-  private @Nullable Transaction voted;
-  private boolean votedWithWrites;
-  private volatile CommitId commitId = new CommitId(0, 0, 0);
+  private final IssuedOids issuedOids;
+  private final WorkerVote vote;
+  private volatile boolean isCommitting;
+  private volatile boolean isStopping;
 
-  WorkerSession(TidemarkClient client, RecentChanges recentChanges, WorkerChannel channel) {
+  WorkerSession(
+      TidemarkClient client,
+      WorkerChannel channel,
+      WorkerSnapshot snapshot,
+      IssuedOids issuedOids) {
     this.client = client;
     this.channel = channel;
-    this.snapshot = new WorkerSnapshot(client, recentChanges);
+    this.snapshot = snapshot;
+    this.issuedOids = issuedOids;
+    this.vote = new WorkerVote(snapshot, issuedOids);
   }
 
-  /** Serves requests until the worker disconnects or breaks the protocol. */
+  /** Serves requests until the worker disconnects or breaks the protocol, or the agent stops. */
   void run() throws IOException, InterruptedException {
-    channel.send(createReply(GREETING));
+    ByteBuffer greeting = createReply(Status.OK, 5 * Long.BYTES).putLong(GREETING);
+    channel.send(putUuid(putUuid(greeting, client.getDatabaseId()), client.getDatabaseId()));
     try {
-      for (int code; (code = channel.readOpcode()) >= 0; ) {
+      for (int code; (isCommitting || !isStopping) && (code = channel.readOpcode()) >= 0; ) {
         if (code >= OPCODES.length) {
           throw new ProtocolException("Unknown opcode " + code);
         }
+        isCommitting = vote.isHeld() || OPCODES[code] == Opcode.VOTE;
         ByteBuffer reply = executeAndReport(OPCODES[code]);
+        isCommitting = vote.isHeld();
         if (reply != null) {
           channel.send(reply);
         }
       }
     } catch (ProtocolException e) {
       channel.send(createReply(Status.ERROR, e));
+    }
+  }
+
+  /** Makes {@link #run} return after the current request or commit. Any thread may call it. */
+  void stopAfterCommit() throws IOException {
+    isStopping = true;
+    if (!isCommitting) {
+      channel.shutdownInput();
     }
   }
 
@@ -90,6 +114,14 @@ final class WorkerSession implements AutoCloseable {
       return createReply(Status.SNAPSHOT_TOO_OLD, e);
     } catch (CommitOutcomeUnknownException e) {
       return createReply(Status.OUTCOME_UNKNOWN, e.getCommitId());
+    } catch (HistoryDivergedException e) {
+      // A restore has ended the snapshot. If the client has failed for good, the next BEGIN says
+      // so.
+      boolean usesSnapshot = opcode == Opcode.LOAD || opcode == Opcode.VOTE;
+      return createReply(usesSnapshot ? Status.UNAVAILABLE : Status.ERROR, e);
+    } catch (RefusedException e) {
+      boolean isDangling = e.getCode() == ErrorCode.DANGLING_REFERENCE;
+      return createReply(isDangling ? Status.DANGLING_REFERENCE : Status.ERROR, e);
     } catch (TidemarkException | IllegalArgumentException | IllegalStateException e) {
       return createReply(Status.ERROR, e);
     }
@@ -98,22 +130,25 @@ final class WorkerSession implements AutoCloseable {
   /** Reads the whole request before anything can fail, so that the stream stays aligned. */
   private @Nullable ByteBuffer execute(Opcode opcode) throws IOException, InterruptedException {
     return switch (opcode) {
-      case BEGIN -> begin(channel.in.readBoolean());
+      case BEGIN ->
+          begin(channel.in.readBoolean(), SnapshotToken.read(channel.in), channel.in.readLong());
       case RELEASE -> {
         snapshot.close();
         yield null;
       }
-      case LOAD -> load(channel.in.readLong(), channel.in.readLong());
+      case LOAD -> load(channel.in.readLong(), resume(SnapshotToken.read(channel.in)));
+      case LOAD_AT -> loadAt(channel.in.readLong(), channel.in.readLong());
       case PREFETCH -> {
         prefetch(channel.readLongs(channel.readCount(Limits.MAX_COMMIT_OBJECTS)));
         yield null;
       }
-      case ALLOCATE -> createReply(client.allocateOids(channel.in.readInt()));
-      case CLAIM -> createReply(client.claimOids(channel.in.readLong()));
-      case VOTE -> vote(VoteRequest.read(channel));
-      case FINISH -> finish();
+      case ALLOCATE -> createReply(issuedOids.allocateOids(channel.in.readInt()));
+      case OID_LIMIT -> createReply(client.claimOids(0));
+      case LIST_OIDS -> listOids(channel.in.readLong(), SnapshotToken.read(channel.in));
+      case VOTE -> createReply(Status.OK, vote.vote(VoteRequest.read(channel)));
+      case FINISH -> createReply(vote.finish());
       case ABORT -> {
-        abort();
+        vote.close();
         yield null;
       }
       case RESOLVE -> {
@@ -128,11 +163,13 @@ final class WorkerSession implements AutoCloseable {
     };
   }
 
-  private ByteBuffer begin(boolean latest) throws InterruptedException {
-    long[] changedOids = snapshot.advance(latest);
+  private ByteBuffer begin(boolean latest, @Nullable SnapshotToken previous, long ownCommitTid)
+      throws InterruptedException {
+    SnapshotToken token = snapshot.advance(latest);
+    long[] changedOids = snapshot.findChangedOids(previous, token, ownCommitTid);
     int count = changedOids == null ? 0 : changedOids.length;
-    ByteBuffer reply = createReply(Status.OK, Long.BYTES + 1 + Long.BYTES * count);
-    reply.putLong(snapshot.getTransaction().getSnapshotTid());
+    ByteBuffer reply = createReply(Status.OK, SnapshotToken.BYTES + 1 + Long.BYTES * count);
+    token.writeTo(reply);
     reply.put((byte) (changedOids == null ? 1 : 0));
     for (int index = 0; changedOids != null && index < count; index++) {
       reply.putLong(changedOids[index]);
@@ -140,15 +177,36 @@ final class WorkerSession implements AutoCloseable {
     return reply;
   }
 
-  private ByteBuffer load(long oid, long tid) {
-    ObjectVersion version;
-    if (tid == AT_SNAPSHOT) {
-      version = snapshot.getTransaction().loadVersion(oid);
-    } else {
-      try (ReadTransaction transaction = beginAtOrBefore(tid)) {
-        version = transaction.loadVersion(oid);
-      }
+  private ReadTransaction resume(@Nullable SnapshotToken token) {
+    if (token == null) {
+      throw new IllegalArgumentException("The request needs a snapshot; send BEGIN first");
     }
+    return snapshot.resume(token);
+  }
+
+  private ByteBuffer listOids(long firstOid, @Nullable SnapshotToken token) {
+    long snapshotTid = resume(token).getSnapshotTid();
+    long[] oids =
+        client
+            .listOids(snapshotTid, firstOid, ImportMarker.OID)
+            .limit(Limits.MAX_REQUEST_OIDS)
+            .toArray();
+    ByteBuffer reply = createReply(Status.OK, Long.BYTES * oids.length);
+    Arrays.stream(oids).forEach(reply::putLong);
+    return reply;
+  }
+
+  private ByteBuffer loadAt(long oid, long tid) {
+    try (ReadTransaction transaction = beginAtOrBefore(tid)) {
+      return load(oid, transaction);
+    }
+  }
+
+  private static ByteBuffer load(long oid, ReadTransaction transaction) {
+    ObjectVersion version =
+        isValidOid(oid)
+            ? transaction.loadVersion(oid)
+            : new ObjectVersion(oid, 0, ObjectVersion.OPEN, null, new long[0], true);
     byte[] data = version.data();
     ByteBuffer reply =
         createReply(Status.OK, 2 * Long.BYTES + 1 + (data == null ? 0 : data.length));
@@ -168,53 +226,19 @@ final class WorkerSession implements AutoCloseable {
 
   private void prefetch(long[] oids) {
     try (ReadTransaction transaction = client.beginRead()) {
-      transaction.prefetch(oids);
-    } catch (TidemarkException | IllegalArgumentException _) {
+      transaction.prefetch(Arrays.stream(oids).filter(WorkerSession::isValidOid).toArray());
+    } catch (TidemarkException | IllegalStateException _) {
       // A prefetch is a hint without a reply; the load that needs the object reports the error.
     }
   }
 
-  private ByteBuffer vote(VoteRequest request) {
-    abort();
-    Transaction transaction = client.begin();
-    try {
-      snapshot.checkGeneration(transaction.getCacheGeneration());
-      request.addTo(transaction);
-      transaction.observeCommitIds(id -> commitId = id).vote();
-    } catch (RuntimeException e) {
-      transaction.close();
-      throw e;
-    }
-    voted = transaction;
-    votedWithWrites = !request.writes().isEmpty();
-    return createReply(Status.OK, commitId);
-  }
-
-  private ByteBuffer finish() {
-    if (voted == null) {
-      throw new IllegalStateException("FINISH needs a successful VOTE");
-    }
-    try {
-      long tid = voted.finish();
-      if (votedWithWrites) {
-        snapshot.onCommitted(tid);
-      }
-      return createReply(tid);
-    } finally {
-      abort();
-    }
-  }
-
-  private void abort() {
-    if (voted != null) {
-      voted.close();
-      voted = null;
-    }
+  private static boolean isValidOid(long oid) {
+    return oid >= 0 && oid <= Limits.MAX_OID;
   }
 
   @Override
   public void close() {
-    abort();
+    vote.close();
     snapshot.close();
   }
 }

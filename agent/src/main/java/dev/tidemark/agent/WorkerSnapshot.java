@@ -3,35 +3,46 @@ package dev.tidemark.agent;
 import dev.tidemark.client.Change;
 import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.client.Transaction;
 import dev.tidemark.client.UnavailableException;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One worker's current snapshot, and what changed on the way to the next. Its thread owns it. */
+/** The snapshot that one connection pins. The connection's thread owns it. */
 final class WorkerSnapshot implements AutoCloseable {
+  private record Pin(SnapshotToken token, ReadTransaction transaction) {}
+
   private final TidemarkClient client;
   private final RecentChanges recentChanges;
-  private RecentChanges.@Nullable Snapshot snapshot;
-  private @Nullable ReadTransaction transaction;
+  private final long agentId;
+  private @Nullable Pin pin;
 
-  /** The worker already holds what this commit of its own wrote. */
-  private long ownCommitTid;
-
-  WorkerSnapshot(TidemarkClient client, RecentChanges recentChanges) {
+  WorkerSnapshot(TidemarkClient client, RecentChanges recentChanges, long agentId) {
     this.client = client;
     this.recentChanges = recentChanges;
+    this.agentId = agentId;
   }
 
-  /** Takes a new snapshot, and returns the OIDs changed since the last, or null for "any". */
-  long @Nullable [] advance(boolean latest) throws InterruptedException {
+  /** Takes and pins a new snapshot. */
+  SnapshotToken advance(boolean latest) {
     close();
-    RecentChanges.Snapshot previous = snapshot;
-    snapshot = null;
-    transaction = latest ? client.beginLatest() : client.beginRead();
-    snapshot =
-        new RecentChanges.Snapshot(transaction.getCacheGeneration(), transaction.getSnapshotTid());
-    List<Change> changes = previous == null ? null : recentChanges.findChanges(previous, snapshot);
+    ReadTransaction transaction = latest ? client.beginLatest() : client.beginRead();
+    pin = new Pin(createToken(transaction), transaction);
+    return pin.token();
+  }
+
+  /**
+   * Returns the OIDs that commits other than {@code ownCommitTid} changed between two snapshots, or
+   * null if they are not all known.
+   */
+  long @Nullable [] findChangedOids(
+      @Nullable SnapshotToken from, SnapshotToken to, long ownCommitTid)
+      throws InterruptedException {
+    if (from == null || !from.hasSameGeneration(to)) {
+      return null;
+    }
+    List<Change> changes = recentChanges.findChanges(to.generation(), from.tid(), to.tid());
     return changes == null
         ? null
         : changes.stream()
@@ -40,40 +51,57 @@ final class WorkerSnapshot implements AutoCloseable {
             .toArray();
   }
 
-  void onCommitted(long tid) {
-    ownCommitTid = tid;
+  /** Pins {@code token}, which another connection or an earlier agent may have issued. */
+  ReadTransaction resume(SnapshotToken token) {
+    if (pin == null || !pin.token().equals(token)) {
+      close();
+      try (ReadTransaction current = beginAfter(token)) {
+        checkContinuation(token, current);
+      }
+      ReadTransaction transaction = client.beginAt(token.tid());
+      try {
+        checkContinuation(token, transaction);
+      } catch (UnavailableException e) {
+        transaction.close();
+        throw e;
+      }
+      pin = new Pin(token, transaction);
+    }
+    return pin.transaction();
   }
 
-  /** Returns the snapshot for a load, and pins it again if it was released. */
-  ReadTransaction getTransaction() {
-    if (snapshot == null) {
-      throw new IllegalStateException("The connection has no snapshot; send BEGIN first");
-    }
-    if (ownCommitTid > snapshot.tid()) {
-      // The load may replace an object of that commit with its older version.
-      ownCommitTid = 0;
-    }
-    if (transaction == null) {
-      checkGeneration(client.getCacheGeneration());
-      transaction = client.beginAt(snapshot.tid());
-    }
-    checkGeneration(transaction.getCacheGeneration());
-    return transaction;
+  /** Begins a transaction at or after {@code token}, if that belongs to the current history. */
+  Transaction beginAfter(@Nullable SnapshotToken token) {
+    // An agent that has just started may be behind the one that issued the token.
+    return token != null && token.tid() > client.getLastTid()
+        ? client.beginLatest()
+        : client.begin();
   }
 
-  /** Refuses to combine the snapshot with another history's reads or commits. */
-  void checkGeneration(long generation) {
-    if (snapshot != null && snapshot.generation() != generation) {
-      throw new UnavailableException("The cache was discarded after the snapshot; begin again");
+  /** Refuses to combine {@code token} with another history's reads or commits. */
+  void checkContinuation(SnapshotToken token, ReadTransaction transaction) {
+    if (!token.isContinuedBy(createToken(transaction))) {
+      throw new UnavailableException(
+          "The database was restored or the cache was discarded after snapshot "
+              + token.tid()
+              + "; begin again");
     }
   }
 
-  /** Releases the pin, and remembers the position. */
+  private SnapshotToken createToken(ReadTransaction transaction) {
+    return new SnapshotToken(
+        client.getDatabaseId(),
+        agentId,
+        transaction.getCacheGeneration(),
+        transaction.getSnapshotTid());
+  }
+
+  /** Releases the pin. */
   @Override
   public void close() {
-    if (transaction != null) {
-      transaction.close();
-      transaction = null;
+    if (pin != null) {
+      pin.transaction().close();
+      pin = null;
     }
   }
 }

@@ -8,6 +8,7 @@ import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.OutputOptions;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -56,11 +57,19 @@ final class AgentCommand implements Callable<Integer> {
                 .cacheSizeBytes(cacheSizeBytes)
                 .connect();
         Agent agent = new Agent(client, socket)) {
-      // Closing the client checkpoints the cache.
-      Runtime.getRuntime().addShutdownHook(new Thread(client::close));
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> stopAgent(agent, client)));
       output.printResult(new Result(socket.toString()), () -> "Serving on " + socket);
       agent.serve();
     }
     return ExitCode.SUCCESS.getCode();
+  }
+
+  /** Disconnects the workers first. Closing the client then checkpoints the cache. */
+  private static void stopAgent(Agent agent, TidemarkClient client) {
+    try (client) {
+      agent.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -1,0 +1,108 @@
+"""Turns what ZODB stores into writes, and merges the writes that the server refuses."""
+
+from collections.abc import Mapping
+from typing import NamedTuple
+
+from ZODB.ConflictResolution import tryToResolveConflict
+from ZODB.POSException import ConflictError, DanglingReferenceError
+from ZODB.utils import z64
+
+from tidemark_zodb.agent import NO_SNAPSHOT, Write
+from tidemark_zodb.pool import ConnectionPool
+from tidemark_zodb.records import RecordTransform, encode_record, find_references
+from tidemark_zodb.revisions import Revision, RevisionReader, to_revision
+from tidemark_zodb.serials import MAX_TID, to_serial, to_tid
+
+_IMPOSSIBLE_TID = 1
+
+
+class Store(NamedTuple):
+    """The arguments of ``IStorage.store``, after any wrapper's transformation."""
+
+    read_serial: bytes
+    record: bytes
+    imported_serial: bytes | None = None
+
+
+class _MergeInput:
+    """What ``tryToResolveConflict`` needs of a storage.
+
+    That function reports every exception as a conflict, so the revisions are loaded beforehand.
+    """
+
+    def __init__(self, transform: RecordTransform, *revisions: Revision) -> None:
+        self._crs_transform_record_data, self._crs_untransform_record_data = transform
+        self._records = {revision.serial: revision.record for revision in revisions}
+
+    def loadSerial(self, oid: bytes, serial: bytes) -> bytes:
+        return self._records[serial]
+
+
+class WriteBuilder:
+    """Builds the writes of a transaction that read at ``snapshot``."""
+
+    def __init__(self, pool: ConnectionPool, snapshot: bytes, transform: RecordTransform) -> None:
+        self._pool = pool
+        self._revisions = RevisionReader(pool)
+        self.snapshot = snapshot
+        self._transform = transform
+
+    def create_write(self, oid: bytes, store: Store) -> Write:
+        read_tid = self.find_read_tid(oid, store.read_serial)
+        return self._encode_write(read_tid, store.record, store.imported_serial)
+
+    def find_read_tid(self, oid: bytes, serial: bytes) -> int:
+        """Return the TID that must be current if ``serial`` is."""
+        tid = to_tid(serial)
+        if tid < 1 << 60 and to_serial(tid) == serial:
+            return tid
+        # No commit has this serial, but an imported revision may.
+        current = self.find_current(oid)
+        return current.start_tid if current and current.serial == serial else _IMPOSSIBLE_TID
+
+    def find_current(self, oid: bytes) -> Revision | None:
+        return self._revisions.find_at(oid, MAX_TID)
+
+    def merge_write(self, oid: bytes, store: Store, current: Revision | None) -> Write:
+        """Return ``store`` merged with ``current``, or raise ``ConflictError``."""
+        base = None if store.read_serial == z64 else self._find_base(oid, store.read_serial)
+        if base is None or current is None:
+            serials = current.serial if current else z64, store.read_serial
+            raise ConflictError(
+                oid=oid, serials=serials, data=self._transform.untransform(store.record)
+            )
+        merge_input = _MergeInput(self._transform, base, current)
+        record = tryToResolveConflict(merge_input, oid, current.serial, base.serial, store.record)
+        return self._encode_write(current.start_tid, record)
+
+    def check_new_references(self, writes: Mapping[bytes, Write]) -> None:
+        """Refuse a reference to an absent object, unless a written object already had it.
+
+        The server knows less: it has no reference list of an older release's records, and takes a
+        reference that moves to another object, as in the split of a bucket, for a new one.
+        """
+        accepted_oids = set(writes)
+        for oid, write in writes.items():
+            if write.read_tid and (current := self.find_current(oid)):
+                pickles = self._transform.untransform(current.record)
+                accepted_oids.update(find_references(pickles) or ())
+        for oid, write in writes.items():
+            for target in write.referenced_oids or ():
+                if target not in accepted_oids and self.find_current(target) is None:
+                    raise DanglingReferenceError(oid, target)
+                accepted_oids.add(target)
+
+    def _find_base(self, oid: bytes, serial: bytes) -> Revision | None:
+        if self.snapshot != NO_SNAPSHOT:
+            # The snapshot pins the revision, however far below the horizon it starts.
+            version = self._pool.call(lambda connection: connection.load(oid, self.snapshot))
+            revision = to_revision(version)
+            if revision is not None and revision.serial == serial:
+                return revision
+        return self._revisions.find_by_serial(oid, serial)
+
+    def _encode_write(
+        self, read_tid: int, record: bytes, imported_serial: bytes | None = None
+    ) -> Write:
+        referenced_oids = find_references(self._transform.untransform(record))
+        return Write(read_tid, encode_record(record, imported_serial), referenced_oids)

@@ -1,0 +1,74 @@
+"""Converts between ZODB's records and the bytes that Tidemark stores.
+
+A record is stored as it is, and its serial is that of the commit. An imported record keeps its
+serial, and so its ``_p_mtime``, in a header that no pickle can start with::
+
+    00 'T' 'M' 'Z'  serial:8  record
+"""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+from ZODB.serialize import referencesf
+from ZODB.utils import maxtid
+from zodbpickle.pickle import UnpicklingError
+
+from tidemark_zodb.serials import to_serial
+
+_MAGIC = b"\0TMZ"
+_HEADER_BYTES = len(_MAGIC) + 8
+
+# PROTO, and MARK or GLOBAL in the protocols of Python 2.
+_PICKLE_STARTS = b"\x80", b"(", b"c"
+
+# What parsing raises for bytes that are not a pickle. Other exceptions come from signal handlers.
+_PARSE_ERRORS = (
+    UnpicklingError,
+    AssertionError,
+    AttributeError,
+    EOFError,
+    LookupError,
+    MemoryError,
+    OverflowError,
+    TypeError,
+    ValueError,
+)
+
+
+def _return_unchanged(record: bytes) -> bytes:
+    return record
+
+
+class RecordTransform(NamedTuple):
+    """A storage wrapper's conversion of pickles to records, and its inverse."""
+
+    transform: Callable[[bytes], bytes] = _return_unchanged
+    untransform: Callable[[bytes], bytes] = _return_unchanged
+
+
+def encode_record(record: bytes, imported_serial: bytes | None = None) -> bytes:
+    if imported_serial is None and not record.startswith(_MAGIC):
+        return record
+    return _MAGIC + (imported_serial or maxtid) + record
+
+
+def decode_record(stored_bytes: bytes, start_tid: int) -> tuple[bytes, bytes]:
+    """Return the record and its serial, which is below the serial of every later revision."""
+    if stored_bytes[:4] != _MAGIC:
+        return stored_bytes, to_serial(start_tid)
+    imported_serial = stored_bytes[len(_MAGIC) : _HEADER_BYTES]
+    return stored_bytes[_HEADER_BYTES:], min(imported_serial, to_serial(start_tid))
+
+
+def find_references(pickles: bytes) -> list[bytes] | None:
+    """Return the strong references within the database, or None if ``pickles`` cannot be parsed.
+
+    Weak and cross-database references are omitted, as in ZODB's own garbage collection.
+    """
+    if not pickles.startswith(_PICKLE_STARTS):
+        return None
+    try:
+        oids: list[bytes] = list(dict.fromkeys(referencesf(pickles)))
+    except _PARSE_ERRORS:
+        return None
+    return oids if all(len(oid) == 8 for oid in oids) else None

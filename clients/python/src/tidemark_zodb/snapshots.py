@@ -1,0 +1,112 @@
+"""The snapshot of one ZODB connection, and the invalidations on the way to the next."""
+
+from collections.abc import Iterator
+from operator import methodcaller
+
+from ZODB.POSException import POSError
+from ZODB.utils import u64
+
+from tidemark_zodb.agent import NO_SNAPSHOT, Version
+from tidemark_zodb.errors import UnavailableError
+from tidemark_zodb.pool import ConnectionPool
+
+
+class _Invalidations(list[bytes]):
+    """OIDs that stay in the list until ZODB's cache has invalidated all of them.
+
+    The cache's C implementation empties the list afterwards, and its Python one iterates over it.
+    """
+
+    def __iter__(self) -> Iterator[bytes]:
+        yield from super().__iter__()
+        self.clear()
+
+
+class SnapshotTracker:
+    """One thread uses it at a time.
+
+    The agent remembers nothing between two snapshots, so this state survives a reconnection and a
+    fork. An exception may interrupt any line, here or in ZODB: the position advances only after
+    the invalidations are recorded, and those are returned until ZODB has applied them.
+    """
+
+    def __init__(self, pool: ConnectionPool, server_sync: bool) -> None:
+        self._pool = pool
+        self._server_sync = server_sync
+        self.snapshot = NO_SNAPSHOT
+        self.was_polled = False
+        self._is_advancing = False
+        self._invalidations = _Invalidations()
+        self._must_invalidate_all = False
+        # ZODB already holds what this commit wrote.
+        self._own_commit_tid = 0
+        # ZODB may hold a state of these objects that was never saved.
+        self._unsaved_oids: set[bytes] = set()
+        # The same, for objects that ZODB believes to be current.
+        self._superseded_oids: set[bytes] = set()
+
+    def advance(self, wait_for_agent: bool) -> list[bytes] | None:
+        """Take a new snapshot. Return the OIDs to invalidate, or None for all.
+
+        It does not fail: an error would make a saved commit raise, or leave an explicit
+        transaction manager inside a transaction. With every object invalidated, the first access
+        takes the snapshot or raises.
+        """
+        self._is_advancing = True
+        self.was_polled = True
+        try:
+            snapshot, changed_oids = self._begin(None if wait_for_agent else 0)
+        except POSError:
+            snapshot, changed_oids = NO_SNAPSHOT, None
+        if changed_oids is None:
+            self._must_invalidate_all = True
+        else:
+            unapplied_oids = self._invalidations.copy()
+            self._invalidations = _Invalidations(
+                self._unsaved_oids.union(self._superseded_oids, unapplied_oids, changed_oids)
+            )
+        self.snapshot = snapshot
+        self._own_commit_tid = 0
+        self._unsaved_oids.clear()
+        self._superseded_oids.clear()
+        self._is_advancing = False
+        return None if self._must_invalidate_all else self._invalidations
+
+    def load(self, oid: bytes) -> Version:
+        snapshot = self.require_snapshot()
+        # ZODB does not confirm that it has invalidated everything, but it loads only afterwards.
+        self._must_invalidate_all = False
+        # The load may replace an object of that commit with its older revision.
+        self._own_commit_tid = 0
+        return self._pool.call(lambda connection: connection.load(oid, snapshot))
+
+    def scan_oids(self) -> Iterator[bytes]:
+        snapshot, first_oid = self.require_snapshot(), 0
+        while oids := self._pool.call(methodcaller("list_oids", first_oid, snapshot)):
+            yield from oids
+            first_oid = u64(oids[-1]) + 1
+
+    def require_snapshot(self) -> bytes:
+        if self._is_advancing:
+            raise UnavailableError("The start of the transaction was interrupted; begin another")
+        if self.snapshot == NO_SNAPSHOT:
+            self.snapshot, _ = self._begin(None)
+        return self.snapshot
+
+    def is_superseded(self, oid: bytes) -> bool:
+        return oid in self._superseded_oids
+
+    def record_store(self, oid: bytes) -> None:
+        if self.was_polled:
+            self._unsaved_oids.add(oid)
+
+    def record_commit(self, tid: int, merged_oids: set[bytes], superseded_oids: set[bytes]) -> None:
+        """Note a saved commit. It merged ``merged_oids`` in its vote, ``superseded_oids`` later."""
+        self._superseded_oids.update(superseded_oids)
+        self._own_commit_tid = tid
+        # ZODB made ghosts of these, but another resource may have loaded them before the finish.
+        self._unsaved_oids &= merged_oids
+
+    def _begin(self, timeout: float | None) -> tuple[bytes, list[bytes] | None]:
+        arguments = self._server_sync, self.snapshot, self._own_commit_tid
+        return self._pool.call(lambda connection: connection.begin(*arguments), timeout)

@@ -1,0 +1,122 @@
+"""Framed requests and replies on one socket to ``tidemark agent``."""
+
+import contextlib
+import os
+import socket
+import struct
+import weakref
+
+from tidemark_zodb.errors import UnavailableError
+
+_HEADER = struct.Struct(">IB")
+_RECEIVE_BYTES = 1 << 16
+_MAX_ADDRESS_BYTES = 107
+
+# The agent answers within 40 s, so a longer silence means that it is stopped.
+_REPLY_TIMEOUT_SECONDS = 60
+
+_open_transports: "weakref.WeakSet[Transport]" = weakref.WeakSet()
+
+
+class Transport:
+    """A socket that one thread uses at a time, in the process that opened it.
+
+    It uses only methods of ``socket.socket`` and sets its own timeout, so it works with a default
+    socket timeout and with cooperative sockets. A missing agent raises ``ConnectionError``.
+    """
+
+    def __init__(self, socket_path: str) -> None:
+        self._process_id = os.getpid()
+        # Set from before a request until after its reply. If an exception leaves it set, the
+        # stream's position is unknown.
+        self._is_busy = False
+        self._socket = socket.socket(socket.AF_UNIX)
+        _open_transports.add(self)
+        try:
+            self._socket.settimeout(_REPLY_TIMEOUT_SECONDS)
+            _connect_socket(self._socket, socket_path)
+        except BaseException:
+            self.close()
+            raise
+
+    def is_usable(self) -> bool:
+        return not self._is_busy and self._process_id == os.getpid()
+
+    def close(self) -> None:
+        self._is_busy = True
+        if self._process_id == os.getpid():
+            # The agent must see the end even if a child process still has the descriptor.
+            with contextlib.suppress(OSError):
+                self._socket.shutdown(socket.SHUT_RDWR)
+        self._socket.close()
+
+    def send_notification(self, request: bytes) -> None:
+        """Send a request that has no reply. Its failure only closes the transport."""
+        try:
+            self._exchange(request, has_reply=False)
+        except (ConnectionError, UnavailableError):
+            self.close()
+
+    def send_request(self, request: bytes) -> tuple[int, bytes]:
+        """Return the reply's status and body."""
+        return self._exchange(request, has_reply=True)
+
+    def _exchange(self, request: bytes, has_reply: bool) -> tuple[int, bytes]:
+        if not self.is_usable():
+            raise ConnectionError("The connection was closed, interrupted or inherited by fork")
+        self._is_busy = True
+        try:
+            if request:
+                self._socket.sendall(request)
+            reply = self._receive_reply() if has_reply else (0, b"")
+        except TimeoutError as error:
+            if error.args != ("timed out",):
+                raise  # From the application's signal handler.
+            message = f"The agent did not answer within {_REPLY_TIMEOUT_SECONDS} s"
+            raise UnavailableError(message) from error
+        self._is_busy = False
+        return reply
+
+    def _receive_reply(self) -> tuple[int, bytes]:
+        first_chunk = self._receive_chunk()
+        while len(first_chunk) < _HEADER.size:
+            first_chunk += self._receive_chunk()
+        length, status = _HEADER.unpack_from(first_chunk)
+        chunks = [first_chunk[_HEADER.size :]]
+        missing_bytes = length - len(chunks[0])
+        while missing_bytes > 0:
+            chunks.append(self._receive_chunk())
+            missing_bytes -= len(chunks[-1])
+        return status, b"".join(chunks)
+
+    def _receive_chunk(self) -> bytes:
+        chunk = self._socket.recv(_RECEIVE_BYTES)
+        if not chunk:
+            raise ConnectionError("The agent closed the connection")
+        return chunk
+
+
+def _connect_socket(unconnected: socket.socket, socket_path: str) -> None:
+    try:
+        if len(os.fsencode(socket_path)) <= _MAX_ADDRESS_BYTES:
+            unconnected.connect(socket_path)
+            return
+        # A relative path that fits into a socket address may not fit once it is absolute.
+        descriptor = os.open(socket_path, os.O_PATH)
+        try:
+            unconnected.connect(f"/proc/self/fd/{descriptor}")
+        finally:
+            os.close(descriptor)
+    except OSError as error:
+        if error.errno is None:
+            raise  # From the application's signal handler.
+        raise ConnectionError(error.strerror) from error
+
+
+def _close_inherited_transports() -> None:
+    """Let a vote or snapshot end with the parent. ``is_usable`` covers forks that skip hooks."""
+    for transport in list(_open_transports):
+        transport.close()
+
+
+os.register_at_fork(after_in_child=_close_inherited_transports)

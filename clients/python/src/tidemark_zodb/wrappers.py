@@ -1,0 +1,54 @@
+"""Keeps a storage wrapper, such as an encrypting one, in effect for every ZODB connection.
+
+ZODB calls ``new_instance`` for each connection. Most wrappers forward that call to the storage
+and return its result unwrapped, so the instance has to apply the wrapper's transformation itself.
+"""
+
+from dataclasses import dataclass
+
+from ZODB.interfaces import IMVCCStorage, IStorageWrapper
+from ZODB.mvccadapter import MVCCAdapter
+from ZODB.POSException import Unsupported
+
+from tidemark_zodb.records import RecordTransform
+
+_IDENTITY = RecordTransform()
+
+
+@dataclass(frozen=True)
+class Wrapping:
+    """How the records of one storage instance relate to pickles."""
+
+    # The wrapper that calls this instance, if any.
+    wrapper: IStorageWrapper | None = None
+    # Between pickles and stored records, for references and conflict resolution.
+    stored: RecordTransform = _IDENTITY
+    # The part of that which this instance applies in its loads and stores.
+    applied: RecordTransform = _IDENTITY
+
+    def add_wrapper(self, wrapper: IStorageWrapper) -> "Wrapping":
+        if self.applied is not _IDENTITY:
+            raise Unsupported(
+                f"The wrapper {type(wrapper).__name__} defines new_instance, and the wrapper below"
+                " it does not; define new_instance in both or in neither"
+            )
+        wrapping = Wrapping(
+            wrapper, RecordTransform(wrapper.transform_record_data, wrapper.untransform_record_data)
+        )
+        if isinstance(wrapper, MVCCAdapter):
+            wrapping.check_snapshots_are_exposed()
+        return wrapping
+
+    def derive_for_instance(self) -> "Wrapping":
+        if self.wrapper is None:
+            return self
+        wraps_instances = hasattr(type(self.wrapper), "new_instance")
+        return Wrapping(None, self.stored, _IDENTITY if wraps_instances else self.stored)
+
+    def check_snapshots_are_exposed(self) -> None:
+        """Refuse a wrapper behind which ZODB would wait for invalidations that never come."""
+        if self.wrapper is not None and not IMVCCStorage.providedBy(self.wrapper):
+            raise Unsupported(
+                "A wrapper hides TidemarkStorage's IMVCCStorage interface, so ZODB would miss other"
+                " processes' commits; the wrapper must provide the interfaces of the storage"
+            )

@@ -1,0 +1,215 @@
+"""The agent, or the whole cluster, is replaced under running connections."""
+
+import io
+import os
+import signal
+import socket
+import threading
+import time
+
+import pytest
+from BTrees.Length import Length
+from helpers import Resource, open_connection, open_database, wait_until
+from persistent.mapping import PersistentMapping
+from transaction.interfaces import TransientError
+from ZODB.utils import u64
+
+from tidemark_zodb import AgentError, FinishFailedError, TidemarkStorage, UnavailableError
+
+
+def store_values(database, **values):
+    with database.transaction() as connection:
+        connection.root().update(values)
+
+
+class TestAgentRestart:
+    def test_transaction_keeps_its_snapshot(self, shared_deployment):
+        with open_database(shared_deployment) as database:
+            store_values(database, page=PersistentMapping(title="old"), draft=PersistentMapping())
+            manager, root = open_connection(database)
+            root["draft"]["child"] = PersistentMapping()
+            other_manager, other_root = open_connection(database)
+            with other_manager:
+                other_root["page"]["title"] = "new"
+            shared_deployment.restart_agent(signal.SIGTERM)
+            assert root["page"]["title"] == "old"
+            manager.commit()
+            assert root["page"]["title"] == "new"
+
+    def test_export_is_whole_or_fails(self, shared_deployment):
+        class InterruptedFile(io.BytesIO):
+            def __init__(self, fault):
+                self.fault, self.record_count = fault, 0
+
+            def writelines(self, _):
+                self.record_count += 1
+                if self.record_count == 5:
+                    self.fault()
+
+        with open_database(shared_deployment, timeout=0.1) as database:
+            store_values(database, pages=PersistentMapping({k: Length() for k in range(20)}))
+            manager, root = open_connection(database)
+            export_file, oid = root._p_jar.exportFile, root["pages"]._p_oid
+            assert (
+                export_file(oid, InterruptedFile(shared_deployment.restart_agent)).record_count
+                == 21
+            )
+            root["unsaved"] = True
+            manager.savepoint()
+            with pytest.raises(UnavailableError):
+                export_file(oid, InterruptedFile(shared_deployment.kill_agent))
+            shared_deployment.start_agent()
+
+    def test_objects_in_memory_are_not_used_without_the_agent(self, shared_deployment):
+        with open_database(shared_deployment, timeout=0.1) as database:
+            store_values(database, value=1)
+            manager, root = open_connection(database, explicit=True)
+            assert manager.run(lambda: root["value"]) == 1
+            shared_deployment.kill_agent()
+            with pytest.raises(UnavailableError):
+                manager.run(lambda: root["value"])
+            shared_deployment.start_agent()
+            store_values(database, value=2)
+            assert manager.run(lambda: root["value"]) == 2
+            root._p_jar.close()
+
+    def test_finish_votes_and_merges_again(self, shared_deployment):
+        def restart_and_increment():
+            shared_deployment.restart_agent()
+            with database.transaction() as connection:
+                connection.root()["count"].change(1)
+
+        with open_database(shared_deployment) as database:
+            store_values(database, count=Length())
+            manager, root = open_connection(database)
+            root["count"].change(10)
+            manager.get().join(Resource(on_finish=restart_and_increment))
+            manager.commit()
+            assert root["count"]() == 11
+
+    def test_finish_that_lost_its_vote_to_a_conflict_is_not_retried(self, shared_deployment):
+        payments = []
+
+        def pay_and_conflict():
+            payments.append(1)
+            shared_deployment.restart_agent()
+            store_values(database, order="other")
+
+        def place_order():
+            root["order"] = "own"
+            manager.get().join(Resource(on_finish=pay_and_conflict))
+
+        with open_database(shared_deployment) as database:
+            manager, root = open_connection(database)
+            with pytest.raises(FinishFailedError) as failure:
+                manager.run(place_order)
+            assert not isinstance(failure.value, TransientError)
+            assert (payments, root["order"]) == ([1], "other")
+
+    def test_sigterm_lets_a_voted_commit_finish(self, shared_deployment):
+        def terminate_agent():
+            shared_deployment.signal_agent(signal.SIGTERM)
+            wait_until(lambda: not os.path.exists(shared_deployment.socket_path))
+
+        hook_results = []
+        with open_database(shared_deployment, timeout=0) as database:
+            manager, root = open_connection(database)
+            root["order"] = "saved"
+            manager.get().addAfterCommitHook(hook_results.append)
+            manager.get().join(Resource(on_finish=terminate_agent))
+            manager.commit()
+            shared_deployment.restart_agent(signal.SIGTERM)
+            assert (hook_results, root["order"]) == ([True], "saved")
+
+    def test_finish_whose_reply_is_lost_commits_once(self, shared_deployment, monkeypatch):
+        receive = socket.socket.recv
+
+        def lose_reply(connection, size):
+            receive(connection, size)
+            monkeypatch.undo()
+            return b""
+
+        with open_database(shared_deployment) as database:
+            store_values(database, count=Length())
+            manager, root = open_connection(database)
+            root["count"].change(1)
+            manager.get().join(
+                Resource(on_finish=lambda: monkeypatch.setattr(socket.socket, "recv", lose_reply))
+            )
+            manager.commit()
+            root._p_jar.cacheMinimize()
+            assert root["count"]() == 1
+
+    def test_call_waits_for_the_next_agent(self, shared_deployment):
+        with open_database(shared_deployment, timeout=120) as database:
+            store_values(database, page=PersistentMapping(title="kept"))
+            _, root = open_connection(database)
+            shared_deployment.kill_agent()
+            starter = threading.Thread(target=shared_deployment.start_agent)
+            starter.start()
+            assert root["page"]["title"] == "kept"
+            starter.join()
+
+    def test_deleted_socket_is_created_again(self, shared_deployment):
+        os.unlink(shared_deployment.socket_path)
+        with open_database(shared_deployment, timeout=120) as database:
+            store_values(database, value=1)
+
+
+def test_vote_outlives_the_vote_timeout(create_deployment):
+    deployment = create_deployment(settings=["commit.vote_timeout=500ms"])
+    with open_database(deployment) as database:
+        manager, root = open_connection(database)
+        root["order"] = 1
+        manager.get().join(Resource(on_finish=lambda: time.sleep(1.5)))
+        manager.commit()
+        assert open_connection(database)[1]["order"] == 1
+
+
+def test_no_object_is_used_while_the_agent_is_unverified(deployment):
+    with open_database(deployment) as database:
+        manager, root = open_connection(database)
+        assert len(root) == 0
+        deployment.stop_servers()
+        manager.begin()
+        with pytest.raises(UnavailableError):
+            len(root)
+
+
+@pytest.mark.parametrize("restarts_agent", [False])
+def test_restore_ends_transactions_and_oid_blocks(deployment, restarts_agent):
+    with open_database(deployment) as database:
+        manager, root = open_connection(database)
+        root["page"] = PersistentMapping(title="backed up")
+        manager.commit()
+        deployment.create_backup()
+        root["page"]["title"] = "lost"
+        manager.commit()
+        root["page"]._p_invalidate()
+        deployment.restore_backup()
+        if restarts_agent:
+            deployment.restart_agent()
+
+        other_manager, other_root = open_connection(database)
+        other_page = PersistentMapping()
+        other_manager.run(lambda: other_root.update(other=other_page))
+        with pytest.raises(UnavailableError, match="restored"):
+            root["page"]._p_activate()
+        with manager:
+            root["new"] = PersistentMapping(title=root["page"]["title"])
+        assert root["new"]["title"] == "backed up"
+        assert u64(root["new"]._p_oid) > u64(other_page._p_oid)
+
+
+def test_storages_are_identified_by_their_database(create_deployment, tmp_path):
+    first, second = create_deployment(), create_deployment()
+    link_path = tmp_path / "link.sock"
+    link_path.symlink_to(first.socket_path)
+    storage = TidemarkStorage(link_path)
+    assert storage.sortKey() == TidemarkStorage(first.socket_path).sortKey()
+    assert storage.sortKey() != TidemarkStorage(second.socket_path).sortKey()
+
+    link_path.unlink()
+    link_path.symlink_to(second.socket_path)
+    with pytest.raises(AgentError, match="now serves database"):
+        storage.new_instance().new_oid()

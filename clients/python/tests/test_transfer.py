@@ -1,0 +1,122 @@
+import itertools
+import subprocess
+import sys
+from contextlib import closing
+from pathlib import Path
+from unittest import mock
+
+import pytest
+import ZODB
+from BTrees.Length import Length
+from BTrees.OOBTree import OOBTree
+from helpers import open_connection, open_database
+from persistent.mapping import PersistentMapping
+from ZODB.blob import Blob
+from ZODB.POSException import StorageError, Unsupported
+from ZODB.utils import load_current, z64
+
+from tidemark_zodb import TidemarkStorage, importing
+from tidemark_zodb.transfer import import_file_storage
+
+
+def create_source(path, times=None, **values):
+    """Commit each of ``values`` at its own time, from 2019 on."""
+    times = times or itertools.count(1_560_000_000.0, 1000.123456789)
+    with (
+        mock.patch("time.time", return_value=1_500_000_000.0) as clock,
+        closing(ZODB.DB(str(path), blob_dir=f"{path}.blobs")) as source,
+    ):
+        for name, value in values.items():
+            clock.return_value = next(times)
+            with source.transaction() as connection:
+                connection.root()[name] = value
+    return str(path)
+
+
+def read_records(path):
+    with closing(ZODB.FileStorage.FileStorage(str(path))) as storage:
+        return {oid: load_current(storage, oid) for oid in storage._index}
+
+
+def create_tree():
+    return OOBTree({key: PersistentMapping(key=key) for key in range(5000)})
+
+
+def test_round_trip_keeps_oids_and_serials(deployment, tmp_path):
+    def copy(direction, name):
+        command = [Path(sys.executable).with_name("tidemark-zodb"), direction, name]
+        command += ["--socket", deployment.socket_path]
+        return subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
+
+    records = read_records(create_source(tmp_path / "Data.fs", tree=create_tree(), count=Length()))
+    create_source(tmp_path / "Other.fs", count=Length())
+    assert copy("import", "Data.fs").stdout == f"Copied {len(records)} objects\n"
+    assert copy("import", "Data.fs").stdout == "Copied 0 objects\n"
+    assert "needs a new database" in copy("import", "Other.fs").stderr
+    assert "already exists" in copy("export", "Data.fs").stderr
+    assert copy("export", "Copy.fs").returncode == 0
+    assert read_records(tmp_path / "Copy.fs") == records
+    with open_database(deployment) as database, database.transaction() as connection:
+        connection.root()["tree"][-1] = PersistentMapping(key=-1)
+        assert connection.root()["tree"][4999]["key"] == 4999
+    deployment.run("verify", "--servers", deployment.servers)
+
+
+def test_imported_objects_keep_their_times_and_stay_writable(deployment, tmp_path):
+    # The serial of a whole minute is also that of a TID; most others are not.
+    times = {"minute": 1_560_000_000.0, "fraction": 1_560_000_100.1234567}
+    path = create_source(
+        tmp_path / "Data.fs", iter(times.values()), minute=Length(), fraction=Length()
+    )
+    import_file_storage(path, TidemarkStorage(deployment.socket_path))
+    with open_database(deployment) as database:
+        for name, modification_time in times.items():
+            (first, first_root), (second, second_root) = (
+                open_connection(database) for _ in range(2)
+            )
+            count = first_root[name]
+            assert count._p_mtime == pytest.approx(modification_time, abs=1e-6)
+            imported_serial = count._p_serial
+            count._p_jar.readCurrent(count)
+            first_root["checked"] = name
+            first.commit()
+            second_root[name].change(2)
+            count.change(1)
+            first.commit()
+            second.commit()
+            assert second_root[name]() == 3
+            assert second_root[name]._p_mtime > 1_600_000_000
+            assert count._p_jar.oldstate(count, imported_serial) == 0
+            assert database.history(count._p_oid, 9)[2]["tid"] == imported_serial
+
+
+def test_failed_import_does_not_open_and_resumes(deployment, tmp_path):
+    storage = TidemarkStorage(deployment.socket_path)
+    with pytest.raises(Unsupported, match="blob"):
+        import_file_storage(
+            create_source(tmp_path / "Blob.fs", tree=create_tree(), blob=Blob(b"x")), storage
+        )
+    assert storage.lastTransaction() == z64
+
+    path = create_source(tmp_path / "Data.fs", tree=create_tree())
+    split_batches = importing._split_batches
+
+    def fail_after_first_batch(records):
+        yield next(split_batches(records))
+        raise OSError("The disk failed")
+
+    with (
+        mock.patch.object(importing, "_split_batches", fail_after_first_batch),
+        pytest.raises(OSError),
+    ):
+        import_file_storage(path, storage)
+    with pytest.raises(StorageError, match="import"):
+        open_database(deployment)
+    with pytest.raises(StorageError, match="unfinished import of other data"):
+        import_file_storage(create_source(tmp_path / "Other.fs", count=Length()), storage)
+
+    assert import_file_storage(path, storage) == len(read_records(path)) - 4096
+    with open_database(deployment) as database:
+        assert [page["key"] for page in open_connection(database)[1]["tree"].values()] == list(
+            range(5000)
+        )

@@ -1,0 +1,68 @@
+from contextlib import closing
+
+import pytest
+import ZODB
+from BTrees.Length import Length
+from helpers import open_connection
+from ZODB.DemoStorage import DemoStorage
+from ZODB.POSException import POSKeyError, Unsupported
+from ZODB.tests.hexstorage import HexStorage
+from ZODB.utils import p64
+from zope.interface import directlyProvides
+
+from tidemark_zodb import TidemarkStorage
+
+
+class InstanceWrappingStorage(HexStorage):
+    def new_instance(self):
+        return type(self)(self.base.new_instance())
+
+    def load(self, oid, version=""):
+        record, serial = self.base.load(oid)
+        return self.untransform_record_data(record), serial
+
+
+@pytest.mark.parametrize(
+    ("wrap", "prefix"),
+    [
+        (HexStorage, b".h80"),
+        (lambda storage: HexStorage(HexStorage(storage)), b".h2e683830"),
+        (InstanceWrappingStorage, b".h80"),
+    ],
+)
+def test_records_are_transformed_once_by_each_wrapper(deployment, wrap, prefix):
+    with closing(ZODB.DB(wrap(TidemarkStorage(deployment.socket_path)))) as database:
+        first, first_root = open_connection(database)
+        first_root["count"] = count = Length()
+        first.commit()
+        created_serial = count._p_serial
+        second, second_root = open_connection(database)
+        count.change(1)
+        first.commit()
+        assert second_root["count"]() == 0
+        second_root["count"].change(2)
+        second.commit()
+        assert second_root["count"]() == 3
+        assert database.open(at=created_serial).root()["count"]() == 0
+        assert count._p_jar.oldstate(count, created_serial) == 0
+        assert TidemarkStorage(deployment.socket_path).load(count._p_oid)[0].startswith(prefix)
+
+
+class TestUnwrappedDatabase:
+    def test_wrapper_that_hides_snapshots_is_refused(self, shared_deployment):
+        wrapper = HexStorage(TidemarkStorage(shared_deployment.socket_path))
+        directlyProvides(wrapper)
+        with pytest.raises(Unsupported, match="wrapper"):
+            ZODB.DB(wrapper)
+
+    def test_demo_storage_finds_large_oids_absent(self, shared_deployment):
+        storage = TidemarkStorage(shared_deployment.socket_path)
+        ZODB.DB(storage.new_instance()).close()
+        for oid in 1 << 40, (1 << 64) - 1:
+            with pytest.raises(POSKeyError):
+                storage.load(p64(oid))
+        with closing(ZODB.DB(DemoStorage(base=storage))) as demo:
+            with demo.transaction() as connection:
+                connection.root()["count"] = Length(1)
+            demo.cacheMinimize()
+            assert open_connection(demo)[1]["count"]() == 1
