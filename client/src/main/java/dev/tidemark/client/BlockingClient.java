@@ -27,6 +27,7 @@ final class BlockingClient implements TidemarkClient {
   private final Options options;
   private final Listeners listeners;
   private final Runnable releaseResources;
+  private final ScopedValue<BlockingTransaction> runningAttempt = ScopedValue.newInstance();
   private final AtomicBoolean closed = new AtomicBoolean();
 
   BlockingClient(ClientCore core, Options options, Listeners listeners, Runnable releaseResources) {
@@ -63,8 +64,19 @@ final class BlockingClient implements TidemarkClient {
 
   @Override
   public <R extends @Nullable Object> R run(TransactionFunction<Transaction, R> body) {
+    if (runningAttempt.isBound() && !runningAttempt.get().isSaved()) {
+      throw new IllegalStateException(
+          "run was called inside another run on this thread. It would commit by itself, and again if"
+              + " the outer body is repeated. Pass the outer transaction instead, move the call to"
+              + " afterCommit, or call runIndependently");
+    }
+    return runIndependently(body);
+  }
+
+  @Override
+  public <R extends @Nullable Object> R runIndependently(TransactionFunction<Transaction, R> body) {
     return new TransactionRunner(core, options.retryTimeout())
-        .run(this::begin, body, options.reservations());
+        .run(this::begin, body, options.reservations(), runningAttempt);
   }
 
   @Override

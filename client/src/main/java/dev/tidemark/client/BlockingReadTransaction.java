@@ -6,6 +6,8 @@ import dev.tidemark.client.core.Snapshot;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Version;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -44,7 +46,7 @@ class BlockingReadTransaction implements ReadTransaction {
     try (PinnedVersion pinned = snapshot.pinCached(oid)) {
       if (pinned != null) {
         ByteBuffer envelope = requireExisting(oid, pinned.getEnvelope());
-        return reader.read(pinned.getStartTid(), Envelope.viewData(Compression.expand(envelope)));
+        return readPinned(pinned.getStartTid(), Compression.expand(envelope), reader);
       }
     }
     Version version = fetchAfterMiss(oid);
@@ -115,6 +117,23 @@ class BlockingReadTransaction implements ReadTransaction {
   @Override
   public void close() {
     snapshot.close();
+  }
+
+  /**
+   * The cache reuses its memory once the pin ends. So the reader gets a view that fails after the
+   * call, instead of showing another object's bytes.
+   */
+  @SuppressWarnings("restricted")
+  private static <R extends @Nullable Object> R readPinned(
+      long startTid, ByteBuffer envelope, ObjectReader<R> reader) {
+    ByteBuffer data = Envelope.viewData(envelope);
+    if (!data.isDirect()) {
+      return reader.read(startTid, data);
+    }
+    try (Arena call = Arena.ofConfined()) {
+      MemorySegment view = MemorySegment.ofBuffer(data).reinterpret(call, null);
+      return reader.read(startTid, view.asReadOnly().asByteBuffer());
+    }
   }
 
   private Version[] fetch(long... oids) {

@@ -182,6 +182,10 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
     }
   }
 
+  boolean isSaved() {
+    return saved;
+  }
+
   /** Commits for {@code run}, unless the body has committed or aborted by itself. */
   void commitIfUndecided() {
     if (commitFailure != null) {

@@ -1,6 +1,9 @@
 package dev.tidemark.client;
 
-/** Another commit changed an object that the transaction wrote or checked. Nothing was saved. */
+/**
+ * Another commit changed an object that the transaction wrote or checked, deleted one to which it
+ * added a reference, or added a reference to one that it deleted. Nothing was saved.
+ */
 public final class ConflictException extends TidemarkException {
   private static final int MAX_NAMED_OBJECTS = 8;
 
@@ -23,7 +26,10 @@ public final class ConflictException extends TidemarkException {
     return oids.clone();
   }
 
-  /** Returns, for each of {@link #getOids}, the TID of the latest known commit that changed it. */
+  /**
+   * Returns, for each of {@link #getOids}, the TID of the latest known commit that changed or
+   * referenced it.
+   */
   public long[] getCurrentTids() {
     return currentTids.clone();
   }

@@ -4,6 +4,7 @@ import dev.tidemark.client.core.SessionObserver;
 import dev.tidemark.protocol.Message.Invalidations;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,9 +79,13 @@ final class ListenerQueue implements SessionObserver {
     notifyAll();
   }
 
-  private synchronized @Nullable Event take() throws InterruptedException {
+  private synchronized @Nullable Event take() {
     while (events.isEmpty() && !closed) {
-      wait();
+      try {
+        wait();
+      } catch (InterruptedException _) {
+        // Only removing the listener ends its deliveries.
+      }
     }
     Event event = closed ? null : events.remove();
     if (event instanceof Batch batch) {
@@ -90,28 +95,34 @@ final class ListenerQueue implements SessionObserver {
   }
 
   private void deliverEvents() {
-    try {
-      for (Event event = take(); event != null; event = take()) {
-        switch (event) {
-          case Batch batch -> {
-            ChangeReader.decode(batch.invalidations())
-                .forEach(change -> callListener(() -> listener.onCommit(change)));
-            callListener(() -> listener.onWatermark(batch.invalidations().lastTid()));
-          }
-          case Gap gap -> callListener(() -> listener.onGap(gap.previousTid(), gap.lastTid()));
-          case Reset reset ->
-              callListener(() -> listener.onReset(reset.cacheGeneration(), reset.lastTid()));
-        }
+    for (Event event = take(); event != null; event = take()) {
+      switch (event) {
+        case Batch batch -> deliverBatch(batch.invalidations());
+        case Gap gap -> callListener(() -> listener.onGap(gap.previousTid(), gap.lastTid()));
+        case Reset reset ->
+            callListener(() -> listener.onReset(reset.cacheGeneration(), reset.lastTid()));
       }
-    } catch (InterruptedException e) {
-      LOG.warn("The thread of an invalidation listener was interrupted; delivery has stopped");
     }
   }
 
+  private void deliverBatch(Invalidations batch) {
+    List<Change> changes;
+    try {
+      changes = ChangeReader.decode(batch);
+    } catch (OutOfMemoryError _) {
+      callListener(() -> listener.onGap(batch.previousTid(), batch.lastTid()));
+      return;
+    }
+    changes.forEach(change -> callListener(() -> listener.onCommit(change)));
+    callListener(() -> listener.onWatermark(batch.lastTid()));
+  }
+
+  /** Neither a failure nor the interrupt status of one callback affects the next. */
   private static void callListener(Runnable callback) {
+    Thread.interrupted();
     try {
       callback.run();
-    } catch (RuntimeException e) {
+    } catch (Throwable e) {
       LOG.error("An invalidation listener failed", e);
     }
   }

@@ -59,8 +59,17 @@ public interface TidemarkClient extends AutoCloseable {
    * reclaimed snapshot) is repeated until {@code retryTimeout}, so <b>the body may run more than
    * once</b>; put side effects in {@link Transaction#afterCommit}. An unknown outcome is never
    * retried. The body may commit or abort by itself.
+   *
+   * @throws IllegalStateException if this thread is inside another {@code run} of this client whose
+   *     commit is not saved yet
    */
   <R extends @Nullable Object> R run(TransactionFunction<Transaction, R> body);
+
+  /**
+   * Like {@link #run(TransactionFunction)}, but allowed inside another {@code run}. Its commit
+   * stays saved if the outer transaction aborts, and is repeated whenever the outer body is.
+   */
+  <R extends @Nullable Object> R runIndependently(TransactionFunction<Transaction, R> body);
 
   /** Like {@link #run(TransactionFunction)}, for a block lambda without a result. */
   default void run(TransactionAction<Transaction> body) {

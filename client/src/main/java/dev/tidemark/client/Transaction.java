@@ -49,8 +49,9 @@ public interface Transaction extends ReadTransaction {
   }
 
   /**
-   * Deletes an object. The commit conflicts if the object changed after the snapshot. A deletion is
-   * permanent: a later commit that writes {@code oid} fails with a {@link RefusedException}.
+   * Deletes an object. The commit conflicts if the object changed or gained a reference after the
+   * snapshot. Earlier references to it are not checked. A deletion is permanent: a later commit
+   * that writes {@code oid} fails with a {@link RefusedException}.
    */
   Transaction delete(long oid);
 
@@ -58,8 +59,8 @@ public interface Transaction extends ReadTransaction {
   Transaction deleteIfCurrent(long oid, long readTid);
 
   /**
-   * Makes the commit conflict if the object changed after the snapshot. Read checks apply only to a
-   * transaction that writes.
+   * Makes the commit or vote conflict if the object changed after the snapshot. A {@link #commit}
+   * without writes takes effect at its snapshot, where this check always holds.
    */
   Transaction checkCurrent(long oid);
 
@@ -102,6 +103,7 @@ public interface Transaction extends ReadTransaction {
    * returns the snapshot's TID.
    *
    * @throws ConflictException if another commit changed a written or checked object
+   * @throws RefusedException if it adds a reference to an object that does not exist
    * @throws UnavailableException if the commit was definitely not saved
    * @throws CommitOutcomeUnknownException if no server told the outcome within {@code
    *     commitTimeout}

@@ -59,7 +59,8 @@ final class TransactionRunner {
   <R extends @Nullable Object> R run(
       Supplier<BlockingTransaction> transactionFactory,
       TransactionFunction<Transaction, R> body,
-      boolean reservations) {
+      boolean reservations,
+      ScopedValue<BlockingTransaction> runningAttempt) {
     boolean reserve = false;
     while (true) {
       BlockingTransaction transaction = null;
@@ -74,9 +75,8 @@ final class TransactionRunner {
           // Others wait from now on, so whatever has changed is loaded in one round trip.
           transaction.prefetch(rereadOids);
         }
-        R result = body.apply(transaction);
-        transaction.commitIfUndecided();
-        return result;
+        BlockingTransaction attempt = transaction;
+        return ScopedValue.where(runningAttempt, attempt).call(() -> runAttempt(attempt, body));
       } catch (ConflictException | UnavailableException | SnapshotTooOldException e) {
         if (transaction != null) {
           transaction.checkRepeatable(e);
@@ -94,6 +94,13 @@ final class TransactionRunner {
         backOff();
       }
     }
+  }
+
+  private static <R extends @Nullable Object> R runAttempt(
+      BlockingTransaction transaction, TransactionFunction<Transaction, R> body) {
+    R result = body.apply(transaction);
+    transaction.commitIfUndecided();
+    return result;
   }
 
   private void endAttempt(@Nullable BlockingTransaction transaction) {

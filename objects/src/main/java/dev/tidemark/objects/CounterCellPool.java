@@ -83,19 +83,26 @@ final class CounterCellPool {
 
   private Lease claimCell(long counterOid, long generation) {
     Ref<Directory> reference = new Ref<>(counterOid);
-    return database.run(
-        transaction -> {
-          long currentTid = transaction.getSnapshotTid();
-          Directory directory = transaction.get(reference);
-          List<Claim> claims = new ArrayList<>(directory.claims());
-          // Claims are in the order made, so the first is the oldest.
-          boolean expired =
-              !claims.isEmpty() && currentTid - claims.getFirst().claimedTid() > 2 * CLAIM_MICROS;
-          long cellOid =
-              expired ? claims.removeFirst().cell().oid() : transaction.unwrap().allocateOids(1);
-          claims.add(new Claim(new Ref<>(cellOid), currentTid));
-          transaction.set(reference, new Directory(directory.base(), claims));
-          return new Lease(counterOid, cellOid, currentTid, 0, generation);
-        });
+    return database
+        .getClient()
+        .runIndependently(
+            untyped -> {
+              // A new cell is created by the first transaction that adds to it.
+              ObjectTransaction transaction = database.wrap(untyped.allowDanglingReferences());
+              long currentTid = transaction.getSnapshotTid();
+              Directory directory = transaction.get(reference);
+              List<Claim> claims = new ArrayList<>(directory.claims());
+              // Claims are in the order made, so the first is the oldest.
+              boolean expired =
+                  !claims.isEmpty()
+                      && currentTid - claims.getFirst().claimedTid() > 2 * CLAIM_MICROS;
+              long cellOid =
+                  expired
+                      ? claims.removeFirst().cell().oid()
+                      : transaction.unwrap().allocateOids(1);
+              claims.add(new Claim(new Ref<>(cellOid), currentTid));
+              transaction.set(reference, new Directory(directory.base(), claims));
+              return new Lease(counterOid, cellOid, currentTid, 0, generation);
+            });
   }
 }

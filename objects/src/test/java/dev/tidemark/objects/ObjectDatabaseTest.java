@@ -143,7 +143,9 @@ class ObjectDatabaseTest {
           tx.afterCommit(_ -> savedAttempts.add(attempt));
           tx.update(ann, person -> new Person(person.name() + "!", List.of()));
           if (attempt == 1) {
-            database.run(other -> other.update(ann, _ -> new Person("Anne", List.of())));
+            SERVER
+                .openDatabase(Person.class)
+                .run(other -> other.update(ann, _ -> new Person("Anne", List.of())));
           }
         });
     assertThat(savedAttempts).containsExactly(2);

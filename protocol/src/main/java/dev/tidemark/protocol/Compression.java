@@ -75,9 +75,10 @@ public final class Compression {
       return envelope;
     }
     int plainLength = ByteBuffer.wrap(envelope).getInt(Envelope.HEADER_BYTES);
-    // LZ4 cannot shrink its input more than 255 times.
+    // LZ4 cannot shrink its input more than 255 times. Version 0.1 stored envelopes above
+    // MAX_ENVELOPE_BYTES, so that limit applies only to writes.
     if (plainLength < 0
-        || plainLength > Math.min(Limits.MAX_ENVELOPE_BYTES, 255L * envelope.length)) {
+        || plainLength > Math.min(Limits.MAX_COMMIT_BYTES, 255L * envelope.length)) {
       return envelope;
     }
     byte[] plain = new byte[plainLength];

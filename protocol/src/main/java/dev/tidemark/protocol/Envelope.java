@@ -100,14 +100,10 @@ public final class Envelope {
     return oids;
   }
 
-  /** Returns whether the reference list of an expanded envelope has at least one OID. */
-  public static boolean hasReferences(byte[] envelope) {
-    return Varints.get(skipHeader(ByteBuffer.wrap(envelope))) != 0;
-  }
-
   /** Returns whether an expanded envelope lists every object that its data refers to. */
   public static boolean hasCompleteReferences(byte[] envelope) {
-    return envelope[Integer.BYTES] == FORMAT_NO_REFERENCES || hasReferences(envelope);
+    return envelope[Integer.BYTES] == FORMAT_NO_REFERENCES
+        || Varints.get(skipHeader(ByteBuffer.wrap(envelope))) != 0;
   }
 
   private static ByteBuffer skipHeader(ByteBuffer envelope) {

@@ -148,13 +148,28 @@ final class ScriptedServer {
     }
 
     Vote createVote(boolean finish, long reservationId, long[] checkedOids, Write... writes) {
+      return createVote(finish, reservationId, checkedOids, new long[0], List.of(writes));
+    }
+
+    Vote createLink(boolean finish, long sourceOid, long targetOid) {
+      long[] targets = {targetOid};
+      Write write = new Write(sourceOid, Write.BLIND, Envelope.encode(new byte[1], targets));
+      return createVote(finish, 0, new long[0], targets, List.of(write));
+    }
+
+    private Vote createVote(
+        boolean finish,
+        long reservationId,
+        long[] checkedOids,
+        long[] addedReferences,
+        List<Write> writes) {
       return new Vote(
           new CommitId(watermark, 1, ++commitCount),
           watermark,
-          List.of(writes),
+          writes,
           checkedOids,
           new long[checkedOids.length],
-          new long[0],
+          addedReferences,
           false,
           "",
           reservationId,

@@ -21,37 +21,30 @@ import java.util.Iterator;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One locked subdirectory {@code slot-N} of a cache directory, with the files {@code lock}, {@code
- * records} and {@code checkpoint}. Only the owner may access them.
+ * One locked subdirectory {@code slot-N} of a cache directory, with the files of its {@link
+ * SlotLock}, {@code records} and {@code checkpoint}. Only the owner may access them.
  */
 final class CacheSlot implements CacheFiles {
   private static final Pattern SLOT_NAME = Pattern.compile("slot-[0-9]+");
   private static final String CHECKPOINT_NAME = "checkpoint";
   private static final int STREAM_BUFFER_BYTES = 1 << 16;
 
-  /**
-   * The slots that this JVM holds. A process must not even open such a lock file: on POSIX systems,
-   * closing any descriptor of a file releases the process's lock on it.
-   */
-  private static final Set<Path> LOCKED_SLOTS = ConcurrentHashMap.newKeySet();
-
   private final Path directory;
-  private final FileChannel lockChannel;
+  private final SlotLock lock;
   private final RandomAccessFile recordFile;
   private final BackgroundSync backgroundSync;
 
   @SuppressWarnings("MustBeClosedChecker") // close() closes it.
   private final Arena arena = Arena.ofShared();
 
-  private CacheSlot(Path directory, FileChannel lockChannel) throws IOException {
+  private CacheSlot(Path directory, SlotLock lock) throws IOException {
     this.directory = directory;
-    this.lockChannel = lockChannel;
+    this.lock = lock;
     Path recordPath = directory.resolve("records");
     openPrivateFile(recordPath).close();
     recordFile = new RandomAccessFile(recordPath.toFile(), "rw");
@@ -86,26 +79,16 @@ final class CacheSlot implements CacheFiles {
   }
 
   private static @Nullable CacheSlot tryLockSlot(Path directory) throws IOException {
-    if (!LOCKED_SLOTS.add(directory)) {
+    createPrivateDirectories(directory);
+    SlotLock lock = SlotLock.tryAcquire(directory);
+    if (lock == null) {
       return null;
     }
-    CacheSlot slot = null;
-    FileChannel lockChannel = null;
     try {
-      createPrivateDirectories(directory);
-      lockChannel = openPrivateFile(directory.resolve("lock"));
-      if (lockChannel.tryLock() != null) {
-        slot = new CacheSlot(directory, lockChannel);
-      }
-      return slot;
-    } finally {
-      if (slot == null) {
-        try (FileChannel _ = lockChannel) {
-          // Closes the channel before another thread may open the lock file.
-        } finally {
-          LOCKED_SLOTS.remove(directory);
-        }
-      }
+      return new CacheSlot(directory, lock);
+    } catch (IOException | RuntimeException e) {
+      lock.close();
+      throw e;
     }
   }
 
@@ -171,11 +154,9 @@ final class CacheSlot implements CacheFiles {
 
   @Override
   public void close() throws IOException {
-    try (lockChannel;
+    try (lock;
         recordFile) {
       NativeMemory.closeArena(arena);
-    } finally {
-      LOCKED_SLOTS.remove(directory);
     }
   }
 
@@ -183,10 +164,10 @@ final class CacheSlot implements CacheFiles {
     Files.createDirectories(path, getPermissions(path, "rwx------"));
   }
 
-  private static FileChannel openPrivateFile(Path path) throws IOException {
+  static FileChannel openPrivateFile(Path path) throws IOException {
     return FileChannel.open(
         path,
-        Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE),
+        Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE),
         getPermissions(path, "rw-------"));
   }
 

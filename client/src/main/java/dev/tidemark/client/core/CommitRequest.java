@@ -61,6 +61,11 @@ record CommitRequest(
         point.tid(), changes.keySet().toLongArray(), changes.values().toLongArray());
   }
 
+  /** Returns whether the primary would have nothing to validate. */
+  boolean isEmpty() {
+    return writes.isEmpty() && checkedOids.length == 0;
+  }
+
   private boolean isLarge() {
     long sizeBytes = 0;
     for (int index = 0; index < writes.size() && sizeBytes < MIN_PRECHECKED_BYTES; index++) {

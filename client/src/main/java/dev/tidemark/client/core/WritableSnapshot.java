@@ -1,6 +1,8 @@
 package dev.tidemark.client.core;
 
 import dev.tidemark.client.ObjectVersion;
+import dev.tidemark.client.cache.PinnedVersion;
+import dev.tidemark.protocol.AddedReferences;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
@@ -148,17 +150,20 @@ public final class WritableSnapshot extends Snapshot {
 
   /** Votes and finishes in one round trip, and ends the transaction. */
   public CompletableFuture<Long> commit() {
-    CommitRequest request = startVote();
+    // The snapshot itself satisfies every check except one against an explicit TID.
+    CommitRequest request =
+        startVote(
+            writes.isEmpty() && checkedTids.values().longStream().anyMatch(tid -> tid != AS_READ));
     return closeAfter(
-        writes.isEmpty()
+        request.isEmpty()
             ? confirmServing()
             : session.submit(new CommitOperation(session, request, null, true)));
   }
 
   /** Votes. A failure ends the transaction. */
   public CompletableFuture<?> vote() {
-    CommitRequest request = startVote();
-    CompletableFuture<?> voted = writes.isEmpty() ? confirmServing() : submitVote(request);
+    CommitRequest request = startVote(!checkedTids.isEmpty());
+    CompletableFuture<?> voted = request.isEmpty() ? confirmServing() : submitVote(request);
     return voted.whenComplete(
         (_, failure) -> {
           if (failure != null) {
@@ -248,8 +253,16 @@ public final class WritableSnapshot extends Snapshot {
     return closeAfter(operation.result);
   }
 
-  private CommitRequest startVote() {
+  /** Without a write, the read checks are sent only if {@code checksRequired}. */
+  private CommitRequest startVote(boolean checksRequired) {
     checkWritable();
+    long[] addedReferences =
+        AddedReferences.computeTargets(writes.values(), this::findPreviousReferences);
+    if (addedReferences.length > Limits.MAX_ADDED_REFERENCES) {
+      throw new IllegalArgumentException(
+          "The commit adds references to %s objects; the limit is %s. Use several commits"
+              .formatted(addedReferences.length, Limits.MAX_ADDED_REFERENCES));
+    }
     List<Write> sortedWrites = new ArrayList<>(writes.size());
     for (Write write : writes.values()) {
       long condition = mergeConditions(write.oid(), write.readTid(), checkedTids.get(write.oid()));
@@ -257,7 +270,7 @@ public final class WritableSnapshot extends Snapshot {
           new Write(write.oid(), resolveCondition(write.oid(), condition), write.envelope()));
     }
     sortedWrites.sort(Comparator.comparingLong(Write::oid));
-    long[] checkedOids = collectCheckedOids();
+    long[] checkedOids = writes.isEmpty() && !checksRequired ? new long[0] : collectCheckedOids();
     checkObjectCount((long) writes.size() + checkedOids.length);
     long[] resolvedTids = new long[checkedOids.length];
     Arrays.setAll(
@@ -270,12 +283,34 @@ public final class WritableSnapshot extends Snapshot {
         sortedWrites.stream().map(WritableSnapshot::compress).toList(),
         checkedOids,
         resolvedTids,
-        new long[0],
+        addedReferences,
         danglingAllowed,
         commitIdObserver,
         label,
         reservationId,
         isAdmittedToCache());
+  }
+
+  /**
+   * Returns the references of the version that {@code write} replaces, if it is cached. The vote
+   * names that version's TID, so a stale cache causes a conflict and never hides a new reference.
+   */
+  private long[] findPreviousReferences(Write write) {
+    long oid = write.oid();
+    boolean hasLease = session.findLeasedGeneration() == point.generation();
+    try (PinnedVersion cached = hasLease ? session.cache.pin(oid, point.tid()) : null) {
+      if (cached == null || cached.getEnvelope() == null) {
+        return AddedReferences.NONE;
+      }
+      long readTid = mergeConditions(oid, write.readTid(), checkedTids.get(oid));
+      if (readTid == AS_READ) {
+        recordRead(oid, cached.getStartTid());
+        readTid = readTids.get(oid);
+      }
+      return readTid == cached.getStartTid()
+          ? AddedReferences.readReferences(cached.getEnvelope())
+          : AddedReferences.NONE;
+    }
   }
 
   private static Write compress(Write write) {
@@ -286,7 +321,7 @@ public final class WritableSnapshot extends Snapshot {
   }
 
   private long[] collectCheckedOids() {
-    if (writes.isEmpty() || (checkedTids.isEmpty() && !serializable)) {
+    if (checkedTids.isEmpty() && !serializable) {
       return new long[0];
     }
     LongOpenHashSet oids = new LongOpenHashSet(checkedTids.keySet());
@@ -318,7 +353,8 @@ public final class WritableSnapshot extends Snapshot {
   }
 
   private CompletableFuture<Long> closeAfter(CompletableFuture<Long> tid) {
-    return tid.whenComplete((_, _) -> close());
+    return (writes.isEmpty() ? tid.thenApply(_ -> point.tid()) : tid)
+        .whenComplete((_, _) -> close());
   }
 
   private static long mergeConditions(long oid, long first, long second) {

@@ -10,12 +10,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.Version;
 import java.io.BufferedReader;
+import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Method;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -179,6 +184,33 @@ class CacheDirectoryTest {
   }
 
   @Test
+  void anotherClassLoaderTakesAnotherSlotAndLeavesTheLockHeld() throws Exception {
+    List<URL> classPath = new ArrayList<>();
+    for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
+      classPath.add(Path.of(entry).toUri().toURL());
+    }
+    try (ObjectCache _ = openCache();
+        URLClassLoader loader =
+            new URLClassLoader(
+                classPath.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
+      Method lockSlot =
+          loader
+              .loadClass(CacheSlot.class.getName())
+              .getDeclaredMethod("lockWarmestSlot", Path.class);
+      lockSlot.setAccessible(true);
+      try (AutoCloseable _ = (AutoCloseable) lockSlot.invoke(null, directory)) {
+        Process process = startCommitLoop();
+        try {
+          assertThat(process.inputReader().readLine()).isEqualTo("checkpoint stored");
+        } finally {
+          process.destroyForcibly().waitFor();
+        }
+      }
+    }
+    assertThat(directory.resolve("slot-2/checkpoint")).exists();
+  }
+
+  @Test
   void onlyTheOwnerMayAccessASlot() throws IOException {
     fillAndClose(openCache(), 1);
     try (Stream<Path> paths = Files.walk(directory.resolve("slot-0"))) {
@@ -202,16 +234,7 @@ class CacheDirectoryTest {
   void killedProcessReleasesItsSlotWithAConsistentCheckpoint() throws Exception {
     long previousTid = 0;
     for (int round = 0; round < 3; round++) {
-      Process process =
-          new ProcessBuilder(
-                  Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                  "--enable-native-access=ALL-UNNAMED",
-                  "-cp",
-                  System.getProperty("java.class.path"),
-                  CommitLoop.class.getName(),
-                  directory.toString())
-              .redirectError(ProcessBuilder.Redirect.DISCARD)
-              .start();
+      Process process = startCommitLoop();
       try (BufferedReader output = process.inputReader()) {
         for (int checkpoint = 0; checkpoint < 3 + round; checkpoint++) {
           assertThat(output.readLine()).isEqualTo("checkpoint stored");
@@ -246,6 +269,18 @@ class CacheDirectoryTest {
     int value = file.read();
     file.seek(offset);
     file.write(~value);
+  }
+
+  private Process startCommitLoop() throws IOException {
+    return new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "--enable-native-access=ALL-UNNAMED",
+            "-cp",
+            System.getProperty("java.class.path"),
+            CommitLoop.class.getName(),
+            directory.toString())
+        .redirectError(ProcessBuilder.Redirect.DISCARD)
+        .start();
   }
 
   /** Rewrites the objects in turn and checkpoints continuously, for at most a minute. */

@@ -125,6 +125,7 @@ final class CommitCoordinator implements PrimaryEndpoint {
   private void start(Runnable onReady) {
     ReplicatedState state = context.state().get();
     proposer.continueAfter(state.getLastTid());
+    votes.startAfter(state.getLastTid());
     nextOid = state.getNextOid();
     diskBudget.recordReport(
         context.environment().memberId(), context.getAvailableBytes(), scheduler.getNanos());

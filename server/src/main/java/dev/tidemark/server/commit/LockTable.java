@@ -2,6 +2,7 @@ package dev.tidemark.server.commit;
 
 import dev.tidemark.protocol.Invariant;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
@@ -27,13 +28,14 @@ final class LockTable {
     /** Whether this is a reservation, or the vote that consumes one. */
     private final boolean reserving;
 
+    private final Claim[] claims;
     private State state = State.BLOCKED;
 
     /** Where the last check stopped, so that only a release of that object repeats the check. */
     private int blockedIndex;
 
     /**
-     * Both arrays are sorted, and disjoint. The callbacks may call the table. {@code onBlocked}
+     * The arrays hold OIDs or other lock IDs. The callbacks may call the table. {@code onBlocked}
      * follows each check that finds a lock taken.
      */
     Request(
@@ -49,6 +51,8 @@ final class LockTable {
       this.exclusiveOids = exclusiveOids;
       this.sharedOids = sharedOids;
       this.onGranted = onGranted;
+      this.claims = new Claim[getCount()];
+      Arrays.setAll(claims, index -> new Claim(this, isExclusive(index)));
     }
 
     long getTicket() {
@@ -75,10 +79,14 @@ final class LockTable {
     RELEASED
   }
 
-  /** A node of one object's queue, which holds its granted and waiting requests. */
+  /**
+   * A node of one object's queue, which holds its granted and waiting requests. Exclusive claims
+   * come first, so a shared lock costs the same however many others share it.
+   */
   private static final class Claim {
     final Request request;
     final boolean exclusive;
+    @Nullable Claim previous;
     @Nullable Claim next;
 
     Claim(Request request, boolean exclusive) {
@@ -116,10 +124,21 @@ final class LockTable {
 
   private void enqueue(Request request) {
     for (int index = 0; index < request.getCount(); index++) {
-      Claim claim = new Claim(request, request.isExclusive(index));
-      claim.next = queues.put(request.getOid(index), claim);
+      insertClaim(request.getOid(index), request.claims[index]);
     }
     addCandidate(request);
+  }
+
+  private void insertClaim(long oid, Claim claim) {
+    Claim next = queues.putIfAbsent(oid, claim);
+    if (next == null) {
+      return;
+    }
+    for (; next != null && next.exclusive && !claim.exclusive; next = next.next) {
+      claim.previous = next;
+    }
+    linkClaims(oid, claim.previous, claim);
+    linkClaims(oid, claim, next);
   }
 
   private void dequeue(Request request) {
@@ -127,21 +146,32 @@ final class LockTable {
     request.state = State.RELEASED;
     for (int index = 0; index < request.getCount(); index++) {
       long oid = request.getOid(index);
-      Claim remaining = null;
-      for (Claim claim = queues.remove(oid), next; claim != null; claim = next) {
-        next = claim.next;
+      Claim released = request.claims[index];
+      if (released.previous == null && released.next == null) {
+        queues.remove(oid);
+        continue;
+      }
+      linkClaims(oid, released.previous, released.next);
+      for (Claim claim = queues.get(oid);
+          claim != null && (released.exclusive || claim.exclusive);
+          claim = claim.next) {
         Request other = claim.request;
-        if (other.state != State.RELEASED) {
-          claim.next = remaining;
-          remaining = claim;
-          if (other.state == State.BLOCKED && other.getOid(other.blockedIndex) == oid) {
-            addCandidate(other);
-          }
+        if (other.state == State.BLOCKED && other.getOid(other.blockedIndex) == oid) {
+          addCandidate(other);
         }
       }
-      if (remaining != null) {
-        queues.put(oid, remaining);
-      }
+    }
+  }
+
+  /** Makes {@code second} follow {@code first}, or head the queue if that is null. */
+  private void linkClaims(long oid, @Nullable Claim first, @Nullable Claim second) {
+    if (first == null) {
+      queues.put(oid, second);
+    } else {
+      first.next = second;
+    }
+    if (second != null) {
+      second.previous = first;
     }
   }
 
@@ -174,13 +204,15 @@ final class LockTable {
     int count = request.getCount();
     for (int step = 0; step < count; step++) {
       int index = (request.blockedIndex + step) % count;
-      for (Claim claim = queues.get(request.getOid(index)); claim != null; claim = claim.next) {
+      boolean exclusive = request.isExclusive(index);
+      for (Claim claim = queues.get(request.getOid(index));
+          claim != null && (exclusive || claim.exclusive);
+          claim = claim.next) {
         Request other = claim.request;
-        boolean exclusive = request.isExclusive(index);
         boolean ahead =
             other.state == State.GRANTED
                 || (other.ticket < request.ticket && (other.reserving || !exclusive));
-        if (ahead && (claim.exclusive || exclusive)) {
+        if (ahead) {
           request.blockedIndex = index;
           return false;
         }

@@ -158,7 +158,9 @@ public final class PrimaryRouter {
           case Vote vote ->
               EntryCodec.getSize(vote.writes())
                   + (long) OBJECT_OVERHEAD_BYTES
-                      * (vote.writes().size() + vote.checkedOids().length);
+                      * (vote.writes().size()
+                          + (long) vote.checkedOids().length
+                          + vote.addedReferences().length);
           case Reserve reserve -> (long) OBJECT_OVERHEAD_BYTES * reserve.oids().length;
           default -> 0;
         };

@@ -1,5 +1,6 @@
 package dev.tidemark.server.commit;
 
+import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message.AllocateOids;
@@ -37,11 +38,16 @@ final class RequestChecks {
     if (Math.max(vote.writes().size(), checkedOids.length) > Limits.MAX_COMMIT_OBJECTS) {
       return "A commit is limited to " + Limits.MAX_COMMIT_OBJECTS + " objects";
     }
+    if (vote.addedReferences().length > Limits.MAX_ADDED_REFERENCES) {
+      return "A commit may add references to at most " + Limits.MAX_ADDED_REFERENCES + " objects";
+    }
     if (checkedOids.length != vote.checkedTids().length) {
       return "checkedOids and checkedTids differ in length";
     }
     long[] writtenOids = getWrittenOids(vote);
-    if (!isAscending(writtenOids) || !isAscending(checkedOids)) {
+    if (!isAscending(writtenOids)
+        || !isAscending(checkedOids)
+        || !isAscending(vote.addedReferences())) {
       return "The OIDs of a vote must ascend strictly, from 0 to " + Limits.MAX_OID;
     }
     long commitBytes = 0;
@@ -53,11 +59,12 @@ final class RequestChecks {
       if (envelope == null) {
         continue;
       }
-      if (envelope.length > Limits.MAX_ENVELOPE_BYTES) {
-        return "Object " + write.oid() + " exceeds " + Limits.MAX_OBJECT_BYTES + " bytes";
-      }
       if (!Envelope.isIntact(envelope)) {
         return "Object " + write.oid() + " fails its checksum";
+      }
+      if (Compression.getExpandedBytes(envelope) > Limits.MAX_ENVELOPE_BYTES) {
+        return "Object %s exceeds %s bytes, or %s with its reference list"
+            .formatted(write.oid(), Limits.MAX_OBJECT_BYTES, Limits.MAX_ENVELOPE_BYTES);
       }
       commitBytes += envelope.length;
     }

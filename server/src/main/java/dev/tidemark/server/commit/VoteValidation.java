@@ -14,31 +14,38 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares one vote with the store. A pass counts only while its locks are held. It trusts no claim
- * of the client's cache, so even a faulty cache cannot get a stale object written back (P4).
+ * Compares one vote with the store's index and the recent commits. A pass counts only while its
+ * locks are held. It trusts no claim of the client's cache, so even a faulty cache cannot get a
+ * stale object written back (P4).
  */
 final class VoteValidation {
   private final Vote vote;
   private final ObjectStore store;
+  private final RecentCommits recentCommits;
   private final LongArrayList conflictOids = new LongArrayList();
   private final LongArrayList conflictTids = new LongArrayList();
   private long winnerTid;
   private boolean cacheFault;
 
-  private VoteValidation(Vote vote, ObjectStore store) {
+  private VoteValidation(Vote vote, ObjectStore store, RecentCommits recentCommits) {
+    this.recentCommits = recentCommits;
     this.vote = vote;
     this.store = store;
   }
 
   /** Returns the {@link Conflict} or {@link Refused} that rejects {@code vote}, or null. */
-  static @Nullable PrimaryReply findRejection(Vote vote, ObjectStore store, ReplicatedState state) {
+  static @Nullable PrimaryReply findRejection(
+      Footprint footprint, ObjectStore store, RecentCommits recentCommits, ReplicatedState state) {
+    Vote vote = footprint.vote();
     // This primary is deposed, or for a moment behind the standby that served the client.
     if (vote.snapshotTid() > state.getLastTid()) {
       return CommitCoordinator.DEPOSED;
     }
     Refused tooOld = state.findSnapshotError(vote.snapshotTid());
     Refused refusal = tooOld != null ? tooOld : ImportGuard.findRefusal(vote, store, state);
-    return refusal != null ? refusal : new VoteValidation(vote, store).validate(state);
+    return refusal != null
+        ? refusal
+        : new VoteValidation(vote, store, recentCommits).validate(state);
   }
 
   private @Nullable PrimaryReply validate(ReplicatedState state) {
@@ -50,7 +57,12 @@ final class VoteValidation {
         return new Refused(ErrorCode.INVALID_REQUEST, "OID " + oid + " was never allocated");
       }
       long currentTid = store.getCurrentTid(oid);
-      compareRead(oid, write.readTid(), Math.abs(currentTid));
+      if (compareRead(oid, write.readTid(), Math.abs(currentTid)) && write.envelope() == null) {
+        long referenceTid = recentCommits.findReferenceTid(oid);
+        if (referenceTid > vote.snapshotTid()) {
+          addConflict(oid, referenceTid);
+        }
+      }
       if (currentTid < 0 && !marker) {
         refusal =
             new Refused(
@@ -68,7 +80,8 @@ final class VoteValidation {
             conflictOids.toLongArray(), conflictTids.toLongArray(), cacheFault, winnerTid);
   }
 
-  private void compareRead(long oid, long readTid, long currentTid) {
+  /** Returns whether the read is current, and otherwise adds a conflict. */
+  private boolean compareRead(long oid, long readTid, long currentTid) {
     boolean current;
     if (readTid <= Write.CREATE) {
       current = currentTid == Write.toExplicit(readTid);
@@ -79,11 +92,16 @@ final class VoteValidation {
       cacheFault |= !current && currentTid <= vote.snapshotTid();
     }
     if (!current) {
-      winnerTid = Math.max(winnerTid, currentTid);
-      if (conflictOids.size() < Limits.MAX_REQUEST_OIDS) {
-        conflictOids.add(oid);
-        conflictTids.add(currentTid);
-      }
+      addConflict(oid, currentTid);
+    }
+    return current;
+  }
+
+  private void addConflict(long oid, long tid) {
+    winnerTid = Math.max(winnerTid, tid);
+    if (conflictOids.size() < Limits.MAX_REQUEST_OIDS) {
+      conflictOids.add(oid);
+      conflictTids.add(tid);
     }
   }
 }

@@ -16,6 +16,7 @@ import dev.tidemark.server.state.Command;
 import dev.tidemark.server.state.EntryCodec;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -33,7 +34,8 @@ import java.util.function.Consumer;
  */
 final class Votes {
   private final Map<CommitId, PendingCommit> commits = new LinkedHashMap<>();
-  private final LockTable lockTable = new LockTable();
+  private final ConflictIndex conflictIndex;
+  private final LockTable lockTable;
   private final Reservations reservations;
   private final CommitContext context;
   private final Proposer proposer;
@@ -44,12 +46,19 @@ final class Votes {
     this.diskBudget = diskBudget;
     this.context = context;
     this.proposer = proposer;
+    this.conflictIndex = new ConflictIndex(context);
+    this.lockTable = conflictIndex.getLockTable();
     this.reservations =
         new Reservations(
             lockTable,
             context.scheduler(),
             context.settings().reservationTimeout(),
             () -> context.state().get().getLastTid());
+  }
+
+  /** Prepares for the first vote, once the term's epoch is applied at {@code epochTid}. */
+  void startAfter(long epochTid) {
+    conflictIndex.startAfter(epochTid);
   }
 
   void reserve(Reserve request, Consumer<PrimaryReply> reply) {
@@ -124,6 +133,7 @@ final class Votes {
 
   private final class PendingCommit implements Proposer.Completion {
     final Vote vote;
+    final Footprint footprint;
     final int sizeBytes;
     final LockTable.Request locks;
     final long arrivalNanos = context.scheduler().getNanos();
@@ -134,20 +144,31 @@ final class Votes {
 
     PendingCommit(Vote vote, long ticket, boolean reserved, Consumer<PrimaryReply> reply) {
       this.vote = vote;
+      this.footprint = Footprint.createFromVote(vote);
       this.sizeBytes = EntryCodec.getSize(vote.writes());
       this.reply = reply;
       this.locks =
           new LockTable.Request(
               ticket,
               reserved,
-              RequestChecks.getWrittenOids(vote),
-              vote.checkedOids(),
+              footprint.listExclusiveLocks(),
+              footprint.listSharedLocks(),
               this::onGranted,
-              this::rejectIfInvalid);
+              this::onBlocked);
     }
 
     private void onGranted() {
-      if (rejectIfInvalid()) {
+      long waitedNanos = context.scheduler().getNanos() - arrivalNanos;
+      conflictIndex.validate(footprint, rejection -> onValidated(rejection, waitedNanos));
+    }
+
+    private void onValidated(Optional<PrimaryReply> rejection, long waitedNanos) {
+      if (!equals(commits.get(vote.commitId()))) {
+        // The term ended during a disk read, and the vote has been refused.
+        return;
+      }
+      if (rejection.isPresent()) {
+        reject(rejection.get());
         return;
       }
       // Granted votes count too, because a finish is never refused for lack of space.
@@ -158,40 +179,45 @@ final class Votes {
       } else if (vote.finish()) {
         finish();
       } else {
-        grant();
+        grant(waitedNanos);
       }
     }
 
     /** A rejection is final with or without the locks, so a vote that has lost stops waiting. */
-    private boolean rejectIfInvalid() {
-      PrimaryReply rejection =
-          VoteValidation.findRejection(vote, context.environment().store(), context.state().get());
+    private void onBlocked() {
+      PrimaryReply rejection = conflictIndex.findEarlyRejection(footprint);
+      if (rejection != null) {
+        reject(rejection);
+      }
+    }
+
+    private void reject(PrimaryReply rejection) {
       if (rejection instanceof Conflict conflict) {
         context.counters().conflicts.increment();
         context.counters().cacheFaults.add(conflict.cacheFault() ? 1 : 0);
         context.conflicts().recordConflict(conflict, vote.label());
       }
-      if (rejection instanceof Refused refused && refused.code() == ErrorCode.INVALID_REQUEST) {
-        // A deposed primary does not know the OIDs that its successor has issued.
+      if (rejection instanceof Refused refused
+          && (refused.code() == ErrorCode.INVALID_REQUEST
+              || refused.code() == ErrorCode.DANGLING_REFERENCE)) {
+        // A deposed primary does not know the OIDs and objects that its successor has created.
         proposer.propose(
             Command.Confirm.TERM_ONLY,
             CommitCoordinator.whenApplied(() -> reply.accept(refused), reply));
         release();
-      } else if (rejection != null) {
+      } else {
         end(rejection);
       }
-      return rejection != null;
     }
 
     /** A granted vote has no open request, so the router's limit no longer counts its bytes. */
-    private void grant() {
+    private void grant(long waitedNanos) {
       if (grantedBytes > PrimaryRouter.MAX_PENDING_BYTES) {
         end(new Refused(ErrorCode.OVERLOADED, "Unfinished votes hold " + grantedBytes + " bytes"));
         return;
       }
       // Otherwise each queued vote of a client that has gone would hold the locks for a full
       // timeout in turn. A client that still waits votes again.
-      long waitedNanos = context.scheduler().getNanos() - arrivalNanos;
       if (waitedNanos > context.settings().voteTimeout().toNanos() / 2) {
         end(
             new Refused(
@@ -234,7 +260,10 @@ final class Votes {
         proposer.propose(Command.Confirm.TERM_ONLY, this);
       } else {
         proposer.proposeCommit(
-            vote.commitId(), vote.writes(), CommitRecord.EMPTY.withLabel(vote.label()), this);
+            vote.commitId(),
+            vote.writes(),
+            CommitRecord.EMPTY.withLabel(vote.label()).withAddedReferences(vote.addedReferences()),
+            this);
       }
     }
 
@@ -246,6 +275,7 @@ final class Votes {
       } else if (tid == 0) {
         end(new Refused(ErrorCode.NOT_SAVED, "The commit ID was fenced or had expired"));
       } else {
+        conflictIndex.recordCommit(footprint, tid);
         context.conflicts().recordCommit(tid, vote.label());
         end(new Saved(tid));
       }

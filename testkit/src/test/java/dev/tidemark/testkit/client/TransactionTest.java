@@ -79,7 +79,7 @@ class TransactionTest {
   @Test
   void transactionSeesItsOwnWritesAndNobodyElseDoesUntilCommit() {
     try (Transaction transaction = first.begin()) {
-      long created = transaction.create(encode("new"), x, y);
+      long created = transaction.create(encode("new"), x);
       transaction.store(x, encode("x2")).delete(y);
 
       assertThat(transaction.loadAll(created, x)).containsExactly(encode("new"), encode("x2"));
@@ -93,7 +93,7 @@ class TransactionTest {
         ObjectVersion version = reader.loadVersion(created);
         assertThat(version.startTid()).isEqualTo(tid);
         assertThat(version.endTid()).isEqualTo(ObjectVersion.OPEN);
-        assertThat(version.referencedOids()).containsExactly(x, y);
+        assertThat(version.referencedOids()).containsExactly(x);
         assertThatThrownBy(() -> reader.load(y)).isInstanceOf(ObjectNotFoundException.class);
       }
       assertThatThrownBy(() -> transaction.load(x)).isInstanceOf(IllegalStateException.class);

@@ -1,0 +1,101 @@
+package dev.tidemark.server.commit;
+
+import dev.tidemark.protocol.Message.PrimaryReply;
+import dev.tidemark.protocol.Message.Vote;
+import dev.tidemark.storage.ObjectStore;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongSets;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which of one term's votes may commit. The commit scheduler owns it.
+ *
+ * <p>A vote locks its {@link Footprint}, is validated, and is recorded before it unlocks. So
+ * whatever a validation reads under the locks stays true until the commit is applied.
+ *
+ * <p>{@link VoteValidation} uses only memory: the store's index, and {@link RecentCommits} above
+ * their floor. What that leaves open, {@link DiskValidation} decides on another thread while the
+ * vote keeps its locks (journal/reference-checks.md).
+ */
+final class ConflictIndex {
+  private final LockTable lockTable = new LockTable();
+  private final CommitContext context;
+  private final ObjectStore store;
+  private final RecentCommits recentCommits;
+
+  ConflictIndex(CommitContext context) {
+    this.context = context;
+    this.store = context.environment().store();
+    // Both hold the end of the change log, so one setting sizes them.
+    this.recentCommits = new RecentCommits(context.settings().changeTailBytes());
+  }
+
+  /** Starts to record. The commits up to {@code epochTid} were validated in other terms. */
+  void startAfter(long epochTid) {
+    recentCommits.raiseFloor(epochTid);
+  }
+
+  /** Returns the table in which votes and reservations take their locks. */
+  LockTable getLockTable() {
+    return lockTable;
+  }
+
+  /** Returns a rejection that is final with or without the locks, or null. It reads no disk. */
+  @Nullable PrimaryReply findEarlyRejection(Footprint footprint) {
+    return VoteValidation.findRejection(footprint, store, recentCommits, context.state().get());
+  }
+
+  /**
+   * Validates a vote that holds its locks. Passes its rejection, if any, to {@code verdict} on the
+   * commit scheduler: before returning, unless the disk must be read.
+   */
+  void validate(Footprint footprint, Consumer<Optional<PrimaryReply>> verdict) {
+    PrimaryReply rejection = findEarlyRejection(footprint);
+    if (rejection != null) {
+      verdict.accept(Optional.of(rejection));
+      return;
+    }
+    LongSet absentTargets = findAbsentTargets(footprint);
+    long floorTid = recentCommits.getFloorTid();
+    boolean belowFloor =
+        footprint.deletedOids().length > 0 && footprint.vote().snapshotTid() < floorTid;
+    if (absentTargets.isEmpty() && !belowFloor) {
+      verdict.accept(Optional.empty());
+      return;
+    }
+    DiskValidation validation = new DiskValidation(context, footprint, absentTargets, floorTid);
+    Executor executor =
+        belowFloor ? context.catchUpExecutor() : context.environment().loadExecutor();
+    CompletableFuture<Optional<PrimaryReply>> result =
+        CompletableFuture.supplyAsync(validation::findRejection, executor);
+    // A failed read is rethrown on the commit scheduler, which stops the server.
+    var _ =
+        result.whenComplete(
+            (_, _) -> context.scheduler().execute(() -> verdict.accept(result.join())));
+  }
+
+  /** Records an applied commit, which still holds its locks. */
+  void recordCommit(Footprint footprint, long tid) {
+    recentCommits.recordReferences(tid, footprint.vote().addedReferences());
+  }
+
+  /** Returns the declared targets that would not exist after the commit. */
+  private LongSet findAbsentTargets(Footprint footprint) {
+    Vote vote = footprint.vote();
+    if (vote.addedReferences().length == 0 || vote.danglingAllowed()) {
+      return LongSets.EMPTY_SET;
+    }
+    LongSet absentTargets = new LongOpenHashSet(0);
+    for (long oid : vote.addedReferences()) {
+      if (store.getCurrentTid(oid) <= 0 || footprint.deletesObject(oid)) {
+        absentTargets.add(oid);
+      }
+    }
+    return absentTargets;
+  }
+}

@@ -1,0 +1,132 @@
+package dev.tidemark.server.commit;
+
+import dev.tidemark.protocol.AddedReferences;
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.Message.Conflict;
+import dev.tidemark.protocol.Message.PrimaryReply;
+import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.Message.Vote;
+import dev.tidemark.protocol.Write;
+import dev.tidemark.storage.DamagedRecordException;
+import dev.tidemark.storage.ObjectStore;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The checks of one vote that may wait for the disk. They run off the commit scheduler, while the
+ * vote holds its locks.
+ */
+final class DiskValidation {
+  private final CommitContext context;
+  private final ObjectStore store;
+  private final Footprint footprint;
+  private final Vote vote;
+  private final LongSet absentTargets;
+  private final long floorTid;
+
+  /**
+   * Prepares the checks.
+   *
+   * @param absentTargets the declared targets of added references that do not exist
+   * @param floorTid the commits up to which the validation in memory has not covered
+   */
+  DiskValidation(CommitContext context, Footprint footprint, LongSet absentTargets, long floorTid) {
+    this.context = context;
+    this.store = context.environment().store();
+    this.footprint = footprint;
+    this.vote = footprint.vote();
+    this.absentTargets = absentTargets;
+    this.floorTid = floorTid;
+  }
+
+  Optional<PrimaryReply> findRejection() {
+    PrimaryReply rejection;
+    try {
+      rejection = findReferenceToDeletedObject();
+      if (rejection == null) {
+        rejection = findDanglingReference();
+      }
+    } catch (DamagedRecordException e) {
+      context.counters().damagedRecords.increment();
+      rejection = new Refused(ErrorCode.DAMAGED_RECORD, e.toString());
+    }
+    // The reads are at or above the snapshot, and are arbitrary if the horizon has passed them.
+    Refused tooOld = context.state().get().findSnapshotError(vote.snapshotTid());
+    return Optional.ofNullable(tooOld != null ? tooOld : rejection);
+  }
+
+  /** Searches the commits between the snapshot and the floor for a reference that they added. */
+  private @Nullable PrimaryReply findReferenceToDeletedObject() {
+    if (footprint.deletedOids().length == 0 || vote.snapshotTid() >= floorTid) {
+      return null;
+    }
+    List<Conflict> conflicts = new ArrayList<>(1);
+    boolean retained =
+        context
+            .environment()
+            .changeLog()
+            .visitCommits(
+                vote.snapshotTid(),
+                floorTid,
+                commit -> {
+                  Arrays.stream(commit.record().getAddedReferences())
+                      .filter(footprint::deletesObject)
+                      .findFirst()
+                      .ifPresent(oid -> conflicts.add(createConflict(oid, commit.tid())));
+                  return conflicts.isEmpty();
+                });
+    if (!conflicts.isEmpty()) {
+      return conflicts.getFirst();
+    }
+    return retained
+        ? null
+        : new Refused(
+            ErrorCode.SNAPSHOT_TOO_OLD,
+            "A delete is checked against the commits after its snapshot %s, which are not retained"
+                .formatted(vote.snapshotTid()));
+  }
+
+  /**
+   * A client declares every reference of an object whose previous version it lacks. So the stored
+   * versions decide whether a reference to an absent target is new.
+   */
+  private @Nullable PrimaryReply findDanglingReference() {
+    if (absentTargets.isEmpty()) {
+      return null;
+    }
+    long lastTid = context.state().get().getLastTid();
+    Refused refusal = null;
+    for (long oid :
+        AddedReferences.computeTargets(vote.writes(), write -> loadReferences(write, lastTid))) {
+      if (!absentTargets.contains(oid)) {
+        continue;
+      }
+      long deleteTid = -store.getCurrentTid(oid);
+      if (deleteTid > vote.snapshotTid()) {
+        return createConflict(oid, deleteTid);
+      }
+      refusal = refusal == null ? createDanglingRefusal(oid, deleteTid) : refusal;
+    }
+    return refusal;
+  }
+
+  private long[] loadReferences(Write write, long tid) {
+    return AddedReferences.readReferences(store.load(write.oid(), tid).envelope());
+  }
+
+  private Refused createDanglingRefusal(long targetOid, long deleteTid) {
+    String absence = deleteTid > 0 ? "was deleted at TID " + deleteTid : "was never created";
+    return new Refused(
+        ErrorCode.DANGLING_REFERENCE,
+        "The commit adds a reference to object %s, which %s. Remove the reference, or refer to an object that exists"
+            .formatted(targetOid, footprint.deletesObject(targetOid) ? "it deletes" : absence));
+  }
+
+  private static Conflict createConflict(long oid, long tid) {
+    return new Conflict(new long[] {oid}, new long[] {tid}, false, tid);
+  }
+}
