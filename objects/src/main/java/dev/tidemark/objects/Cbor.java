@@ -16,7 +16,7 @@ final class Cbor {
   /** IANA's "identifier" tag. It marks every OID, so code finds references in unknown fields. */
   static final int REFERENCE_TAG = 39;
 
-  /** IANA's "absent value" tag. It marks the null of an empty {@code Optional} of a collection. */
+  /** IANA's "absent value" tag. Version 0.1 wrote null without it, also for an empty collection. */
   static final int ABSENT_TAG = 31;
 
   /** The classes of stored values that no codec confuses. */

@@ -29,7 +29,7 @@ final class ContainerCodecs {
     default @Nullable Object readNull(Decoder decoder) {
       if (decoder.parser.getCurrentTag() == Cbor.ABSENT_TAG) {
         throw new SchemaException(
-            "the stored value is an empty Optional, which differs from an empty collection. Declare it as an Optional");
+            "the stored value is null or an empty Optional, which differs from an empty collection. Declare it as an Optional");
       }
       return getEmptyValue();
     }
@@ -147,14 +147,11 @@ final class ContainerCodecs {
         throw new SchemaException(
             "an Optional of an empty Optional would read back as empty. Wrap the inner Optional in a record");
       }
-      if (content != null) {
+      if (content == null) {
+        encoder.writeNull();
+      } else {
         contentCodec.write(encoder, content);
-        return;
       }
-      if (acceptsKind(Cbor.Kind.ARRAY)) {
-        encoder.generator.writeTag(Cbor.ABSENT_TAG);
-      }
-      encoder.generator.writeNull();
     }
 
     @Override

@@ -53,11 +53,16 @@ final class Encoder {
     if (value != null) {
       codec.write(this, value);
     } else if (codec.getEmptyValue() == null) {
-      generator.writeNull();
+      writeNull();
     } else {
       throw new SchemaException(
           "a null collection or Optional would read back as empty. Store an empty one, or declare an Optional of the collection");
     }
+  }
+
+  void writeNull() {
+    generator.writeTag(Cbor.ABSENT_TAG);
+    generator.writeNull();
   }
 
   void writeReference(long oid) {

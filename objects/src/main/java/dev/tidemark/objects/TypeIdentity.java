@@ -74,7 +74,7 @@ final class TypeIdentity {
     }
     if (!matchesName(storedId)) {
       throw new SchemaException(
-          "the stored record is not a %s. If %s was renamed, annotate it with @StoredType(name = \"<its former simple name>\")"
+          "the stored record does not have the type %s. If %s was renamed, annotate it with @StoredType(name = \"<its former simple name>\")"
               .formatted(name, type.getName()));
     }
     if (getNameHash(storedId) == getNameHash(id) && (int) storedId != 0 && !hasExplicitName()) {
@@ -88,7 +88,7 @@ final class TypeIdentity {
   void checkName(String storedName) {
     if (!name.equals(storedName) && !aliases.contains(storedName)) {
       throw new SchemaException(
-          "the stored record is a %s, not a %s. Declare a sealed interface that permits both"
+          "the stored record has the type %s, not %s. Declare a sealed interface that permits both"
               .formatted(storedName, name));
     }
   }
