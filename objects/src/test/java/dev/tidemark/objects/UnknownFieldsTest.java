@@ -31,7 +31,8 @@ class UnknownFieldsTest {
     }
   }
 
-  private static final ObjectCodec OLD = new ObjectCodec(List.of(OldArticle.class, OldPerson.class));
+  private static final ObjectCodec OLD =
+      new ObjectCodec(List.of(OldArticle.class, OldPerson.class));
   private static final ObjectCodec NEW = new ObjectCodec(List.of(Article.class, Person.class));
   private static final Address ADDRESS = new Address("NL", Bytes.copyOf(new byte[] {1, 2}));
   private static final Person ANN = new Person("Ann", ADDRESS, "ann@example.com");

@@ -225,7 +225,9 @@ class EvolutionPropertyTest {
       tryOperation("copy", () -> readValue(location, writer, reference))
           .ifPresent(
               actual ->
-                  assertThat(actual).as("copy to depth %s of %s", depth, context).isEqualTo(written));
+                  assertThat(actual)
+                      .as("copy to depth %s of %s", depth, context)
+                      .isEqualTo(written));
     }
     Object replacement = values.createValue(location.getValueType(reader));
     Supplier<Object> replacing =

@@ -73,7 +73,8 @@ sealed interface TypeModel {
       String annotation = storedName.isEmpty() ? "" : "@StoredType(name = \"" + storedName + "\")";
       declarations.put(
           name,
-          "%s public record %s(%s) %s {}".formatted(annotation, name, parameters, implementsClause));
+          "%s public record %s(%s) %s {}"
+              .formatted(annotation, name, parameters, implementsClause));
       return name;
     }
   }

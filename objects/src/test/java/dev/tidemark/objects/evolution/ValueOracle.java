@@ -28,15 +28,15 @@ final class ValueOracle {
   }
 
   /**
-   * Like {@link #isExactRead}, for a {@code written} that replaced {@code replaced}. A record of
-   * {@code actual} may also have the fields of a record of {@code replaced}, if that equals the
-   * written record in the fields that its code version has.
+   * Like {@link #isExactRead}, for a {@code replacement} of {@code original}. A record of {@code
+   * actual} may also have the fields of a record of {@code original}, if that equals the written
+   * record in the fields that its code version has.
    */
-  static boolean isExactReplacement(Object written, Object actual, Object replaced) {
+  static boolean isExactReplacement(Object replacement, Object actual, Object original) {
     List<Object> candidates = new ArrayList<>();
-    collectRecords(replaced, candidates);
+    collectRecords(original, candidates);
     return matchValues(
-        written,
+        replacement,
         actual,
         (writtenRecord, actualRecord) ->
             hasOnlyDefaults(writtenRecord, actualRecord)
