@@ -74,6 +74,28 @@ final class ChangeSegment {
     return List.copyOf(headers);
   }
 
+  /** Visits {@code (startTid, endTid]}. Returns false if the visitor stopped. */
+  boolean visitRecords(long startTid, long endTid, long maxBaseTid, ChangeRecords.Visitor visitor)
+      throws IOException {
+    try (DiskFile file = Disk.SYSTEM.openFile(path)) {
+      for (Header header : getHeaders()) {
+        if (header.lastTid() > startTid && header.minBaseTid() <= maxBaseTid) {
+          ByteBuffer block = ChangeBlock.readBlock(file, header);
+          if (block == null) {
+            break;
+          }
+          if (!ChangeBlock.visitRecords(block, startTid, visitor)) {
+            return false;
+          }
+        }
+        if (header.lastTid() >= endTid) {
+          return true;
+        }
+      }
+    }
+    throw new DamagedRecordException("File " + path + " is damaged or truncated");
+  }
+
   /** Durably removes the blocks that end above {@code tid}. */
   synchronized void truncateAfter(long tid) throws IOException {
     for (Header header : getHeaders()) {

@@ -4,7 +4,6 @@ import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.Invariant;
 import dev.tidemark.protocol.io.Disk;
-import dev.tidemark.protocol.io.DiskFile;
 import dev.tidemark.protocol.io.DurableFiles;
 import dev.tidemark.protocol.io.FullDisks;
 import dev.tidemark.storage.ChangeBlock.Header;
@@ -62,7 +61,7 @@ final class ChangeSegments implements ChangeRecords {
     if (!Files.exists(stateFile)) {
       writeState(directory, initialTid);
     }
-    syncedTid = ChecksummedFiles.readFile(stateFile, OLDEST_FORMAT, FORMAT).getLong();
+    syncedTid = readSyncedTid(directory);
     for (String name : StoreFiles.listNames(directory, ChangeSegment.SUFFIX)) {
       long afterTid = ChangeSegment.parseAfterTid(name);
       segments.put(afterTid, new ChangeSegment(directory, afterTid));
@@ -196,24 +195,7 @@ final class ChangeSegments implements ChangeRecords {
     if (entry == null) {
       throw new NoSuchFileException("segment after TID " + afterTid);
     }
-    ChangeSegment segment = entry.getValue();
-    try (DiskFile file = Disk.SYSTEM.openFile(segment.getPath())) {
-      for (Header header : segment.getHeaders()) {
-        if (header.lastTid() > afterTid && header.minBaseTid() <= maxBaseTid) {
-          ByteBuffer block = ChangeBlock.readBlock(file, header);
-          if (block == null) {
-            break;
-          }
-          if (!ChangeBlock.visitRecords(block, afterTid, visitor)) {
-            return false;
-          }
-        }
-        if (header.lastTid() >= endTid) {
-          return true;
-        }
-      }
-    }
-    throw new DamagedRecordException("File " + segment.getPath() + " is damaged or truncated");
+    return entry.getValue().visitRecords(afterTid, endTid, maxBaseTid, visitor);
   }
 
   /** Linux reports a lost write only once, so a sync after a failed one would prove nothing. */
@@ -280,6 +262,11 @@ final class ChangeSegments implements ChangeRecords {
   private void deleteSegment(ChangeSegment segment) throws IOException {
     segments.remove(segment.getAfterTid());
     Disk.SYSTEM.deleteFile(segment.getPath());
+  }
+
+  static long readSyncedTid(Path directory) throws IOException {
+    return ChecksummedFiles.readFile(directory.resolve(STATE_FILE), OLDEST_FORMAT, FORMAT)
+        .getLong();
   }
 
   private static void writeState(Path directory, long syncedTid) throws IOException {

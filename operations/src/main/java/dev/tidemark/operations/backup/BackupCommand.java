@@ -4,8 +4,8 @@ import dev.tidemark.client.UnavailableException;
 import dev.tidemark.operations.Cluster;
 import dev.tidemark.operations.archive.Archive;
 import dev.tidemark.protocol.ErrorCode;
-import dev.tidemark.protocol.Tids;
 import dev.tidemark.protocol.transport.ControlException;
+import dev.tidemark.server.admin.CommitListing;
 import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.OutputOptions;
@@ -13,7 +13,10 @@ import dev.tidemark.server.command.Text;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -27,7 +30,10 @@ import picocli.CommandLine.Option;
 public final class BackupCommand implements Callable<Integer> {
   private static final Duration FOLLOW_INTERVAL = Duration.ofSeconds(1);
 
-  record Result(long firstTid, long lastTid, String lastTime) {}
+  /** The commits between two TIDs, of which only the ends can be restored. */
+  record Gap(long afterTid, long lastTid) {}
+
+  record Result(long firstTid, long lastTid, @Nullable String lastTime, List<Gap> gaps) {}
 
   @Mixin private ConnectionOptions connection;
   @Mixin private OutputOptions output;
@@ -49,9 +55,19 @@ public final class BackupCommand implements Callable<Integer> {
       BackupWriter writer = new BackupWriter(cluster, archive, BackupWriter.MAX_INCREMENT_BYTES);
       BackupManifest manifest = writer.update();
       long lastTid = manifest.position().tid();
-      Result result = new Result(manifest.firstTid(), lastTid, Tids.toInstant(lastTid).toString());
+      List<Gap> gaps =
+          manifest.increments().stream()
+              .filter(increment -> !increment.exact())
+              .map(increment -> new Gap(increment.afterTid(), increment.lastTid()))
+              .toList();
+      String lastTime =
+          cluster.callAnyServer(server -> CommitListing.fetchTime(server, lastTid)).orElse(null);
+      Result result = new Result(manifest.firstTid(), lastTid, lastTime, gaps);
       output.printResult(
-          result, () -> "Backed up through TID %s (%s).".formatted(lastTid, result.lastTime()));
+          result,
+          () ->
+              "Backed up through TID %s (%s)."
+                  .formatted(lastTid, Objects.requireNonNullElse(lastTime, "time unknown")));
       while (follow) {
         Thread.sleep(FOLLOW_INTERVAL);
         updateIfAvailable(writer);

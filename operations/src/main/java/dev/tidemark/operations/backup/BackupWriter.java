@@ -7,7 +7,6 @@ import dev.tidemark.operations.archive.Archive;
 import dev.tidemark.operations.archive.ArchiveFile;
 import dev.tidemark.operations.backup.BackupManifest.ArchivedCommit;
 import dev.tidemark.operations.backup.BackupManifest.Increment;
-import dev.tidemark.operations.backup.ClockReadings.Reading;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.Tids;
@@ -20,7 +19,6 @@ import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.copy.StateDownload;
 import dev.tidemark.server.node.StateDirectory;
-import dev.tidemark.server.state.Timeline;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.segment.StoreVerifier;
 import java.io.IOException;
@@ -30,7 +28,6 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -142,11 +139,10 @@ final class BackupWriter {
   }
 
   private BackupManifest addIncrements(BackupManifest manifest) throws IOException {
-    long startMicros = Tids.fromInstant(Instant.now());
     try (ReadTransaction end = cluster.pinLatest();
         ReadTransaction _ = cluster.beginScan(manifest.position().tid())) {
       long lastTid = end.getSnapshotTid();
-      recordClocks(cluster.locate(manifest.position(), lastTid), startMicros);
+      cluster.locate(manifest.position(), lastTid); // Refuses another history.
       BackupManifest updated = manifest;
       do {
         updated = addIncrement(updated, lastTid);
@@ -183,39 +179,19 @@ final class BackupWriter {
             location.nextOid(),
             Tids.fromInstant(Instant.now()));
     archive.writeManifest(updated);
+    if (lastTid > start.tid() && !increments.getLast().exact()) {
+      warnOfGap(increments.getLast());
+    }
     if (extended != null) {
       Files.delete(archive.resolve(extended.file().name()));
     }
     return updated;
   }
 
-  /**
-   * Dates the snapshot at {@code location}, which was chosen after {@code startMicros}, and the
-   * samples of the server's timeline, whose ages come from monotonic clocks.
-   */
-  private void recordClocks(Location location, long startMicros) throws IOException {
-    long nowMicros = Tids.fromInstant(Instant.now());
-    long lastTid = location.position().tid();
-    boolean confirmed =
-        location.clockMicros() >= startMicros - TimeTarget.TOLERANCE_MICROS
-            && location.clockMicros() <= nowMicros + TimeTarget.TOLERANCE_MICROS;
-    Timeline timeline = location.timeline();
-    List<Timeline.Sample> samples = timeline == null ? List.of() : timeline.samples();
-    new ClockReadings(archive.resolve(ClockReadings.FILE_NAME))
-        .appendReadings(
-            recordedTid -> {
-              List<Reading> readings = new ArrayList<>();
-              for (Timeline.Sample sample : samples) {
-                if (sample.tid() > recordedTid && sample.tid() <= lastTid) {
-                  long elapsedMicros =
-                      TimeUnit.MILLISECONDS.toMicros(
-                          samples.getLast().ageMillis() - sample.ageMillis());
-                  readings.add(new Reading(sample.tid(), 0, nowMicros - elapsedMicros, confirmed));
-                }
-              }
-              readings.add(new Reading(lastTid, startMicros, nowMicros, confirmed));
-              return readings;
-            });
+  private static void warnOfGap(Increment increment) {
+    System.err.println(
+        "Warning: the commits between TIDs %s and %s cannot be restored, only those two ends, because the servers' history did not reach back to the previous run. Run more often, use --follow, or raise history.retention; 'tidemark status' shows how far history reaches"
+            .formatted(increment.afterTid(), increment.lastTid()));
   }
 
   /** Writes every version if the server still has them, or else those at {@code targetTid}. */

@@ -52,7 +52,9 @@ final class CommitDownload {
           commit = null;
         }
         if (commit == null) {
-          commit = new ArchivedCommit(item.tid(), new ArrayList<>());
+          commit =
+              new ArchivedCommit(
+                  item.tid(), new ArrayList<>(), page.recordsByTid().get(item.tid()));
         }
         ArchivedObject object = decodeObject(item);
         commit.objects().add(object);

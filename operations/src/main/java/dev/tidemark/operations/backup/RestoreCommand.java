@@ -15,8 +15,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -67,7 +65,9 @@ public final class RestoreCommand implements Callable<Integer> {
     try (Archive archive = Archive.openForReading(input)) {
       BackupManifest manifest = BackupManifest.readFrom(archive);
       long targetTid =
-          target == null ? manifest.position().tid() : findTargetTid(archive, target.strip());
+          target == null
+              ? manifest.position().tid()
+              : new RestoreTarget(archive, manifest).findTid(target.strip());
       StateRestorer restorer = new StateRestorer(archive, manifest, targetTid);
       List<Path> presentEntries = listPresentEntries();
       PrivateFiles.createDirectory(directory);
@@ -83,8 +83,8 @@ public final class RestoreCommand implements Callable<Integer> {
       output.printResult(
           new Result(targetTid),
           () ->
-              "Restored through TID %s (%s). Start it with: tidemark cluster start --directory %s"
-                  .formatted(targetTid, Tids.toInstant(targetTid), directory));
+              "Restored through TID %s. Start it with: tidemark cluster start --directory %s"
+                  .formatted(targetTid, directory));
     }
     return ExitCode.SUCCESS.getCode();
   }
@@ -149,26 +149,6 @@ public final class RestoreCommand implements Callable<Integer> {
     for (Path entry : entries) {
       DurableFiles.createDirectories(parent);
       DurableFiles.moveAtomically(entry, parent.resolve(entry.getFileName()));
-    }
-  }
-
-  private static long findTargetTid(Archive archive, String text) throws IOException {
-    if (text.matches("\\d{1,18}")) {
-      return Long.parseLong(text);
-    }
-    TimeTarget time = new TimeTarget(parseTime(text));
-    new ClockReadings(archive.resolve(ClockReadings.FILE_NAME)).forEachReading(time::addReading);
-    return time.findTid();
-  }
-
-  private static long parseTime(String text) {
-    try {
-      return Tids.fromInstant(OffsetDateTime.parse(text).toInstant());
-    } catch (DateTimeParseException | ArithmeticException _) {
-      throw new CommandException(
-          ExitCode.USAGE,
-          "--to: expected a TID, or a time with its zone such as 2027-01-07T10:00:00Z, not "
-              + text);
     }
   }
 }

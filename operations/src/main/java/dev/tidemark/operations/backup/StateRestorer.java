@@ -31,10 +31,7 @@ final class StateRestorer {
   private final long targetTid;
 
   StateRestorer(Archive archive, BackupManifest manifest, long targetTid) {
-    if (manifest.baseFiles().isEmpty()) {
-      throw new CommandException(
-          ExitCode.USAGE, "The backup is incomplete; run 'tidemark backup' again to finish it");
-    }
+    manifest.checkBaseIsComplete();
     if (targetTid < manifest.firstTid() || targetTid > manifest.position().tid()) {
       throw new CommandException(
           ExitCode.USAGE,
@@ -99,27 +96,8 @@ final class StateRestorer {
             "--to: the backup has only the two ends of "
                 + formatRange(afterTid, increment.lastTid()));
       }
-      applyIncrement(store, increment);
+      increment.forEachCommit(archive, commit -> applyCommit(store, commit));
       store.setHorizon(store.getLastTid());
-    }
-  }
-
-  /** A backup that is still running replaces its last increment with a longer one. */
-  private void applyIncrement(ObjectStore store, Increment listed) throws IOException {
-    Increment increment = listed;
-    while (true) {
-      try {
-        archive.forEachRecord(
-            increment.file(), ArchivedCommit.class, commit -> applyCommit(store, commit));
-        return;
-      } catch (RuntimeException failure) {
-        long lastTid = increment.lastTid();
-        increment =
-            BackupManifest.readFrom(archive).increments().stream()
-                .filter(later -> later.afterTid() == listed.afterTid() && later.lastTid() > lastTid)
-                .findFirst()
-                .orElseThrow(() -> failure);
-      }
     }
   }
 

@@ -1,79 +1,110 @@
 package dev.tidemark.operations.backup;
 
-import dev.tidemark.operations.backup.ClockReadings.Reading;
+import dev.tidemark.protocol.CommitTime;
 import dev.tidemark.protocol.Tids;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.LongStream;
 
 /**
- * Finds the TID to which a time restores. That is the time itself, unless the {@link ClockReadings}
- * show that the TIDs near it were assigned by a wrong clock. The readings then decide, if two
- * clocks confirm them and they are close enough to the time.
+ * Finds the last commit at or before a time. The recorded times decide it only if one commit is
+ * certainly not after the time, the next one certainly is, and no later one contradicts that.
+ *
+ * <p>A recorded time is not trusted if it lies in the future, or well before that of an earlier
+ * commit.
  */
 final class TimeTarget {
-  /** The difference up to which two clocks agree, and so the precision of the result. */
+  /** Twice the difference that the servers tolerate between their clocks. */
   static final long TOLERANCE_MICROS = TimeUnit.SECONDS.toMicros(2);
 
-  private final long timeMicros;
-  private @Nullable Reading lastRun;
+  private final long targetMicros;
+  private final long nowMicros;
 
-  // Whether the nearest TIDs on each side of the time are wrong, or a lower one was assigned later.
-  private boolean wrongBelow;
-  private boolean wrongAbove;
-  private boolean foundAbove;
-  private boolean assignedLater;
+  /** The highest undisputed time so far. */
+  private long highestMicros;
 
-  // By the confirmed readings: what was saved by the time, and beyond what nothing was.
-  private long savedTid;
-  private long limitTid = Long.MAX_VALUE;
+  private long lastBeforeTid;
+  private long firstAfterTid;
 
-  TimeTarget(long timeMicros) {
-    this.timeMicros = timeMicros;
+  /** Whether a commit between those two may lie on either side of the target. */
+  private boolean undecided;
+
+  /** Whether a commit above {@code firstAfterTid} is dated at or before the target. */
+  private boolean contradicted;
+
+  /**
+   * The later of the two times of a disputed commit whose earlier time would be a contradiction, or
+   * 0. An undisputed commit at or after it settles the dispute.
+   */
+  private long openDisputeMicros;
+
+  TimeTarget(long targetMicros, long nowMicros) {
+    this.targetMicros = targetMicros;
+    this.nowMicros = nowMicros;
   }
 
-  /** Takes the readings, oldest first. */
-  void addReading(Reading reading) {
-    boolean ahead = reading.tid() > reading.latestMicros() + TOLERANCE_MICROS;
-    boolean behind =
-        lastRun != null
-            && reading.tid() > lastRun.tid()
-            && reading.tid() < lastRun.earliestMicros() - TOLERANCE_MICROS;
-    if (reading.tid() <= timeMicros) {
-      wrongBelow = ahead;
-      assignedLater |= behind && reading.latestMicros() > timeMicros;
-    } else if (!foundAbove) {
-      foundAbove = true;
-      wrongAbove = ahead || behind;
+  /** Takes the commits in TID order. */
+  void addCommit(long tid, CommitTime time) {
+    long[] candidates =
+        LongStream.of(time.micros(), time.alternativeMicros())
+            .filter(micros -> time.isKnown() && micros <= nowMicros + TOLERANCE_MICROS)
+            .toArray();
+    if (candidates.length == 0) {
+      undecided |= firstAfterTid == 0;
+      return;
     }
-    if (reading.confirmed() && reading.latestMicros() <= timeMicros) {
-      savedTid = Math.max(savedTid, reading.tid());
-    }
-    if (reading.confirmed() && reading.earliestMicros() >= timeMicros - TOLERANCE_MICROS) {
-      limitTid = Math.min(limitTid, reading.tid());
-    }
-    if (reading.earliestMicros() != 0) {
-      lastRun = reading;
+    long earliestMicros = Arrays.stream(candidates).min().orElseThrow();
+    long latestMicros = Arrays.stream(candidates).max().orElseThrow();
+    boolean disputed = earliestMicros != latestMicros;
+    if (firstAfterTid != 0) {
+      if (latestMicros <= targetMicros) {
+        contradicted = true;
+      } else if (earliestMicros <= targetMicros) {
+        openDisputeMicros = latestMicros;
+      } else if (!disputed && latestMicros >= openDisputeMicros - TOLERANCE_MICROS) {
+        openDisputeMicros = 0;
+      }
+    } else if (earliestMicros > targetMicros) {
+      firstAfterTid = tid;
+    } else {
+      undecided = latestMicros > targetMicros || latestMicros < highestMicros - TOLERANCE_MICROS;
+      lastBeforeTid = undecided ? lastBeforeTid : tid;
+      highestMicros = disputed ? highestMicros : Math.max(highestMicros, latestMicros);
     }
   }
 
-  /** Returns the last TID to restore, or throws if the readings leave it ambiguous. */
+  /** Returns the TID of the first commit after the target, or 0. */
+  long getFirstAfterTid() {
+    return firstAfterTid;
+  }
+
+  /** Returns the TID of the last commit at or before the target, or throws if that is undecided. */
   long findTid() {
-    if (!wrongBelow && !wrongAbove && !assignedLater) {
-      return timeMicros;
+    if (undecided || contradicted || openDisputeMicros != 0) {
+      throw createRefusal(
+          "the commit times near it are missing or disagree, because a clock was wrong or the backup has only the two ends of that period");
     }
-    if (limitTid <= savedTid) {
-      return savedTid;
+    if (lastBeforeTid == 0) {
+      throw createRefusal("the backup has no commit at or before it");
     }
-    throw new CommandException(
+    if (firstAfterTid == 0 && targetMicros > highestMicros) {
+      throw createRefusal(
+          "the backup's last commit is at %s, and it may lack later ones. Omit --to for its end"
+              .formatted(Tids.toInstant(highestMicros)));
+    }
+    return lastBeforeTid;
+  }
+
+  CommandException createRefusal(String reason) {
+    return new CommandException(
         ExitCode.USAGE,
-        "--to: around %s the TIDs disagree with the backup's clock, because a primary's clock or the backup's was wrong. Give a TID instead%s%s"
+        "--to: cannot restore to %s: %s. A TID can be given instead%s%s"
             .formatted(
-                Tids.toInstant(timeMicros),
-                savedTid == 0 ? "" : "; TID " + savedTid + " was saved before that time",
-                limitTid == Long.MAX_VALUE
-                    ? ""
-                    : "; those above " + limitTid + " were saved after it"));
+                Tids.toInstant(targetMicros),
+                reason,
+                lastBeforeTid == 0 ? "" : "; TID " + lastBeforeTid + " is dated before that time",
+                firstAfterTid == 0 ? "" : "; TID " + firstAfterTid + " is dated after it"));
   }
 }

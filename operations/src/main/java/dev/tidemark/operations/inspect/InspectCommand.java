@@ -5,7 +5,7 @@ import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.operations.Cluster;
 import dev.tidemark.protocol.Limits;
-import dev.tidemark.protocol.Tids;
+import dev.tidemark.server.admin.CommitListing;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
@@ -59,7 +59,7 @@ public final class InspectCommand implements Callable<Integer> {
         ReadTransaction latest = cluster.pinLatest()) {
       ObjectVersion version = latest.loadVersion(oid);
       while (version != null && version.startTid() > 0) {
-        revisions.add(describe(version));
+        revisions.add(describe(cluster, version));
         version = revisions.size() < maxVersionCount ? findPrevious(cluster, version) : null;
       }
     }
@@ -80,12 +80,12 @@ public final class InspectCommand implements Callable<Integer> {
     }
   }
 
-  private static Revision describe(ObjectVersion version) {
+  private static Revision describe(Cluster cluster, ObjectVersion version) {
     long tid = version.startTid();
     byte[] data = version.data();
     return new Revision(
         tid,
-        Tids.toInstant(tid).toString(),
+        cluster.callAnyServer(server -> CommitListing.fetchTime(server, tid)).orElse("unknown"),
         version.referencedOids(),
         data,
         data == null ? null : decode(data));

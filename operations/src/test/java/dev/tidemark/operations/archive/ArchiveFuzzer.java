@@ -105,7 +105,8 @@ public final class ArchiveFuzzer {
                 .getBytes(StandardCharsets.UTF_8));
       }
       archive.writeRecords(
-          RECORDS, sink -> sink.accept(new BackupManifest.ArchivedCommit(5, List.of(object))));
+          RECORDS,
+          sink -> sink.accept(new BackupManifest.ArchivedCommit(5, List.of(object), new byte[0])));
       seeds.add(readSeed(2, RECORDS));
       archive.writeRecords(RECORDS, sink -> List.of(object, object).forEach(sink));
       seeds.add(readSeed(3, RECORDS));

@@ -9,6 +9,7 @@ import dev.tidemark.operations.archive.Archive;
 import dev.tidemark.operations.archive.ArchivedObject;
 import dev.tidemark.operations.backup.BackupManifest.ArchivedCommit;
 import dev.tidemark.operations.backup.BackupManifest.Increment;
+import dev.tidemark.protocol.Tids;
 import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.server.command.Commands;
 import dev.tidemark.server.command.ConnectionOptions;
@@ -135,34 +136,61 @@ class BackupTest {
   }
 
   @Test
-  void restoresToTheRealTimeAfterThePrimarysClockRanAhead() {
-    storeText(TidemarkClient.ROOT_OID, "before the jump");
+  void restoresToATimeWhileTheClockIsAheadAndKeepsTidsNearIt() {
+    storeText(TidemarkClient.ROOT_OID, "before the step");
     assertThat(runBackup()).isZero();
-    server.setClockOffset(Duration.ofDays(1));
-    storeText(TidemarkClient.ROOT_OID, "during the jump");
+    server.setClockOffset(Duration.ofDays(365));
+    long expectedTid = storeText(TidemarkClient.ROOT_OID, "during the step");
     server.setClockOffset(Duration.ZERO);
-    long expectedTid = storeText(TidemarkClient.ROOT_OID, "after the correction");
-    assertThat(runBackup()).isZero();
     Instant time = Instant.now();
-    assertThat(runBackup()).isZero();
     storeText(TidemarkClient.ROOT_OID, "too late");
     assertThat(runBackup()).isZero();
 
+    assertThat(Tids.toInstant(expectedTid)).isBefore(time);
     assertThat(runRestore(time)).startsWith("Restored through TID " + expectedTid);
   }
 
   @Test
-  void refusesTimeWhileThePrimarysClockDisagreesWithTheBackups() {
-    assertThat(runBackup()).isZero();
-    server.setClockOffset(Duration.ofDays(1));
-    storeText(TidemarkClient.ROOT_OID, "during the jump");
+  void refusesATimeWhileAStandaloneServersClockIsBehind() {
+    storeText(TidemarkClient.ROOT_OID, "before the step");
+    server.setClockOffset(Duration.ofHours(-1));
+    storeText(TidemarkClient.ROOT_OID, "good");
+    Instant time = Instant.now();
+    storeText(TidemarkClient.ROOT_OID, "bad");
+    server.setClockOffset(Duration.ZERO);
+    storeText(TidemarkClient.ROOT_OID, "after the correction");
     assertThat(runBackup()).isZero();
 
-    assertThat(runRestore(Instant.now().plusSeconds(3))).contains("clock", "Give a TID");
+    assertThat(runRestore(time)).contains("a clock was wrong", "A TID can be given");
     assertThat(directory.resolve("restored")).doesNotExist();
   }
 
-  private String runRestore(Instant time) {
+  @Test
+  void refusesNumbersThatAreNoTidsAndTargetsBeforeTheFirstCommit() {
+    Instant emptyTime = Instant.now();
+    long firstTid = storeText(TidemarkClient.ROOT_OID, "first");
+    assertThat(runBackup()).isZero();
+    long secondTid = storeText(TidemarkClient.ROOT_OID, "second");
+    assertThat(runBackup()).isZero();
+
+    Instant now = Instant.now();
+    for (Object target :
+        List.of(
+            now.getEpochSecond(),
+            now.toEpochMilli(),
+            "20270108",
+            "20270108133000",
+            "20270108133000123",
+            0,
+            firstTid - 1,
+            emptyTime)) {
+      assertThat(runRestore(target)).contains("--to: cannot restore to");
+    }
+    assertThat(directory.resolve("restored")).doesNotExist();
+    assertThat(runRestore(secondTid - 1)).startsWith("Restored through TID " + (secondTid - 1));
+  }
+
+  private String runRestore(Object target) {
     StringWriter output = new StringWriter();
     Commands.createCommandLine(new RestoreCommand())
         .setOut(new PrintWriter(output))
@@ -170,7 +198,7 @@ class BackupTest {
         .execute(
             "--input=" + directory.resolve("backup"),
             "--directory=" + directory.resolve("restored"),
-            "--to=" + time);
+            "--to=" + target);
     return output.toString();
   }
 

@@ -3,90 +3,112 @@ package dev.tidemark.operations.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.operations.backup.ClockReadings.Reading;
+import dev.tidemark.protocol.CommitTime;
+import dev.tidemark.server.command.CommandException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** TIDs and times are given in seconds. */
+/** Times are in seconds, and the present is 10000. */
 class TimeTargetTest {
   @TempDir Path directory;
 
-  @Test
-  void refusesOnlyTheTimesNearAJumpBetweenTwoRuns() throws IOException {
-    addRun(1000, 1000);
-    addSample(2000, 2000);
-    addSample(2700, 2100);
-    addSample(2700, 2400);
-    addSample(3000, 3000);
-    addRun(4600, 4600);
+  /** The commits have the TIDs 1, 2 and so on; 0 is an unknown time, and a/b a disputed one. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          correct clock                     | 100 200 300                 | 250 | 2
+          time of a commit                  | 100 200 300                 | 200 | 2
+          time of the last commit           | 100 200 300                 | 300 | 3
+          after the last commit             | 100 200 300                 | 301 |
+          before the first commit           | 100 200 300                 |  99 |
+          next to an undated commit         | 100 0 300                   | 250 |
+          far from an undated commit        | 100 0 300 400 0             | 350 | 3
+          within a forward step             | 100 200/99999 300/99999 400 | 250 | 2
+          within a small forward step       | 100 200/600 300/700 400     | 250 |
+          after a small forward step        | 100 200/600 300 400         | 350 | 3
+          within a backward step            | 500 600/200 700/300 800     | 650 |
+          before a backward step that ended | 100 500 600/200 700         | 250 | 1
+          before a backward step that lasts | 100 500 600/200             | 250 |
+          start with a clock far ahead      | 100 99999 300 400           | 350 | 3
+          start with a clock behind         | 500 200 300 800             | 650 |
+          time that the clock passed twice  | 100 500 200 300             | 250 |
+          after a clock that was behind     | 500 200 800 900             | 850 | 3
+          skew between two primaries        | 100 201 200 300             | 250 | 3
+          """)
+  void findsTheLastCommitOrRefuses(
+      String name, String times, long targetSeconds, Long expectedTid) {
+    TimeTarget target = new TimeTarget(toMicros(targetSeconds), toMicros(10_000));
+    long tid = 0;
+    for (String time : times.split(" ", -1)) {
+      String[] values = time.split("/", -1);
+      target.addCommit(
+          ++tid,
+          new CommitTime(
+              toMicros(Long.parseLong(values[0])),
+              toMicros(Long.parseLong(values[values.length - 1]))));
+    }
 
-    assertThat(findTid(1500)).isEqualTo(1500);
-    assertThat(findTid(3500)).isEqualTo(3500);
-    for (long time : new long[] {2050, 2200, 2800}) {
-      assertThatThrownBy(() -> findTid(time)).hasMessageContaining("clock");
+    if (expectedTid == null) {
+      assertThatThrownBy(target::findTid, name).isInstanceOf(CommandException.class);
+    } else {
+      assertThat(target.findTid()).as(name).isEqualTo(expectedTid);
     }
   }
 
   @Test
-  void followsFrequentRunsWhileTheTidsAreAhead() throws IOException {
-    for (long time = 1000; time < 1100; time++) {
-      addRun(time < 1050 ? time : time + 9000, time);
-    }
+  void version1ReadingsRevealAClockThatWasAhead() throws IOException {
+    Path file = writeReadings(1000, 1000, 2000, 2000, 2700, 2100, 2700, 2400, 3000, 3000);
 
-    assertThat(findTid(1020)).isEqualTo(1020);
-    assertThat(findTid(1070)).isEqualTo(10_070);
-    assertThatThrownBy(() -> findTid(1200)).hasMessageContaining("clock");
+    assertThat(Version1ClockReadings.hasDisagreement(file, toMicros(1500))).isFalse();
+    assertThat(Version1ClockReadings.hasDisagreement(file, toMicros(2200))).isTrue();
+    assertThat(Version1ClockReadings.hasDisagreement(file, toMicros(2800))).isFalse();
   }
 
   @Test
-  void excludesLaterCommitsOfAPrimaryWhoseClockWasBehind() throws IOException {
-    for (long time = 1000; time < 1100; time++) {
-      addRun(time - 60, time);
-    }
+  void version1ReadingsRevealAClockThatWasBehind() throws IOException {
+    Path file = writeReadings(1000, 1000, 1001, 1100, 1002, 1200, 1300, 1300);
 
-    assertThat(findTid(1020)).isEqualTo(960);
+    assertThat(Version1ClockReadings.hasDisagreement(file, toMicros(900))).isFalse();
+    assertThat(Version1ClockReadings.hasDisagreement(file, toMicros(1050))).isTrue();
   }
 
   @Test
-  void replacesATornTailAndRefusesOtherDamage() throws IOException {
-    addRun(1000, 1000);
-    Files.write(getFile(), new byte[70], StandardOpenOption.APPEND);
-    assertThat(findTid(900)).isEqualTo(900);
-    addRun(9000, 1001);
-    assertThat(findTid(1001)).isEqualTo(9000);
+  void version1ReadingsMayOnlyHaveATornTail() throws IOException {
+    Path file = writeReadings(1000, 1000, 2000, 2000);
+    byte[] content = Files.readAllBytes(file);
+    content[content.length - 1] ^= 1;
+    assertThat(Version1ClockReadings.hasDisagreement(Files.write(file, content), 0)).isFalse();
 
-    byte[] content = Files.readAllBytes(getFile());
+    content[content.length - 1] ^= 1;
     content[3] ^= 1;
-    Files.write(getFile(), content);
-    assertThatThrownBy(() -> findTid(1001)).hasMessageContaining("damaged");
+    Files.write(file, content);
+    assertThatThrownBy(() -> Version1ClockReadings.hasDisagreement(file, 0))
+        .hasMessageContaining("damaged");
   }
 
-  private void addRun(long tid, long time) throws IOException {
-    addReading(new Reading(toMicros(tid), toMicros(time), toMicros(time), true));
-  }
-
-  private void addSample(long tid, long time) throws IOException {
-    addReading(new Reading(toMicros(tid), 0, toMicros(time), true));
-  }
-
-  private void addReading(Reading reading) throws IOException {
-    new ClockReadings(getFile()).appendReadings(_ -> List.of(reading));
-  }
-
-  private long findTid(long time) throws IOException {
-    TimeTarget target = new TimeTarget(toMicros(time));
-    new ClockReadings(getFile()).forEachReading(target::addReading);
-    return TimeUnit.MICROSECONDS.toSeconds(target.findTid());
-  }
-
-  private Path getFile() {
-    return directory.resolve(ClockReadings.FILE_NAME);
+  private Path writeReadings(long... tidsAndTimes) throws IOException {
+    ByteBuffer content = ByteBuffer.allocate(29 * tidsAndTimes.length / 2);
+    for (int index = 0; index < tidsAndTimes.length; index += 2) {
+      content
+          .putLong(toMicros(tidsAndTimes[index]))
+          .putLong(0)
+          .putLong(toMicros(tidsAndTimes[index + 1]))
+          .put((byte) 1);
+      CRC32C checksum = new CRC32C();
+      checksum.update(content.array(), content.position() - 25, 25);
+      content.putInt((int) checksum.getValue());
+    }
+    return Files.write(directory.resolve(Version1ClockReadings.FILE_NAME), content.array());
   }
 
   private static long toMicros(long seconds) {

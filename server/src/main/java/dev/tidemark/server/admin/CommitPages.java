@@ -1,9 +1,9 @@
 package dev.tidemark.server.admin;
 
+import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.InvalidationRecords;
-import dev.tidemark.protocol.Message.Invalidations;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
@@ -11,13 +11,18 @@ import dev.tidemark.protocol.transport.ControlClient;
 import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.server.command.Json;
 import dev.tidemark.server.node.Replica;
+import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.CommitScanner;
 import dev.tidemark.storage.ObjectStore;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,10 +34,13 @@ import org.jspecify.annotations.Nullable;
  * page:  nextTid:8  nextOid:8  item ...
  * item:  tid:8  oid:8  length:4 (-1 for a delete)  envelope
  * </pre>
+ *
+ * <p>A commit's items follow one with the OID -1, which holds its {@link CommitRecord}.
  */
 public final class CommitPages {
   static final String COMMAND = "history.commits";
 
+  private static final long RECORD_OID = -1;
   private static final int PAGE_BYTES = 8 << 20;
 
   /** Each may wait for the disk, and a page must be answered within the request's timeout. */
@@ -54,8 +62,11 @@ public final class CommitPages {
   /** One written object, whose {@code envelope} is null for a delete. */
   public record Item(long tid, long oid, byte @Nullable [] envelope) {}
 
-  /** Some items, and the request for the remaining ones, or null after the last page. */
-  public record Page(List<Item> items, @Nullable Request next) {}
+  /**
+   * Some items, the records of their commits, and the request for the remaining ones, or null after
+   * the last page.
+   */
+  public record Page(List<Item> items, Map<Long, byte[]> recordsByTid, @Nullable Request next) {}
 
   private CommitPages() {}
 
@@ -71,6 +82,7 @@ public final class CommitPages {
         new Request(
             request.earlier(), page.getLong(), page.getLong(), request.lastTid(), request.exact());
     List<Item> items = new ArrayList<>();
+    Map<Long, byte[]> recordsByTid = new HashMap<>();
     while (page.hasRemaining()) {
       long tid = page.getLong();
       long oid = page.getLong();
@@ -79,28 +91,38 @@ public final class CommitPages {
       if (envelope != null) {
         page.get(envelope);
       }
-      items.add(new Item(tid, oid, envelope));
+      if (oid == RECORD_OID && envelope != null) {
+        recordsByTid.put(tid, envelope);
+      } else {
+        items.add(new Item(tid, oid, envelope));
+      }
     }
-    return new Page(items, next.firstTid() > request.lastTid() ? null : next);
+    return new Page(items, recordsByTid, next.firstTid() > request.lastTid() ? null : next);
   }
 
   /** The server has applied {@code request.lastTid()}. */
   static byte[] answerRequest(Replica replica, Request request) {
-    Invalidations changes =
-        replica.getChangeLog().read(request.firstTid() - 1, request.lastTid(), CHANGE_BATCH_BYTES);
-    if (changes == null) {
+    List<ChangeLog.Commit> commits = new ArrayList<>();
+    AtomicLong batchBytes = new AtomicLong();
+    Predicate<ChangeLog.Commit> collector =
+        commit ->
+            commits.add(commit)
+                && batchBytes.addAndGet(commit.invalidation().length) < CHANGE_BATCH_BYTES;
+    if (!replica
+        .getChangeLog()
+        .visitCommits(request.firstTid() - 1, request.lastTid(), collector)) {
       throw new ControlException(
           ErrorCode.CHANGES_EXPIRED,
           "The changes from TID " + request.firstTid() + " on are not retained");
     }
     PageBuilder page = new PageBuilder(replica.getStore(), request);
-    InvalidationRecords.decode(changes.records(), page);
+    commits.forEach(page::addCommit);
     // The horizon is checked after the reads, which reclamation may have raced with.
     Refused tooOld = replica.getCore().getState().findSnapshotError(page.oldestSnapshotTid);
     if (tooOld != null) {
       throw new ControlException(tooOld.code(), tooOld.reason());
     }
-    return page.encode(changes.records().length == 0 ? request.lastTid() : changes.lastTid());
+    return page.encode(commits.isEmpty() ? request.lastTid() : commits.getLast().tid());
   }
 
   private static final class PageBuilder implements InvalidationRecords.Visitor {
@@ -115,10 +137,18 @@ public final class CommitPages {
     private int sizeBytes = PAGE_HEADER_BYTES;
     private @Nullable Item firstOmitted;
 
+    /** The record of the commit that is being visited, until its first item is added. */
+    private @Nullable Item pendingRecord;
+
     PageBuilder(ObjectStore store, Request request) {
       this.store = store;
       this.request = request;
       this.scanner = store.createScanner();
+    }
+
+    void addCommit(ChangeLog.Commit commit) {
+      pendingRecord = new Item(commit.tid(), RECORD_OID, commit.record().getBytes());
+      InvalidationRecords.decode(commit.invalidation(), this);
     }
 
     @Override
@@ -160,6 +190,11 @@ public final class CommitPages {
     }
 
     private void addItem(Item item) {
+      Item record = pendingRecord;
+      if (record != null) {
+        pendingRecord = null;
+        addItem(record);
+      }
       byte[] envelope = item.envelope();
       sizeBytes += ITEM_HEADER_BYTES + (envelope == null ? 0 : envelope.length);
       items.add(item);

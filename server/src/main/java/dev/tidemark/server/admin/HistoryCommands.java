@@ -3,7 +3,6 @@ package dev.tidemark.server.admin;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.Message.Verdict;
-import dev.tidemark.protocol.Tids;
 import dev.tidemark.protocol.transport.ControlClient;
 import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.protocol.transport.Role;
@@ -12,7 +11,6 @@ import dev.tidemark.server.command.Json;
 import dev.tidemark.server.node.AdminCommands;
 import dev.tidemark.server.node.Replica;
 import dev.tidemark.server.state.ReplicatedState;
-import dev.tidemark.server.state.Timeline;
 import java.time.InstantSource;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -28,17 +26,8 @@ public final class HistoryCommands {
    */
   record Request(@Nullable HistoryPosition earlier, long tid) {}
 
-  /**
-   * The position of a TID, and the answering server's horizon, next OID, wall clock and timeline.
-   *
-   * @param timeline null from a server of the first release, whose {@code clockMicros} is 0
-   */
-  public record Location(
-      HistoryPosition position,
-      long horizonTid,
-      long nextOid,
-      long clockMicros,
-      @Nullable Timeline timeline) {}
+  /** The position of a TID, and the answering server's horizon and next OID. */
+  public record Location(HistoryPosition position, long horizonTid, long nextOid) {}
 
   private HistoryCommands() {}
 
@@ -47,8 +36,7 @@ public final class HistoryCommands {
     commands.register(
         LOCATE,
         Role.READ,
-        body ->
-            Json.encode(answer(replica.get().getCore(), clock, Json.decode(body, Request.class))));
+        body -> Json.encode(answer(replica.get().getCore(), Json.decode(body, Request.class))));
     commands.register(
         CommitPages.COMMAND,
         Role.ADMIN,
@@ -57,6 +45,15 @@ public final class HistoryCommands {
           Replica current = replica.get();
           checkHistory(awaitTid(current.getCore(), request.lastTid()), request.earlier());
           return CommitPages.answerRequest(current, request);
+        });
+    commands.register(
+        CommitListing.COMMAND,
+        Role.READ,
+        body -> {
+          CommitListing.Request request = Json.decode(body, CommitListing.Request.class);
+          Replica current = replica.get();
+          awaitTid(current.getCore(), request.maxTid());
+          return Json.encode(CommitListing.answerRequest(current.getChangeLog(), request));
         });
     commands.register(
         RangeVerifier.COMMAND,
@@ -79,16 +76,11 @@ public final class HistoryCommands {
         server.runCommand(LOCATE, Json.encode(new Request(earlier, tid))), Location.class);
   }
 
-  private static Location answer(ServerCore core, InstantSource clock, Request request)
-      throws InterruptedException {
+  private static Location answer(ServerCore core, Request request) throws InterruptedException {
     ReplicatedState state = awaitTid(core, request.tid());
     checkHistory(state, request.earlier());
     return new Location(
-        state.getHistoryPosition(request.tid()),
-        state.getHorizonTid(),
-        state.getNextOid(),
-        Tids.fromInstant(clock.instant()),
-        state.getTimeline());
+        state.getHistoryPosition(request.tid()), state.getHorizonTid(), state.getNextOid());
   }
 
   private static void checkHistory(ReplicatedState state, @Nullable HistoryPosition earlier) {

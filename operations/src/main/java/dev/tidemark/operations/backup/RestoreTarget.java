@@ -1,0 +1,189 @@
+package dev.tidemark.operations.backup;
+
+import dev.tidemark.operations.archive.Archive;
+import dev.tidemark.operations.backup.BackupManifest.Increment;
+import dev.tidemark.protocol.CommitRecord;
+import dev.tidemark.protocol.CommitTime;
+import dev.tidemark.protocol.Tids;
+import dev.tidemark.server.command.CommandException;
+import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.server.node.StateDirectory;
+import dev.tidemark.storage.ChangeLogFiles;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Turns the value of {@code restore --to} into a TID, by the commits that a backup holds. */
+final class RestoreTarget {
+  /** Covers a commit's TID minus one, and the epoch starts that directly follow a commit. */
+  private static final long MAX_TID_DISTANCE = 1000;
+
+  /** The year 2001 as a TID, and above any Unix time in seconds or milliseconds. */
+  private static final long MIN_CLOCK_TID = 1_000_000_000_000_000L;
+
+  private static final String EXPECTED_VALUES =
+      "a TID, or a time with its zone such as 2027-01-07T10:00:00Z";
+
+  private final Archive archive;
+  private final BackupManifest manifest;
+  private final ChangeLogFiles baseChanges;
+
+  /** The last commit that has no time but its TID. */
+  private long lastVersion1Tid;
+
+  RestoreTarget(Archive archive, BackupManifest manifest) throws IOException {
+    manifest.checkBaseIsComplete();
+    this.archive = archive;
+    this.manifest = manifest;
+    StateDirectory base = new StateDirectory(archive.resolve(BackupManifest.BASE_DIRECTORY));
+    this.baseChanges = new ChangeLogFiles(base.getChangesDirectory());
+  }
+
+  long findTid(String text) throws IOException {
+    if (text.matches("\\d{1,18}")) {
+      long tid = Long.parseLong(text);
+      checkTid(tid);
+      return tid;
+    }
+    try {
+      return findTidAt(Tids.fromInstant(OffsetDateTime.parse(text).toInstant()));
+    } catch (DateTimeParseException | ArithmeticException _) {
+      throw new CommandException(
+          ExitCode.USAGE, "--to: expected " + EXPECTED_VALUES + ", not " + text);
+    }
+  }
+
+  /**
+   * Refuses a number that may have been meant as a time: one that is far from every commit's TID,
+   * unless it selects the same state as a time in microseconds.
+   */
+  private void checkTid(long tid) throws IOException {
+    if (tid == manifest.position().tid()) {
+      return;
+    }
+    if (tid < manifest.firstTid() || tid > manifest.position().tid()) {
+      throw createTidRefusal(
+          tid,
+          "the backup covers TIDs %s to %s"
+              .formatted(manifest.firstTid(), manifest.position().tid()));
+    }
+    if (baseChanges.getFloorTid() == 0 && !hasCommit(0, tid)) {
+      throw createTidRefusal(tid, "it precedes the database's first commit");
+    }
+    // StateRestorer explains the refusal of such a TID.
+    boolean inexact =
+        manifest.increments().stream()
+            .anyMatch(
+                increment ->
+                    !increment.exact() && increment.afterTid() < tid && tid <= increment.lastTid());
+    if (!inexact
+        && tid - manifest.firstTid() > MAX_TID_DISTANCE
+        && !hasCommit(tid - MAX_TID_DISTANCE, tid + MAX_TID_DISTANCE)
+        && !isEquivalentTime(tid)) {
+      throw createTidRefusal(tid, "no commit in the backup has that TID");
+    }
+  }
+
+  private boolean isEquivalentTime(long tid) throws IOException {
+    long timeTid;
+    try {
+      timeTid = findTidAt(tid);
+    } catch (CommandException refusal) {
+      if (refusal.getExitCode() != ExitCode.USAGE) {
+        throw refusal;
+      }
+      return false;
+    }
+    return !hasCommit(Math.min(tid, timeTid), Math.max(tid, timeTid));
+  }
+
+  private static CommandException createTidRefusal(long tid, String reason) {
+    return new CommandException(
+        ExitCode.USAGE,
+        "--to: cannot restore to %s: %s. Expected %s; not a Unix time or a compact date"
+            .formatted(tid, reason, EXPECTED_VALUES));
+  }
+
+  /** Returns whether the backup has a commit in {@code (afterTid, maxTid]}. */
+  private boolean hasCommit(long afterTid, long maxTid) throws IOException {
+    AtomicBoolean found = new AtomicBoolean();
+    // Servers tolerate damage in their change log, so it must not prevent a restore to a TID.
+    if (!baseChanges.visitCommits(afterTid, maxTid, _ -> found.getAndSet(true))) {
+      return maxTid >= MIN_CLOCK_TID;
+    }
+    for (Increment increment : manifest.increments()) {
+      if (!found.get() && increment.lastTid() > afterTid && increment.afterTid() < maxTid) {
+        increment.forEachCommit(
+            archive,
+            commit ->
+                found.compareAndSet(false, afterTid < commit.tid() && commit.tid() <= maxTid));
+      }
+    }
+    return found.get();
+  }
+
+  private long findTidAt(long targetMicros) throws IOException {
+    long nowMicros = Math.max(Tids.fromInstant(Instant.now()), manifest.updateTimeMicros());
+    TimeTarget target = new TimeTarget(targetMicros, nowMicros);
+    long baseTid =
+        manifest.increments().isEmpty()
+            ? manifest.position().tid()
+            : manifest.increments().getFirst().afterTid();
+    boolean intact =
+        baseChanges.visitCommits(
+            0,
+            baseTid,
+            commit -> {
+              target.addCommit(commit.tid(), getTime(commit.tid(), commit.record()));
+              return true;
+            });
+    if (!intact || baseChanges.getLastTid() < baseTid) {
+      target.addCommit(baseTid, CommitTime.UNKNOWN);
+    }
+    for (Increment increment : manifest.increments()) {
+      addIncrement(target, increment);
+    }
+    long tid = target.findTid();
+    if (tid <= lastVersion1Tid
+        && Version1ClockReadings.hasDisagreement(
+            archive.resolve(Version1ClockReadings.FILE_NAME), targetMicros)) {
+      throw target.createRefusal("the TIDs near it disagree with the backup's clock");
+    }
+    // No commit lies between the two, so an idle database has the same state at firstTid.
+    boolean idle =
+        target.getFirstAfterTid() == 0 || target.getFirstAfterTid() > manifest.firstTid();
+    if (tid < manifest.firstTid() && !idle) {
+      throw target.createRefusal("the backup covers only TIDs from " + manifest.firstTid());
+    }
+    return Math.max(tid, manifest.firstTid());
+  }
+
+  private void addIncrement(TimeTarget target, Increment increment) throws IOException {
+    // A retry with a longer file repeats the commits.
+    AtomicLong lastTid = new AtomicLong(increment.afterTid());
+    increment.forEachCommit(
+        archive,
+        commit -> {
+          if (commit.tid() > lastTid.get() && commit.tid() <= increment.lastTid()) {
+            if (!increment.exact()) {
+              // It lacks the commits whose versions were all superseded.
+              target.addCommit(commit.tid() - 1, CommitTime.UNKNOWN);
+            }
+            target.addCommit(commit.tid(), getTime(commit.tid(), commit.decodeRecord()));
+            lastTid.set(commit.tid());
+          }
+        });
+  }
+
+  private CommitTime getTime(long tid, CommitRecord record) {
+    CommitTime time = record.getTime();
+    if (time != null) {
+      return time;
+    }
+    lastVersion1Tid = tid;
+    return CommitTime.createExact(tid);
+  }
+}

@@ -1,0 +1,60 @@
+package dev.tidemark.storage;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/** Reads the commits of an exported {@link FileChangeLog} without modifying its directory. */
+public final class ChangeLogFiles {
+  private final NavigableMap<Long, ChangeSegment> segments = new TreeMap<>();
+  private final long lastTid;
+
+  public ChangeLogFiles(Path directory) throws IOException {
+    for (String name : StoreFiles.listNames(directory, ChangeSegment.SUFFIX)) {
+      long afterTid = ChangeSegment.parseAfterTid(name);
+      segments.put(afterTid, new ChangeSegment(directory, afterTid));
+    }
+    lastTid = ChangeSegments.readSyncedTid(directory);
+  }
+
+  /** Returns the TID that the first record follows. */
+  public long getFloorTid() {
+    return segments.isEmpty() ? lastTid : segments.firstKey();
+  }
+
+  public long getLastTid() {
+    return lastTid;
+  }
+
+  /**
+   * Passes the retained commits in {@code (afterTid, maxTid]} to {@code visitor} until it returns
+   * false.
+   *
+   * @return false if it stopped at damaged or missing records
+   */
+  public boolean visitCommits(long afterTid, long maxTid, Predicate<ChangeLog.Commit> visitor) {
+    ChangeRecords records = this::visitRecords;
+    return records.visitCommits(Math.max(afterTid, getFloorTid()), maxTid, visitor);
+  }
+
+  private boolean visitRecords(long afterTid, long maxBaseTid, ChangeRecords.Visitor visitor) {
+    try {
+      for (long tid = afterTid; tid < lastTid; ) {
+        long endTid = Objects.requireNonNullElse(segments.higherKey(tid), lastTid);
+        if (!segments.floorEntry(tid).getValue().visitRecords(tid, endTid, maxBaseTid, visitor)) {
+          break;
+        }
+        tid = endTid;
+      }
+      return true;
+    } catch (DamagedRecordException _) {
+      return false;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
