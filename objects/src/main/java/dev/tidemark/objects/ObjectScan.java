@@ -1,9 +1,10 @@
 package dev.tidemark.objects;
 
 import dev.tidemark.client.ObjectVersion;
+import dev.tidemark.protocol.Limits;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.stream.LongStream;
 
 /**
  * Reads the objects of one type in OID order, at one snapshot, without entering any cache. One
@@ -18,6 +19,11 @@ public final class ObjectScan<T> implements AutoCloseable {
   private final BatchLoader<T> loader;
   private ScanPosition position;
 
+  /** From {@link #listedIndex} on, the first OIDs after {@link #position} that may exist. */
+  private long[] listedOids = new long[0];
+
+  private int listedIndex;
+
   ObjectScan(ObjectSnapshot snapshot, ScanPosition position, Class<T> type, TypeFilter filter) {
     this.snapshot = snapshot;
     this.position = position;
@@ -31,20 +37,34 @@ public final class ObjectScan<T> implements AutoCloseable {
   public List<Item<T>> readBatch() {
     List<Item<T>> items = new ArrayList<>();
     while (items.isEmpty() && !position.isFinished()) {
-      long endOid =
-          Math.min(position.nextOid() + loader.getBatchSize(), position.endOidExclusive());
-      List<ObjectVersion> versions =
-          loader.loadPrefix(LongStream.range(position.nextOid(), endOid).toArray());
+      long[] oids = listNextOids();
+      List<ObjectVersion> versions = oids.length == 0 ? List.of() : loader.loadPrefix(oids);
       for (ObjectVersion version : versions) {
         loader
             .decode(version)
             .ifPresent(value -> items.add(new Item<>(new Ref<>(version.oid()), value)));
       }
-      position =
-          new ScanPosition(
-              position.snapshotTid(), versions.getLast().oid() + 1, position.endOidExclusive());
+      listedIndex += versions.size();
+      long nextOid = versions.isEmpty() ? position.endOidExclusive() : versions.getLast().oid() + 1;
+      position = new ScanPosition(position.snapshotTid(), nextOid, position.endOidExclusive());
     }
     return items;
+  }
+
+  /** Returns the OIDs of the next batch, or none if the rest of the range has no object. */
+  private long[] listNextOids() {
+    if (listedIndex == listedOids.length) {
+      listedOids =
+          snapshot
+              .database
+              .getClient()
+              .listOids(position.snapshotTid(), position.nextOid(), position.endOidExclusive())
+              .limit(Limits.MAX_REQUEST_OIDS)
+              .toArray();
+      listedIndex = 0;
+    }
+    return Arrays.copyOfRange(
+        listedOids, listedIndex, Math.min(listedIndex + loader.getBatchSize(), listedOids.length));
   }
 
   /** Returns the position after the last returned batch. */

@@ -64,6 +64,27 @@ class BatchWorkTest {
         });
   }
 
+  record Outlier(int number) {}
+
+  @Test
+  void scanSkipsUnusedOids() {
+    ObjectDatabase sparse = SERVER.openDatabase(Outlier.class);
+    sparse.run(tx -> tx.create(new Outlier(1)));
+    sparse.getClient().claimOids(1L << 36);
+    sparse.run(tx -> tx.create(new Outlier(2)));
+    sparse.getClient().claimOids(1L << 37);
+
+    try (ObjectScan<Outlier> scan = sparse.openScan(sparse.planScan(), Outlier.class)) {
+      assertThat(
+              Stream.generate(scan::readBatch)
+                  .takeWhile(items -> !items.isEmpty())
+                  .flatMap(List::stream))
+          .map(item -> item.value().number())
+          .containsExactly(1, 2);
+      assertThat(scan.getPosition().isFinished()).isTrue();
+    }
+  }
+
   @Test
   void scanAndFeedBoundBatchesOfLargeObjectsThatFollowSmallOnes() {
     ObjectDatabase attachments = SERVER.openDatabase(Attachment.class);

@@ -9,8 +9,10 @@ import dev.tidemark.operations.CommandOutcome;
 import dev.tidemark.operations.archive.Archive;
 import dev.tidemark.operations.archive.ArchiveFile;
 import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.tls.Pem;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.server.config.CertificateAuthority;
 import dev.tidemark.server.node.ClusterDirectory;
 import dev.tidemark.server.node.InitCommand;
 import dev.tidemark.storage.ObjectStore;
@@ -151,6 +153,21 @@ class BackupIntegrityTest {
         .assertFailure(ExitCode.USAGE, "--servers");
 
     assertThat(restored.toFile().listFiles()).containsExactly(present.toFile());
+  }
+
+  @Test
+  void restoreIssuesCertificatesFromTheGivenAuthority() throws Exception {
+    Path authority = directory.resolve("authority");
+    CertificateAuthority.create(authority);
+    runBackup().assertSuccess();
+
+    runRestore("--servers=127.0.0.1:1", "--authority=" + authority).assertSuccess();
+
+    Path certificates =
+        new ClusterDirectory(restored).getServerDirectory(0).resolve("certificates");
+    assertThat(certificates.resolve("ca.crt")).hasSameTextualContentAs(authority.resolve("ca.crt"));
+    Pem.parseCertificates(Files.readString(certificates.resolve("tls.crt")))[0].verify(
+        Pem.parseCertificates(Files.readString(authority.resolve("ca.crt")))[0].getPublicKey());
   }
 
   private void createBaseAndIncrement() {

@@ -59,10 +59,7 @@ public final class CertificateAuthority {
 
   /** Creates an authority, and never replaces one. */
   public static CertificateAuthority create(Path directory) throws IOException {
-    if (Files.exists(directory.resolve(KEY_FILE))) {
-      throw new CommandException(
-          ExitCode.IN_USE, directory + " already holds a certificate authority");
-    }
+    checkNoAuthority(directory);
     try {
       KeyPair keys = generateKeyPair();
       X500Name name = new X500Name("CN=Tidemark authority " + UUID.randomUUID());
@@ -79,6 +76,24 @@ public final class CertificateAuthority {
     } catch (GeneralSecurityException | OperatorCreationException failure) {
       throw new IOException(
           "cannot create a certificate authority: " + failure.getMessage(), failure);
+    }
+  }
+
+  /** Copies this authority into the new {@code targetDirectory}. */
+  public CertificateAuthority copyTo(Path targetDirectory) throws IOException {
+    String certificate = Files.readString(directory.resolve(TlsCredentials.AUTHORITIES_FILE));
+    String key = Files.readString(directory.resolve(KEY_FILE));
+    checkNoAuthority(targetDirectory);
+    PrivateFiles.createDirectoryIfMissing(targetDirectory);
+    PrivateFiles.writeText(targetDirectory.resolve(TlsCredentials.AUTHORITIES_FILE), certificate);
+    PrivateFiles.writeText(targetDirectory.resolve(KEY_FILE), key);
+    return new CertificateAuthority(targetDirectory);
+  }
+
+  private static void checkNoAuthority(Path directory) {
+    if (Files.exists(directory.resolve(KEY_FILE))) {
+      throw new CommandException(
+          ExitCode.IN_USE, directory + " already holds a certificate authority");
     }
   }
 

@@ -28,6 +28,7 @@ import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The directory that {@code tidemark init} fills. Each {@code server-N} is self-contained, and runs
@@ -111,6 +112,17 @@ public record ClusterDirectory(Path path) {
       boolean tls,
       Function<Member, Map<String, String>> settings)
       throws IOException {
+    return initialize(databaseId, members, tls, null, settings);
+  }
+
+  /** With {@code tls}, issues the certificates from {@code authority}, or from a new one. */
+  List<ServerConfig> initialize(
+      UUID databaseId,
+      List<Member> members,
+      boolean tls,
+      @Nullable CertificateAuthority authority,
+      Function<Member, Map<String, String>> settings)
+      throws IOException {
     checkNoUnfinishedRestore();
     if (!listMemberIds().isEmpty()) {
       throw new CommandException(
@@ -140,7 +152,10 @@ public record ClusterDirectory(Path path) {
       PrivateFiles.createDirectory(path);
     }
     if (tls) {
-      issueClientCertificates();
+      issueClientCertificates(
+          authority == null
+              ? CertificateAuthority.create(getAuthorityDirectory())
+              : authority.copyTo(getAuthorityDirectory()));
     }
     for (Map.Entry<ServerConfig, ConfigFile> entry : files.entrySet()) {
       ServerConfig config = entry.getKey();
@@ -229,8 +244,7 @@ public record ClusterDirectory(Path path) {
     return ConfigFile.create(values, members);
   }
 
-  private void issueClientCertificates() throws IOException {
-    CertificateAuthority authority = CertificateAuthority.create(getAuthorityDirectory());
+  private void issueClientCertificates(CertificateAuthority authority) throws IOException {
     for (Role role : List.of(Role.READ, Role.WRITE, Role.ADMIN)) {
       authority.issueCertificate(
           getCertificateDirectory(role),

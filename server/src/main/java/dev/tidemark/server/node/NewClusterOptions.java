@@ -4,6 +4,7 @@ import dev.tidemark.protocol.transport.Addresses;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.server.config.CertificateAuthority;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
 import java.io.IOException;
@@ -40,6 +41,13 @@ public final class NewClusterOptions {
   private boolean tls;
 
   @Option(
+      names = "--authority",
+      paramLabel = "DIRECTORY",
+      description =
+          "Issue the certificates from this authority, so that its earlier ones stay valid. Implies --tls. Default: a new authority.")
+  private @Nullable Path authority;
+
+  @Option(
       names = "--insecure",
       description =
           "Use no TLS even beyond loopback. Anyone who can connect can read and write everything.")
@@ -54,8 +62,11 @@ public final class NewClusterOptions {
   /** Creates the founding members that the options describe. */
   public List<ServerConfig> initialize(ClusterDirectory directory, UUID databaseId)
       throws IOException {
+    tls |= authority != null;
     if (tls && insecure) {
-      throw new CommandException(ExitCode.USAGE, "--tls and --insecure exclude each other");
+      throw new CommandException(
+          ExitCode.USAGE,
+          (authority == null ? "--tls" : "--authority") + " and --insecure exclude each other");
     }
     if (insecure) {
       settings.put(Settings.INSECURE.name(), "true");
@@ -66,7 +77,12 @@ public final class NewClusterOptions {
             .allMatch(
                 member ->
                     member.clientAddress().matches("(localhost|127(\\.\\d+){3}|\\[::1]):\\d+"));
-    return directory.initialize(databaseId, members, tls || !(loopback || insecure), _ -> settings);
+    return directory.initialize(
+        databaseId,
+        members,
+        tls || !(loopback || insecure),
+        authority == null ? null : new CertificateAuthority(authority),
+        _ -> settings);
   }
 
   /** Takes over the tuning and the use of TLS from {@code configFile}, unless an option differs. */
@@ -81,7 +97,11 @@ public final class NewClusterOptions {
 
   /** Returns whether any of these options was given. */
   public boolean hasOptions() {
-    return hasServers() || tls || insecure || !settings.isEmpty();
+    return hasServers() || hasAuthority() || tls || insecure || !settings.isEmpty();
+  }
+
+  public boolean hasAuthority() {
+    return authority != null;
   }
 
   /** Returns whether {@code --servers} was given. */
