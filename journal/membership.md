@@ -33,6 +33,7 @@ completes a change on outdated acknowledgments. Two disk losses and one election
 | Search | States | Result |
 |---|---|---|
 | Replace one of three voters; both leaders replicate | 17,155,621 | Safe |
+| The same with two elections, the last of which replicates nothing, and one loss | 18,230,025 | Safe |
 | Two replacements; only the first leader replicates | 5,439,904 | Safe |
 | Grow to five; only the first leader replicates | 1,545,887 | Safe |
 | Without the rejoin rule | 80,720 | Violation |

@@ -39,7 +39,7 @@ final class Acknowledger {
     }
     replyDue |=
         senderGeneration != generation
-            || System.nanoTime() - lastReplyNanos >= context.getHeartbeatNanos() / 2;
+            || context.getNanos() - lastReplyNanos >= context.getHeartbeatNanos() / 2;
     leader = sender;
     generation = senderGeneration;
     matchedIndex = Math.max(matchedIndex, index);
@@ -55,13 +55,13 @@ final class Acknowledger {
 
   /** Returns the last durable entry that is known to match the current leader's log, or 0. */
   long getDurableMatch() {
-    return term == context.getNode().state().term()
+    return term == context.getConsensus().getTerm()
         ? Math.min(matchedIndex, context.getLog().getDurableIndex())
         : 0;
   }
 
   void sendAcknowledgment() {
-    if (leader == null || term != context.getNode().state().term()) {
+    if (leader == null || term != context.getConsensus().getTerm()) {
       return;
     }
     long index = isApplierOverloaded() ? acknowledgedIndex : getDurableMatch();
@@ -69,7 +69,7 @@ final class Acknowledger {
       acknowledgedIndex = index;
       replyDue = false;
       repliedNonce = context.getGate().getNonce();
-      lastReplyNanos = System.nanoTime();
+      lastReplyNanos = context.getNanos();
       sendReply(leader, term, generation, true, index);
     }
   }

@@ -7,7 +7,6 @@ import dev.tidemark.replication.microraft.store.DurableLog;
 import dev.tidemark.replication.microraft.store.Entry;
 import dev.tidemark.replication.microraft.store.RejoinNonces;
 import java.io.IOException;
-import java.security.SecureRandom;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,12 +21,11 @@ import org.slf4j.LoggerFactory;
  */
 final class DiskFence {
   private static final Logger LOG = LoggerFactory.getLogger(DiskFence.class);
-  private static final SecureRandom RANDOM = new SecureRandom();
 
   private final RaftContext context;
   private final DurableLog log;
   private final int selfId;
-  private final long processId = createNonce();
+  private final long processId;
   private final int initialTerm;
   private final Consumer<Throwable> failureHandler;
 
@@ -36,12 +34,13 @@ final class DiskFence {
     this.selfId = selfId;
     this.failureHandler = failureHandler;
     log = context.getLog();
+    processId = createNonce();
     initialTerm = log.getStateFile().getTerm();
   }
 
   /** Returns a random number other than {@link PeerMessage#VERIFIED}. */
-  static long createNonce() {
-    return RANDOM.nextLong(1, Long.MAX_VALUE);
+  long createNonce() {
+    return context.getRandom().nextLong(1, Long.MAX_VALUE);
   }
 
   long getProcessId() {
@@ -52,14 +51,15 @@ final class DiskFence {
    * Returns the nonce with which a verified voter votes in an election by every voter. A process
    * that started after the pre-vote may run on an old disk, so its vote must not count.
    */
-  static long selectVoteNonce(VoteRequest request, long processId) {
-    return request.assigneeProcessId() == processId ? request.assignedNonce() : createNonce();
+  static long selectVoteNonce(VoteRequest request, long processId, long freshNonce) {
+    return request.assigneeProcessId() == processId ? request.assignedNonce() : freshNonce;
   }
 
   /** A removal drops the nonce, so a member that is added again rejoins with a new one. */
   void checkBeforeAppend(Entry entry) {
     // A leader's barrier may name the leader itself.
-    if (entry.kind() != Entry.Kind.COMMAND && context.getNode().state().leaderState() == null) {
+    if (entry.kind() != Entry.Kind.COMMAND
+        && context.getConsensus().getRole() != Consensus.Role.LEADER) {
       checkNonce(log.getLatestNonces().advanceTo(entry).getNonce(selfId));
     }
   }
@@ -75,7 +75,7 @@ final class DiskFence {
     }
     if (request.assignedNonce() != PeerMessage.VERIFIED && context.getGate().isVerified()) {
       LOG.info("Member {} is unverified until an election by every voter has ended", selfId);
-      revokeVerification(selectVoteNonce(request, processId));
+      revokeVerification(selectVoteNonce(request, processId, createNonce()));
     }
   }
 

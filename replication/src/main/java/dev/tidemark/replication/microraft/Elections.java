@@ -1,24 +1,21 @@
 package dev.tidemark.replication.microraft;
 
 import dev.tidemark.replication.Member;
+import dev.tidemark.replication.microraft.Consensus.Role;
 import dev.tidemark.replication.microraft.peer.PeerMessage;
 import dev.tidemark.replication.microraft.peer.PeerMessage.VoteReply;
 import dev.tidemark.replication.microraft.peer.PeerMessage.VoteRequest;
-import io.microraft.RaftRole;
-import io.microraft.impl.RaftNodeImpl;
-import io.microraft.impl.state.RaftState;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes votes between the network and MicroRaft, through the {@link RejoinGate}. It only ever
- * withholds messages or moves to a higher term, and Raft is safe under both. It belongs to the Raft
- * thread.
+ * Passes votes between the network and the {@link Consensus}, through the {@link RejoinGate}. It
+ * only ever withholds messages or moves to a higher term, and Raft is safe under both. It belongs
+ * to the Raft thread.
  */
 final class Elections {
   private static final int MAX_BACKOFF_DOUBLINGS = 3;
@@ -30,6 +27,7 @@ final class Elections {
   private static final int TRANSFER_TIMEOUTS = 3;
 
   private final RaftContext context;
+  private final int selfId;
   private final long baseTimeoutNanos;
   private final long transferTimeoutNanos;
   private final DiskFence fence;
@@ -40,10 +38,13 @@ final class Elections {
   private @Nullable VoteRequest handledRequest;
   private int candidacyTerm;
   private int undecidedElectionCount;
-  private long quietUntilNanos = System.nanoTime();
-  private long transferEndNanos = quietUntilNanos;
+  private long quietUntilNanos;
+  private long transferEndNanos;
 
-  Elections(RaftContext context, DiskFence fence, Duration electionTimeout) {
+  Elections(RaftContext context, int selfId, DiskFence fence, Duration electionTimeout) {
+    this.selfId = selfId;
+    quietUntilNanos = context.getNanos();
+    transferEndNanos = quietUntilNanos;
     this.context = context;
     this.fence = fence;
     baseTimeoutNanos = electionTimeout.toNanos() / 2;
@@ -57,17 +58,17 @@ final class Elections {
 
   void onLeaderKnown() {
     undecidedElectionCount = 0;
-    quietUntilNanos = System.nanoTime();
+    quietUntilNanos = context.getNanos();
     transferEndNanos = quietUntilNanos;
   }
 
   /** Starts no other election while that of a leadership transfer may still succeed. */
   void awaitTransfer() {
-    transferEndNanos = System.nanoTime() + transferTimeoutNanos;
+    transferEndNanos = context.getNanos() + transferTimeoutNanos;
   }
 
   boolean isAwaitingTransfer() {
-    return System.nanoTime() - transferEndNanos < 0;
+    return context.getNanos() - transferEndNanos < 0;
   }
 
   /**
@@ -75,28 +76,27 @@ final class Elections {
    * depose every leader that the others elect.
    */
   void onCandidacyTimeout(int term) {
-    RaftNodeImpl node = context.getNode();
-    if (node.state().role() == RaftRole.CANDIDATE && node.state().term() == term) {
-      node.toFollower(term);
-      quietUntilNanos = System.nanoTime();
-      node.runPreVote();
+    Consensus consensus = context.getConsensus();
+    if (consensus.getRole() == Role.CANDIDATE && consensus.getTerm() == term) {
+      consensus.stepDown(term);
+      quietUntilNanos = context.getNanos();
+      consensus.startPreVote();
     }
   }
 
   void sendRequest(Member target, VoteRequest request) {
     if (request.preVote()) {
       context.getGate().startPreVote();
-      RaftState state = context.getNode().state();
       // The election in which this server last voted may still succeed.
-      if (System.nanoTime() - quietUntilNanos < 0
+      if (context.getNanos() - quietUntilNanos < 0
           || isAwaitingTransfer()
           || !context.hasValidMembership()
-          || !state.isVotingMember(state.localEndpoint())) {
+          || !context.getConsensus().isVoter(selfId)) {
         return;
       }
     } else if (request.term() != candidacyTerm) {
       candidacyTerm = request.term();
-      context.getGate().startCandidacy(DiskFence.createNonce());
+      context.getGate().startCandidacy(fence.createNonce());
       onVoteCast();
       if (!request.sticky()) {
         awaitTransfer();
@@ -126,44 +126,42 @@ final class Elections {
 
   private void onVoteCast() {
     undecidedElectionCount++;
-    quietUntilNanos = System.nanoTime() + getTimeoutNanos();
+    quietUntilNanos = context.getNanos() + getTimeoutNanos();
   }
 
-  void onRequest(Endpoint sender, VoteRequest request) {
-    RaftState state = context.getNode().state();
+  void onRequest(Member sender, VoteRequest request) {
+    Consensus consensus = context.getConsensus();
     // A request is sent once. A second one for the same term comes from a candidate that has
     // forgotten the term, and the library would repeat its vote without comparing the logs.
-    if (request.preVote() || request.term() != state.term() || state.votedEndpoint() == null) {
+    if (request.preVote()
+        || request.term() != consensus.getTerm()
+        || consensus.findVotedId() == null) {
       handledRequest = request;
-      context.getNode().handle(LibraryModels.convertMessage(sender, request));
+      consensus.handleMessage(sender, request);
       if (!request.sticky()
-          && request.term() == state.term()
-          && sender.equals(state.votedEndpoint())) {
+          && request.term() == consensus.getTerm()
+          && Objects.equals(sender.id(), consensus.findVotedId())) {
         awaitTransfer();
       }
     }
   }
 
-  void onReply(Endpoint sender, VoteReply reply) {
-    RaftNodeImpl node = context.getNode();
-    RaftState state = node.state();
-    int requestTerm = reply.preVote() ? state.term() + 1 : state.term();
-    if (reply.term() > requestTerm && state.leader() == null) {
+  void onReply(Member sender, VoteReply reply) {
+    Consensus consensus = context.getConsensus();
+    int requestTerm = reply.preVote() ? consensus.getTerm() + 1 : consensus.getTerm();
+    if (reply.term() > requestTerm && consensus.findLeader() == null) {
       // The library ignores the term of a refused pre-vote, so the server with the best log could
       // stay too many terms behind to ever be elected.
-      node.toFollower(reply.term());
+      consensus.stepDown(reply.term());
       return;
     }
     boolean expected =
-        reply.preVote() ? state.preCandidateState() != null : state.role() == RaftRole.CANDIDATE;
+        consensus.getRole() == (reply.preVote() ? Role.PRE_CANDIDATE : Role.CANDIDATE);
     if (!expected || !reply.granted() || reply.term() != requestTerm) {
       return;
     }
-    Set<Integer> voterIds =
-        state.votingMembers().stream()
-            .map(endpoint -> Endpoint.getMember(endpoint).id())
-            .collect(Collectors.toSet());
-    int id = sender.member().id();
+    Set<Integer> voterIds = consensus.listVoterIds();
+    int id = sender.id();
     if (reply.preVote()) {
       processIdsByVoter.put(id, reply.processId());
     }
@@ -172,7 +170,7 @@ final class Elections {
             ? context.getGate().onPreVoteGranted(id, reply.nonce(), voterIds)
             : context.getGate().onVoteGranted(id, reply.nonce(), voterIds);
     for (int voterId : quorum) {
-      node.handle(LibraryModels.convertMessage(Endpoint.forId(voterId), reply));
+      consensus.countVote(voterId, reply);
     }
   }
 }

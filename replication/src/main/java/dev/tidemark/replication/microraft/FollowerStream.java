@@ -81,7 +81,7 @@ final class FollowerStream {
     sentTerm = UNKNOWN_TERM;
     sentCommitIndex = 0;
     acknowledgedIndex = 0;
-    lastSendNanos = System.nanoTime() - context.getHeartbeatNanos();
+    lastSendNanos = context.getNanos() - context.getHeartbeatNanos();
   }
 
   void onReply(AppendReply reply) {
@@ -201,7 +201,7 @@ final class FollowerStream {
   }
 
   private void sendMessage(PeerMessage message) {
-    lastSendNanos = System.nanoTime();
+    lastSendNanos = context.getNanos();
     context.getNetwork().sendMessage(follower, message);
   }
 

@@ -12,7 +12,6 @@ import io.microraft.MembershipChangeMode;
 import io.microraft.RaftEndpoint;
 import io.microraft.model.RaftModelFactory;
 import io.microraft.model.groupop.UpdateRaftGroupMembersOp;
-import io.microraft.model.impl.DefaultRaftModelFactory;
 import io.microraft.model.log.*;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.persistence.RestoredRaftState;
@@ -22,7 +21,7 @@ import java.util.List;
 /** Converts entries, messages and recovered state to MicroRaft's types. */
 final class LibraryModels {
   static final String GROUP_ID = "log";
-  static final RaftModelFactory FACTORY = new DefaultRaftModelFactory();
+  private static final RaftModelFactory FACTORY = MicroRaftConsensus.MODEL_FACTORY;
 
   private LibraryModels() {}
 

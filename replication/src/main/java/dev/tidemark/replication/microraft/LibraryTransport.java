@@ -4,7 +4,6 @@ import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.peer.PeerMessage.TimeoutNow;
 import dev.tidemark.replication.microraft.peer.PeerMessage.VoteRequest;
 import io.microraft.RaftEndpoint;
-import io.microraft.impl.state.RaftState;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.PreVoteRequest;
@@ -13,14 +12,22 @@ import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.TriggerLeaderElectionRequest;
 import io.microraft.model.message.VoteResponse;
 import io.microraft.transport.Transport;
+import java.util.function.Consumer;
 
 /** Routes MicroRaft's outgoing messages. It belongs to the Raft thread. */
 final class LibraryTransport implements Transport {
   private final RaftContext context;
   private final Elections elections;
   private final Acknowledger acknowledger;
+  private final Consumer<RaftEndpoint> entriesHandler;
 
-  LibraryTransport(RaftContext context, Elections elections, Acknowledger acknowledger) {
+  /** {@code entriesHandler} gets the target of each message that would carry entries. */
+  LibraryTransport(
+      RaftContext context,
+      Elections elections,
+      Acknowledger acknowledger,
+      Consumer<RaftEndpoint> entriesHandler) {
+    this.entriesHandler = entriesHandler;
     this.context = context;
     this.elections = elections;
     this.acknowledger = acknowledger;
@@ -59,15 +66,7 @@ final class LibraryTransport implements Transport {
               .sendMessage(
                   target,
                   new TimeoutNow(term, request.getLastLogTerm(), request.getLastLogIndex()));
-      // A FollowerStream sends the entries. The library's position stays at the end of its log,
-      // whose start it mishandles in the first snapshot after a restart.
-      default -> {
-        RaftState state = context.getNode().state();
-        state
-            .leaderState()
-            .getFollowerState(endpoint)
-            .nextIndex(state.log().lastLogOrSnapshotIndex() + 1);
-      }
+      default -> entriesHandler.accept(endpoint);
     }
   }
 

@@ -8,10 +8,10 @@ import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.ReplicatedLog;
 import dev.tidemark.replication.microraft.store.DurableLog;
-import io.microraft.RaftEndpoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -98,7 +98,9 @@ public final class MicroRaftLog implements ReplicatedLog {
         log.recover(checkpoint);
         String threadName = "tidemark-apply-" + settings.memberId();
         Applier applier = new Applier(log, listener, checkpoint, thread::fail, threadName);
-        RaftDriver driver = new RaftDriver(settings, thread, log, applier, listener);
+        RaftDriver driver =
+            new RaftDriver(
+                settings, thread, log, applier, listener, System::nanoTime, new SecureRandom());
         listen(driver);
         Parts started =
             new Parts(thread, log, applier, new Retention(log, settings.retainedBytes()), driver);
@@ -189,10 +191,14 @@ public final class MicroRaftLog implements ReplicatedLog {
 
   private void handOver(
       Leadership leadership, RaftDriver driver, long minAppliedIndex, String reason) {
-    RaftEndpoint successor = leadership.findSuccessor(minAppliedIndex);
-    if (successor != null) {
-      LOG.warn("Member {} hands over to {}, because {}", settings.memberId(), successor, reason);
-      var _ = driver.getNode().transferLeadership(successor);
+    Integer successorId = leadership.findSuccessorId(minAppliedIndex);
+    if (successorId != null) {
+      LOG.warn(
+          "Member {} hands over to member {}, because {}",
+          settings.memberId(),
+          successorId,
+          reason);
+      var _ = driver.getConsensus().transferLeadership(successorId);
     }
   }
 
@@ -297,8 +303,8 @@ public final class MicroRaftLog implements ReplicatedLog {
           leadership.checkTransferTarget(memberId);
           var _ =
               driver
-                  .getNode()
-                  .transferLeadership(Endpoint.forId(memberId))
+                  .getConsensus()
+                  .transferLeadership(memberId)
                   .whenComplete(
                       (_, failure) -> {
                         if (failure == null) {

@@ -2,11 +2,11 @@ package dev.tidemark.replication.microraft;
 
 import dev.tidemark.replication.microraft.peer.PeerNetwork;
 import dev.tidemark.replication.microraft.store.DurableLog;
-import io.microraft.impl.RaftNodeImpl;
+import java.util.random.RandomGenerator;
 
 /** What the parts of a {@link RaftDriver} share. Only the two run methods are thread-safe. */
 interface RaftContext {
-  RaftNodeImpl getNode();
+  Consensus getConsensus();
 
   DurableLog getLog();
 
@@ -21,11 +21,19 @@ interface RaftContext {
    */
   boolean hasValidMembership();
 
+  /** Returns the monotonic time. */
+  long getNanos();
+
+  RandomGenerator getRandom();
+
   /** Returns the shortest interval between heartbeats. */
   long getHeartbeatNanos();
 
   /** Runs {@code task} later and then sends what it has produced. An exception fails the log. */
   void runOnRaftThread(IoTask task);
+
+  /** Like {@link #runOnRaftThread}, after {@code delayNanos}. */
+  void schedule(IoTask task, long delayNanos);
 
   /** Runs a blocking task on another thread. An exception fails the log. */
   void runInBackground(IoTask task);

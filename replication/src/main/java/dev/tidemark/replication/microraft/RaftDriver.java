@@ -13,39 +13,24 @@ import dev.tidemark.replication.microraft.peer.PeerNetwork;
 import dev.tidemark.replication.microraft.store.Batch;
 import dev.tidemark.replication.microraft.store.CommitPoint;
 import dev.tidemark.replication.microraft.store.DurableLog;
-import io.microraft.RaftConfig;
-import io.microraft.RaftEndpoint;
-import io.microraft.RaftNode;
-import io.microraft.RaftNodeStatus;
-import io.microraft.impl.RaftNodeImpl;
-import io.microraft.impl.state.RaftState;
+import dev.tidemark.replication.microraft.store.StateFile.DiskStatus;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Connects a MicroRaft node to the network, the disk and the state machine. The library decides
- * elections, log matching, commits and membership. Every event runs to completion on the Raft
- * thread, which owns this class, and ends in {@link #finishEvent}, which starts the resulting I/O.
+ * Connects the {@link Consensus} to the network, the disk and the state machine. Every event runs
+ * to completion on the Raft thread, which owns this class, and ends in {@link #finishEvent}, which
+ * starts the resulting I/O.
  */
 final class RaftDriver implements RaftContext, PeerNetwork.Handler {
   private static final Logger LOG = LoggerFactory.getLogger(RaftDriver.class);
-
-  private static final RaftConfig CONFIG =
-      RaftConfig.newBuilder()
-          .setLeaderHeartbeatPeriodSecs(1)
-          .setLeaderHeartbeatTimeoutSecs(ScaledClock.TIMEOUT_SECONDS)
-          .setLeaderElectionTimeoutMillis(ScaledClock.TIMEOUT_SECONDS * 1000L / 3)
-          .setMaxPendingLogEntryCount(4096)
-          .setCommitCountToTakeSnapshot(16_384)
-          .setAppendEntriesRequestBatchSize(1)
-          .setTransferSnapshotsFromFollowersEnabled(false)
-          .setRaftNodeReportPublishPeriodSecs(3600)
-          .build();
 
   private final LogSettings settings;
   private final RaftThread thread;
@@ -57,8 +42,9 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
   private final PeerNetwork network;
   private final Elections elections;
   private final Acknowledger acknowledger;
-  private final RaftNodeImpl node;
-  private final RaftState state;
+  private final Consensus consensus;
+  private final LongSupplier nanoClock;
+  private final RandomGenerator random;
   private @Nullable Leadership leadership;
   private @Nullable Member reportedLeader;
   private int reportedTerm;
@@ -71,8 +57,12 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
       RaftThread thread,
       DurableLog log,
       Applier applier,
-      LogListener listener)
+      LogListener listener,
+      LongSupplier nanoClock,
+      RandomGenerator random)
       throws IOException {
+    this.nanoClock = nanoClock;
+    this.random = random;
     this.settings = settings;
     this.thread = thread;
     this.log = log;
@@ -85,27 +75,14 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
     hello = new Hello(settings.getSelf(), fence.getProcessId(), 0, List.of());
     publishMembers();
     checkOwnAddresses();
-    clock = new ScaledClock(settings.electionTimeout(), System::nanoTime);
+    clock = new ScaledClock(settings.electionTimeout(), nanoClock);
     gate =
-        new RejoinGate(
-            settings.memberId(), verified ? PeerMessage.VERIFIED : DiskFence.createNonce());
+        new RejoinGate(settings.memberId(), verified ? PeerMessage.VERIFIED : fence.createNonce());
     network = new PeerNetwork(settings, thread.getLoop(), this);
-    elections = new Elections(this, fence, settings.electionTimeout());
+    elections = new Elections(this, settings.memberId(), fence, settings.electionTimeout());
     acknowledger = new Acknowledger(this, applier);
     LibraryStore store = new LibraryStore(log, fence, isStandalone(), thread::fail);
-    node =
-        (RaftNodeImpl)
-            RaftNode.newBuilder()
-                .setGroupId(LibraryModels.GROUP_ID)
-                .setRestoredState(LibraryModels.restoreState(settings.getSelf(), log))
-                .setConfig(CONFIG)
-                .setClock(clock)
-                .setExecutor(new LibraryExecutor(this, thread, clock, elections))
-                .setTransport(new LibraryTransport(this, elections, acknowledger))
-                .setStore(store)
-                .setStateMachine(store)
-                .build();
-    state = node.state();
+    consensus = new MicroRaftConsensus(this, settings, clock, elections, acknowledger, store);
   }
 
   void start() throws IOException {
@@ -113,7 +90,7 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
     if (!verified) {
       LOG.info("Member {} is unverified until it has rejoined the cluster", settings.memberId());
     }
-    node.start().join();
+    consensus.start();
   }
 
   /** Releases the files of the streams, after the Raft thread has stopped. */
@@ -139,8 +116,8 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
       leadership.close();
       leadership = null;
     }
-    if (leadership == null && state.leaderState() != null) {
-      leadership = new Leadership(this);
+    if (leadership == null && consensus.getRole() == Consensus.Role.LEADER) {
+      leadership = new Leadership(this, settings.memberId());
     }
     return leadership;
   }
@@ -155,7 +132,7 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
     if (isStandalone()) {
       return false;
     }
-    if (hello.isRemovedAccordingTo(peer)) {
+    if (hello.isRemovedAccordingTo(peer) && !isJoining()) {
       thread.fail(new MemberRemovedException(settings.memberId()));
       return false;
     }
@@ -164,18 +141,18 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
 
   @Override
   public void onMessage(Member sender, PeerMessage message) {
-    thread.runGuarded(() -> handleMessage(new Endpoint(sender), message));
+    thread.runGuarded(() -> handleMessage(sender, message));
   }
 
-  private void handleMessage(Endpoint sender, PeerMessage message) throws IOException {
+  private void handleMessage(Member sender, PeerMessage message) throws IOException {
     Leadership leading = findLeadership();
     switch (message) {
       case VoteRequest request -> elections.onRequest(sender, request);
       case VoteReply reply -> elections.onReply(sender, reply);
-      case TimeoutNow request -> node.handle(LibraryModels.convertMessage(sender, request));
+      case TimeoutNow request -> consensus.handleMessage(sender, request);
       case Append append -> {
         checkHistory(sender, append);
-        node.handle(LibraryModels.convertMessage(sender, append));
+        consensus.handleMessage(sender, append);
         gate.onAdmission(append.term(), append.admission());
       }
       case Manifest manifest -> handleManifest(sender, manifest);
@@ -183,8 +160,8 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
         if (leading != null && reply.term() == leading.getTerm()) {
           leading.onReply(sender, reply);
         } else if (leading != null && reply.term() > leading.getTerm()) {
-          boolean transferring = state.leadershipTransferState() != null;
-          node.handle(LibraryModels.convertMessage(sender, reply));
+          boolean transferring = consensus.isTransferringLeadership();
+          consensus.handleMessage(sender, reply);
           // The target's refusal of a heartbeat can overtake its vote request.
           if (transferring) {
             elections.awaitTransfer();
@@ -192,44 +169,43 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
         }
       }
     }
-    log.commitThrough(state.commitIndex());
+    log.commitThrough(consensus.getCommitIndex());
   }
 
   /**
    * Stops a server whose committed entries contradict the leader's, which only 'trust-disk' or the
    * loss of a majority's disks can cause. The library would acknowledge them unchecked.
    */
-  private void checkHistory(Endpoint sender, Append append) throws IOException {
+  private void checkHistory(Member sender, Append append) throws IOException {
     CommitPoint point = log.getTail().getCommitPoint();
     Batch batch = append.batch();
     boolean contradicts =
         batch.previousIndex() == point.index()
             ? batch.previousTerm() != point.term()
             : batch.previousIndex() < point.index() && batch.previousTerm() > point.term();
-    if (contradicts && append.term() >= state.term()) {
+    if (contradicts && append.term() >= consensus.getTerm()) {
       throw new IOException(
-          ("The entries committed through index %s contradict the log of the primary, %s. Move"
+          ("The entries committed through index %s contradict the log of the primary, member %s. Move"
                   + " this server's data aside and start it empty. To read the commits that only it"
                   + " holds, see 'Recovering diverged commits' in docs/operations.md")
-              .formatted(point.index(), sender));
+              .formatted(point.index(), sender.id()));
     }
   }
 
   /** The library sees a manifest only when the state that it stands for is durable. */
-  private void handleManifest(Endpoint sender, Manifest manifest) {
+  private void handleManifest(Member sender, Manifest manifest) {
     Append heartbeat =
         new Append(
             manifest.term(), manifest.generation(), Admission.NONE, FollowerStream.EMPTY_BATCH);
-    node.handle(LibraryModels.convertMessage(sender, heartbeat));
+    consensus.handleMessage(sender, heartbeat);
     long index = manifest.point().index();
-    if (manifest.term() != state.term() || index <= state.commitIndex()) {
+    if (manifest.term() != consensus.getTerm() || index <= consensus.getCommitIndex()) {
       return;
     }
-    if (applier.getStateIndex() >= index
-        || node.isSnapshotMatchingLog(index, manifest.point().term())) {
-      node.handle(LibraryModels.convertMessage(sender, manifest));
+    if (applier.getStateIndex() >= index || consensus.hasEntry(index, manifest.point().term())) {
+      consensus.handleMessage(sender, manifest);
     } else {
-      applier.requestCopy(sender.member(), index);
+      applier.requestCopy(sender, index);
     }
   }
 
@@ -248,23 +224,24 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
   /** A closed connection usually means that the leader's process has ended: do not wait. */
   @Override
   public void onRequesterLost(int memberId) {
-    if (Endpoint.forId(memberId).equals(state.leader())) {
-      clock.skipTimeout();
+    Member leader = consensus.findLeader();
+    if (leader != null && leader.id() == memberId) {
+      consensus.reportLeaderLost();
     }
   }
 
   private void finishEvent() throws IOException {
-    Invariant.check(node.getStatus() != RaftNodeStatus.TERMINATED, "MicroRaft is running");
+    Invariant.check(consensus.isRunning(), "MicroRaft is running");
     Leadership leading = findLeadership();
     if (leading != null) {
       leading.advanceLog();
     }
-    log.commitThrough(state.commitIndex());
+    log.commitThrough(consensus.getCommitIndex());
     log.submitEntries();
-    gate.onDurableMatch(state.term(), acknowledger.getDurableMatch());
+    gate.onDurableMatch(consensus.getTerm(), acknowledger.getDurableMatch());
     if (gate.isVerified() && !log.isMarkedVerified()) {
       log.markVerified();
-      LOG.info("Member {} is verified in term {}", settings.memberId(), state.term());
+      LOG.info("Member {} is verified in term {}", settings.memberId(), consensus.getTerm());
     }
     if (verified != gate.isVerified()) {
       verified = gate.isVerified();
@@ -303,7 +280,7 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
   private void checkOwnAddresses() throws IOException {
     Member self = settings.getSelf();
     for (Member member : members) {
-      if (member.id() == self.id() && !member.isSameServer(self)) {
+      if (member.id() == self.id() && !member.isSameServer(self) && !isJoining()) {
         throw new IOException(
             ("Member %s has the addresses %s and %s in its cluster, but %s and %s in its"
                     + " configuration. A member cannot move or be cloned; use 'tidemark member add'"
@@ -318,6 +295,11 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
     }
   }
 
+  /** A joining server may be replaying the membership of a former server that had its ID. */
+  private boolean isJoining() {
+    return log.getStateFile().getDiskStatus() == DiskStatus.JOINING;
+  }
+
   private boolean isStandalone() {
     return settings.kind() == ClusterKind.STANDALONE;
   }
@@ -325,9 +307,9 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
   private void reportLeader() {
     Member leader = findLeader();
     if (!Objects.equals(leader, reportedLeader)
-        || (leader != null && state.term() != reportedTerm)) {
+        || (leader != null && consensus.getTerm() != reportedTerm)) {
       reportedLeader = leader;
-      reportedTerm = state.term();
+      reportedTerm = consensus.getTerm();
       if (leader != null) {
         elections.onLeaderKnown();
         LOG.info("Member {} leads term {}", leader.id(), reportedTerm);
@@ -338,11 +320,10 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
 
   /** Prefers the membership's addresses to those that the leader announces. */
   @Nullable Member findLeader() {
-    RaftEndpoint endpoint = state.leader();
-    if (endpoint == null) {
+    Member announced = consensus.findLeader();
+    if (announced == null) {
       return null;
     }
-    Member announced = Endpoint.getMember(endpoint);
     for (Member member : members) {
       if (member.id() == announced.id()) {
         return member;
@@ -353,12 +334,27 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
 
   @Override
   public boolean hasValidMembership() {
-    return isStandalone() || state.votingMemberCount() >= ClusterKind.MIN_VOTER_COUNT;
+    return isStandalone() || consensus.listVoterIds().size() >= ClusterKind.MIN_VOTER_COUNT;
   }
 
   @Override
-  public RaftNodeImpl getNode() {
-    return node;
+  public Consensus getConsensus() {
+    return consensus;
+  }
+
+  @Override
+  public long getNanos() {
+    return nanoClock.getAsLong();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public void schedule(IoTask task, long delayNanos) {
+    thread.schedule(task, delayNanos);
   }
 
   @Override

@@ -54,9 +54,9 @@ class RejoinGateTest {
         new VoteRequest(2, false, true, 1, 1)
             .withNonces(0, gate.getAssignedNonce(), preVoteProcessId);
 
-    long restartedNonce = DiskFence.selectVoteNonce(request, preVoteProcessId + 2);
+    long restartedNonce = DiskFence.selectVoteNonce(request, preVoteProcessId + 2, 9001);
     assertThat(gate.onVoteGranted(2, restartedNonce, THREE_VOTERS)).isEmpty();
-    long runningNonce = DiskFence.selectVoteNonce(request, preVoteProcessId);
+    long runningNonce = DiskFence.selectVoteNonce(request, preVoteProcessId, 9002);
     assertThat(gate.onVoteGranted(2, runningNonce, THREE_VOTERS)).containsOnly(1, 2);
   }
 

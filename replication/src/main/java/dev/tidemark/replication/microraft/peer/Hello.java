@@ -22,7 +22,7 @@ public record Hello(Member sender, long processId, long membersIndex, List<Membe
    * follow a leader that joined meanwhile. A removed or cloned server knows none.
    */
   public boolean acceptsPeer(Hello peer) {
-    return peer.membersIndex > membersIndex || members.stream().anyMatch(peer.sender::isSameServer);
+    return peer.membersIndex > membersIndex || hasMember(peer.sender);
   }
 
   /** Returns whether {@code peer} knows a committed removal of the server of this hello. */
@@ -31,6 +31,6 @@ public record Hello(Member sender, long processId, long membersIndex, List<Membe
   }
 
   private boolean hasMember(Member server) {
-    return members.stream().anyMatch(member -> member.id() == server.id());
+    return members.stream().anyMatch(server::isSameServer);
   }
 }

@@ -7,6 +7,7 @@ import io.netty.buffer.Unpooled;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The nonce with which each member last rejoined, which tells its current disk from those that it
@@ -45,7 +46,7 @@ public record RejoinNonces(Map<Integer, Long> noncesById) {
 
   public byte[] encodeNonces() {
     ByteBuf output = Unpooled.buffer();
-    noncesById.forEach((id, nonce) -> output.writeInt(id).writeLong(nonce));
+    new TreeMap<>(noncesById).forEach((id, nonce) -> output.writeInt(id).writeLong(nonce));
     return ByteBufUtil.getBytes(output);
   }
 
