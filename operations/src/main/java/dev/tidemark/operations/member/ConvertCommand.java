@@ -1,5 +1,6 @@
 package dev.tidemark.operations.member;
 
+import dev.tidemark.protocol.transport.Addresses;
 import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.OfflineLog;
@@ -11,6 +12,7 @@ import dev.tidemark.server.node.DirectoryUpgrade;
 import dev.tidemark.server.node.NewClusterOptions;
 import dev.tidemark.server.node.ServerStatus;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -56,9 +58,10 @@ final class ConvertCommand extends OfflineCommand {
           ExitCode.USAGE,
           "--servers: a replicated cluster needs 3 or 5 servers, not " + members.size());
     }
+    InetSocketAddress retiredAddress = Addresses.resolve(retired.clientAddress());
     // An old disk of the retired server would serve the clients that are given only this address.
     if (members.stream()
-        .anyMatch(member -> member.clientAddress().equals(retired.clientAddress()))) {
+        .anyMatch(member -> Addresses.resolve(member.clientAddress()).equals(retiredAddress))) {
       throw new CommandException(
           ExitCode.USAGE,
           "--servers: %s is the address of the retired server; use another host or port"

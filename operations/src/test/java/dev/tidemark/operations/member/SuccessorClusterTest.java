@@ -17,12 +17,16 @@ import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.node.DataDirectory;
 import dev.tidemark.testkit.LocalCluster;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -55,7 +59,11 @@ class SuccessorClusterTest {
       runConvert(IN_USE, source, findAddresses(3));
       source.killServer(0);
       assertThat(runConvert(USAGE, source, findAddresses(1))).contains("3 or 5 servers");
-      assertThat(runConvert(USAGE, source, address + "," + findAddresses(2)))
+      assertThat(
+              runConvert(
+                  USAGE,
+                  source,
+                  address.replace("127.0.0.1", "localhost") + "," + findAddresses(2)))
           .contains("address of the retired server");
 
       runConvert(SUCCESS, source, findAddresses(3));
@@ -115,6 +123,45 @@ class SuccessorClusterTest {
             .isEqualTo(formerLog);
       }
       checkObject(source.start().getServers(), oid);
+    }
+  }
+
+  @Test
+  void refusesToConvertStateThatIsOlderThanItsLog() {
+    try (LocalCluster source =
+        TestCluster.configure(sourceDirectory).serverCount(1).create().start()) {
+      Path log = source.getDataDirectory(0).resolve("log");
+      byte[] data = new byte[256 << 10];
+      new SplittableRandom(1).nextBytes(data);
+      try (TidemarkClient client = CheckedLoad.connect(source.getServers())) {
+        client.begin().store(TidemarkClient.ROOT_OID, data).commit();
+        String firstBytes = new String(data, 0, 32, StandardCharsets.ISO_8859_1);
+        TestCluster.waitUntil(
+            "the first commit is purged and overwritten",
+            () -> {
+              byte[] filler = new byte[data.length];
+              ThreadLocalRandom.current().nextBytes(filler);
+              client.begin().store(TidemarkClient.ROOT_OID, filler).commit();
+              return !containsText(log, firstBytes);
+            });
+      }
+      source.stop();
+      FileTrees.deleteTree(source.getDataDirectory(0).resolve("state"));
+
+      assertThat(runConvert(ExitCode.CORRUPTION, source, findAddresses(3)))
+          .contains("missing or damaged");
+      assertThat(targetDirectory).isEmptyDirectory();
+    }
+  }
+
+  /** A file that the running server renames meanwhile counts as a match. */
+  private static boolean containsText(Path root, String text) {
+    try {
+      return readFiles(root).values().stream()
+          .anyMatch(
+              content -> StandardCharsets.ISO_8859_1.decode(content).toString().contains(text));
+    } catch (IOException | UncheckedIOException _) {
+      return true;
     }
   }
 

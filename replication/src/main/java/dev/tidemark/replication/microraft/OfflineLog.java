@@ -42,7 +42,7 @@ public final class OfflineLog implements AutoCloseable {
 
   /** Returns whether nothing shows that an entry after the checkpoint is lost or damaged. */
   public boolean isComplete() {
-    return inspection.complete();
+    return inspection.complete() && log.getBaseIndex() < getFirstReplayIndex();
   }
 
   /** Returns whether the log was empty at some start, and has not caught up since. */
@@ -76,7 +76,7 @@ public final class OfflineLog implements AutoCloseable {
    */
   public void replayCommands(BiConsumer<LogPosition, byte[]> consumer) throws IOException {
     long lastIndex = log.getTail().getLastIndex();
-    long nextIndex = Math.max(checkpoint.index(), CommitPoint.FOUNDING_INDEX) + 1;
+    long nextIndex = getFirstReplayIndex();
     try (LogReader reader = log.createReader()) {
       while (nextIndex <= lastIndex) {
         Batch batch = reader.readEntries(nextIndex, lastIndex, READ_BYTES, READ_COUNT);
@@ -91,6 +91,10 @@ public final class OfflineLog implements AutoCloseable {
         nextIndex = batch.getLastIndex() + 1;
       }
     }
+  }
+
+  private long getFirstReplayIndex() {
+    return Math.max(checkpoint.index(), CommitPoint.FOUNDING_INDEX) + 1;
   }
 
   @Override
