@@ -3,6 +3,7 @@ package dev.tidemark.client;
 import dev.tidemark.client.core.ClientCore;
 import dev.tidemark.client.core.SnapshotPoint;
 import dev.tidemark.client.core.WritableSnapshot;
+import dev.tidemark.protocol.ClusterIdentity;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Message.OidList;
 import java.time.Duration;
@@ -92,6 +93,16 @@ final class BlockingClient implements TidemarkClient {
   @Override
   public UUID getDatabaseId() {
     return Objects.requireNonNull(core.getDatabaseId());
+  }
+
+  @Override
+  public ClusterIdentity getClusterIdentity() {
+    return core.getClusterIdentity();
+  }
+
+  @Override
+  public long findEquivalentTid(long tid) {
+    return Futures.await(core.findEquivalentTid(tid));
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,11 @@ class BlockingReadTransaction implements ReadTransaction {
   @Override
   public long getSnapshotTid() {
     return snapshot.getTid();
+  }
+
+  @Override
+  public UUID getClusterId() {
+    return snapshot.getClusterId();
   }
 
   @Override

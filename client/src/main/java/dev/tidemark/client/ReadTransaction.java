@@ -1,6 +1,7 @@
 package dev.tidemark.client;
 
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,9 @@ public interface ReadTransaction extends AutoCloseable {
 
   /** Returns the client's cache generation when this transaction began. */
   long getCacheGeneration();
+
+  /** Returns the ID of the cluster whose history contains this snapshot. A restore changes it. */
+  UUID getClusterId();
 
   /** Returns a copy of the object's bytes. */
   byte[] load(long oid);

@@ -1,6 +1,8 @@
 package dev.tidemark.client;
 
+import dev.tidemark.protocol.ClusterIdentity;
 import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.OidGaps;
 import java.util.UUID;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -39,6 +41,7 @@ public interface TidemarkClient extends AutoCloseable {
    * Begins a transaction whose snapshot includes the commit {@code tid}.
    *
    * @throws IllegalArgumentException if {@code tid} is above the database's last TID
+   * @throws HistoryDivergedException if {@code tid} belongs to a history that a restore abandoned
    */
   Transaction beginAtLeast(long tid);
 
@@ -50,6 +53,7 @@ public interface TidemarkClient extends AutoCloseable {
    * SnapshotTooOldException} if that snapshot is no longer retained.
    *
    * @throws IllegalArgumentException if {@code tid} is above the database's last TID
+   * @throws HistoryDivergedException if {@code tid} belongs to a history that a restore abandoned
    */
   ReadTransaction beginAt(long tid);
 
@@ -99,6 +103,26 @@ public interface TidemarkClient extends AutoCloseable {
   UUID getDatabaseId();
 
   /**
+   * Returns the cluster that the client is attached to. It changes, together with the {@link
+   * #getCacheGeneration() cache generation}, when the client follows a restore.
+   */
+  ClusterIdentity getClusterIdentity();
+
+  /** Returns the OIDs that restores have skipped. A loop over all OIDs must skip them too. */
+  default OidGaps getOidGaps() {
+    return getClusterIdentity().listOidGaps();
+  }
+
+  /**
+   * Returns a TID that selects the same snapshot as {@code tid} and that {@link #beginAt} and
+   * {@link #changesSince} accept. Use it for a value that was computed from a time: a restored
+   * cluster refuses the TIDs that it did not issue.
+   *
+   * @throws IllegalArgumentException if {@code tid} is above the database's last TID
+   */
+  long findEquivalentTid(long tid);
+
+  /**
    * Issues {@code count} consecutive OIDs that were never issued before, and returns the first.
    * {@link Transaction#create(long, byte[], long...)} gives them objects.
    */
@@ -131,6 +155,8 @@ public interface TidemarkClient extends AutoCloseable {
   /**
    * Returns the commits after {@code tid}, up to the current watermark, in TID order. The stream is
    * lazy, and throws {@link SnapshotTooOldException} if the change log no longer reaches back.
+   *
+   * @throws HistoryDivergedException if {@code tid} belongs to a history that a restore abandoned
    */
   Stream<Change> changesSince(long tid);
 

@@ -45,8 +45,9 @@ public final class Cluster implements AutoCloseable {
     return client;
   }
 
+  /** Opens a control connection that only a server of the client's cluster answers. */
   public ControlClient connect(String address) {
-    return options.connect(address);
+    return options.connect(address, client.getClusterIdentity().clusterId());
   }
 
   /** Pins a snapshot that includes every commit saved before this call. */

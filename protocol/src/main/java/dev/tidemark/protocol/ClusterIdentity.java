@@ -29,6 +29,11 @@ public record ClusterIdentity(UUID databaseId, UUID clusterId, List<Ancestor> an
     return ancestors.stream().anyMatch(ancestor -> ancestor.clusterId().equals(otherClusterId));
   }
 
+  /** Names this cluster in a message. */
+  public String formatName() {
+    return "cluster " + clusterId + (ancestors.isEmpty() ? "" : " of database " + databaseId);
+  }
+
   public OidGaps listOidGaps() {
     return new OidGaps(
         ancestors.stream().map(Ancestor::skippedOids).filter(gap -> gap.countOids() > 0).toList());

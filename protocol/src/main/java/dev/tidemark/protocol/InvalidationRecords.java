@@ -48,6 +48,11 @@ public final class InvalidationRecords {
         .array();
   }
 
+  /** Returns the TID of the first of one or more {@code records}. */
+  public static long getFirstTid(byte[] records) {
+    return ByteBuffer.wrap(records).getLong();
+  }
+
   public static void decode(byte[] records, Visitor visitor) {
     ByteBuffer buffer = ByteBuffer.wrap(records);
     while (buffer.hasRemaining()) {

@@ -35,8 +35,23 @@ public sealed interface Message {
    */
   record Hello(String clientName, @Nullable HistoryPosition position) implements Message {}
 
-  /** Opens a connection without an invalidation stream: another server's or an operator's. */
-  record ControlHello(String name) implements Message {}
+  /**
+   * Opens a connection without an invalidation stream: another server's or an operator's.
+   *
+   * @param clusterId if not null, a server that is known to belong to another cluster refuses
+   */
+  record ControlHello(String name, @Nullable UUID clusterId) implements Message {}
+
+  /** The only message of a connection that asks for an {@link Identity}. It needs no quorum. */
+  record Identify() implements Message {}
+
+  /**
+   * The cluster to which a server belongs.
+   *
+   * @param serverAddresses the client addresses of the current members
+   */
+  record Identity(ClusterIdentity cluster, boolean standalone, List<String> serverAddresses)
+      implements Message {}
 
   /** What a server found when it compared a cache's position with its own history. */
   enum Verdict {
@@ -44,9 +59,7 @@ public sealed interface Message {
     RESUME,
     /** The client has no cache, or the changes since its watermark are no longer retained. */
     RESET,
-    /** An operator restored a backup after the cache's watermark. */
-    RESTORED,
-    /** The cache belongs to another database, or to commits that this history lacks. */
+    /** The cache belongs to another cluster, or to commits that this history lacks. */
     DIVERGED
   }
 
@@ -54,10 +67,8 @@ public sealed interface Message {
    * Starts the invalidation stream. The client serves only after its first {@link Pong}.
    *
    * @param position where the stream starts; the client's own position for {@code RESUME}
-   * @param serverAddresses the client addresses of the current members
    */
-  record Welcome(Verdict verdict, HistoryPosition position, List<String> serverAddresses)
-      implements Message {}
+  record Welcome(Verdict verdict, HistoryPosition position, Identity identity) implements Message {}
 
   /** The last message of a connection that the sender closes. */
   record Goodbye(ErrorCode code, String reason) implements Message {}
@@ -128,6 +139,12 @@ public sealed interface Message {
 
   /** Answers {@link ListOids} for the OIDs below {@code endOid}, in ascending order. */
   record OidList(long[] oids, long endOid) implements Message {}
+
+  /** Asks for the lowest TID from {@code minimumTid} on that this history contains. */
+  record FindTid(long minimumTid) implements Message {}
+
+  /** Answers {@link FindTid}, with {@code minimumTid} itself if the server no longer knows. */
+  record FoundTid(long tid) implements Message {}
 
   // Commits.
 

@@ -1,7 +1,9 @@
 package dev.tidemark.replication;
 
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A consensus log of opaque entries, with its own files, port and membership. Thread-safe. */
 public interface ReplicatedLog extends AutoCloseable {
@@ -39,26 +41,9 @@ public interface ReplicatedLog extends AutoCloseable {
     return ClusterKind.forFoundingMembers(getMembers());
   }
 
-  /** Returns the index of the entry that established {@link #getMembers}, or 0 if unknown. */
-  default long getMembersIndex() {
-    return 0;
-  }
-
-  /**
-   * Reports that a primary of {@code term} had committed the membership at {@code membersIndex}.
-   * Returns whether that shows this server to be a sole voter on an outdated disk, which then waits
-   * for the other members or, if it has already led, fails.
-   */
-  default boolean reportMembership(long term, long membersIndex) {
-    return false;
-  }
-
-  /**
-   * Returns whether this log has never had another member, and has restarted without proof that its
-   * disk is current. It may then be a copy from before the cluster grew.
-   */
-  default boolean isUnprovenFounder() {
-    return false;
+  /** Returns the cluster ID by which members recognize each other, or null if there is none. */
+  default @Nullable UUID findClusterId() {
+    return null;
   }
 
   /**

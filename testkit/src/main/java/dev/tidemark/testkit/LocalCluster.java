@@ -176,7 +176,7 @@ public final class LocalCluster implements AutoCloseable {
         transport.createConnector(
             ConnectionOptions.loadCredentials(config.findCertificateDirectory().orElse(null)));
     return ControlClient.connect(
-        connector, transport.getNextScheduler(), config.getListenAddress(), timeout);
+        connector, transport.getNextScheduler(), config.getListenAddress(), null, timeout);
   }
 
   /** Returns a server's status, or nothing if it does not answer within two seconds. */

@@ -95,7 +95,7 @@ class LargeObjectsTest {
         () -> {
           Connection connection = transport.connect(cluster.getServers(), scheduler, handler);
           opened.complete(connection);
-          connection.send(0, new ControlHello("stopped reader"));
+          connection.send(0, new ControlHello("stopped reader", null));
           connection.send(1, load);
           // An invalid request is refused at once.
           connection.send(2, new Load(0, new long[0]));

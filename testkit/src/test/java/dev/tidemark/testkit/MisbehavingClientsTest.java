@@ -158,7 +158,7 @@ class MisbehavingClientsTest {
 
   private static FrameWriter createWriter() {
     FrameWriter writer = new FrameWriter(new UnpooledByteBufAllocator(false));
-    writer.write(0, new ControlHello("misbehaving"));
+    writer.write(0, new ControlHello("misbehaving", null));
     return writer;
   }
 

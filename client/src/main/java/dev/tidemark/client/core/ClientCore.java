@@ -2,6 +2,7 @@ package dev.tidemark.client.core;
 
 import dev.tidemark.client.ClientStatistics;
 import dev.tidemark.client.cache.ObjectCache;
+import dev.tidemark.protocol.ClusterIdentity;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message;
@@ -48,7 +49,7 @@ public final class ClientCore {
 
   /** Chooses the watermark as a snapshot, as soon as the client holds a lease. */
   public CompletableFuture<SnapshotPoint> chooseSnapshot() {
-    return chooseSnapshotAtLeast(0);
+    return awaitWatermark(0);
   }
 
   /** Chooses a snapshot that includes every commit saved before this call. */
@@ -56,8 +57,18 @@ public final class ClientCore {
     return session.submit(new SnapshotChoice(session, SnapshotChoice.LATEST));
   }
 
-  /** Chooses the watermark as a snapshot once it has reached {@code tid}. */
+  /** Chooses the watermark as a snapshot once it has reached {@code tid} of this history. */
   public CompletableFuture<SnapshotPoint> chooseSnapshotAtLeast(long tid) {
+    return awaitWatermark(tid).thenCompose(point -> TidCheck.checkTid(session, point, tid));
+  }
+
+  /** See {@code TidemarkClient.findEquivalentTid}. */
+  public CompletableFuture<Long> findEquivalentTid(long tid) {
+    return awaitWatermark(tid)
+        .thenCompose(point -> TidCheck.findEquivalentTid(session, point, tid));
+  }
+
+  private CompletableFuture<SnapshotPoint> awaitWatermark(long tid) {
     if (tid < 0 || tid == SnapshotChoice.LATEST) {
       throw new IllegalArgumentException(tid + " is not a TID");
     }
@@ -153,6 +164,11 @@ public final class ClientCore {
   /** Returns the database's identity, or null before the first handshake. */
   public @Nullable UUID getDatabaseId() {
     return session.watermark.getDatabaseId();
+  }
+
+  /** Returns the cluster to which the client is bound. Valid once a snapshot has been chosen. */
+  public ClusterIdentity getClusterIdentity() {
+    return session.watermark.getGeneration().getCluster();
   }
 
   public void countRetry() {

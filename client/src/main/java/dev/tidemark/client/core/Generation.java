@@ -1,6 +1,8 @@
 package dev.tidemark.client.core;
 
 import dev.tidemark.client.TidemarkException;
+import dev.tidemark.protocol.ClusterIdentity;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 public final class Generation {
   private final long number;
   private volatile @Nullable Supplier<TidemarkException> endCause;
+  private volatile @Nullable ClusterIdentity cluster;
+  private volatile @Nullable KnownTids knownTids;
 
   Generation(long number) {
     this.number = number;
@@ -18,6 +22,27 @@ public final class Generation {
 
   public long getNumber() {
     return number;
+  }
+
+  /** Returns the cluster of this generation's snapshots. Valid from the first welcome on. */
+  public ClusterIdentity getCluster() {
+    return Objects.requireNonNull(cluster);
+  }
+
+  @Nullable ClusterIdentity findCluster() {
+    return cluster;
+  }
+
+  /** Returns null if the cluster has no ancestor, and therefore no abandoned history. */
+  @Nullable KnownTids getKnownTids() {
+    return knownTids;
+  }
+
+  void bindCluster(ClusterIdentity identity) {
+    if (cluster == null) {
+      knownTids = identity.ancestors().isEmpty() ? null : new KnownTids();
+      cluster = identity;
+    }
   }
 
   void end(Supplier<TidemarkException> cause) {

@@ -70,8 +70,16 @@ final class Heartbeat {
     return pong.sendNanos() - lastPingNanos <= 0;
   }
 
-  void recordMessage(Message message) {
+  /**
+   * Notes a message from the server.
+   *
+   * @param streamIsProgress false if only a valid lease would be a reason to stay with this server
+   */
+  void recordMessage(Message message, boolean streamIsProgress) {
     silenceNanos = 0;
+    if (!streamIsProgress) {
+      return;
+    }
     if (message instanceof Pong
         || message instanceof Invalidations
         || message instanceof ChangeSummary
@@ -92,7 +100,7 @@ final class Heartbeat {
       return "no message for " + TimeUnit.NANOSECONDS.toMillis(silenceNanos) + " ms";
     }
     if (noProgressNanos > timeoutFactor * NO_PROGRESS_TIMEOUT_NANOS) {
-      return "no lease renewal for " + TimeUnit.NANOSECONDS.toMillis(noProgressNanos) + " ms";
+      return "no valid lease for " + TimeUnit.NANOSECONDS.toMillis(noProgressNanos) + " ms";
     }
     return null;
   }

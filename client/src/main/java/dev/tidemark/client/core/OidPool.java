@@ -5,8 +5,8 @@ import dev.tidemark.protocol.Message.OidBlock;
 /**
  * The unused rest of the client's latest OID block. Thread-safe.
  *
- * <p>It is dropped at each disconnection: the next server may have been restored from a backup that
- * predates the block, and would issue the same OIDs again.
+ * <p>It is dropped at each disconnection: the next server may belong to a restored cluster, in
+ * which the block lies in a gap.
  */
 final class OidPool {
   static final long NONE = -1;

@@ -22,12 +22,14 @@ final class Rebalancer {
 
   private final Session session;
   private final ServerSelector servers;
+  private final ClusterBinding binding;
   private final Connector connector;
   private @Nullable Probe probe;
 
-  Rebalancer(Session session, ServerSelector servers, Connector connector) {
+  Rebalancer(Session session, ServerSelector servers, ClusterBinding binding, Connector connector) {
     this.session = session;
     this.servers = servers;
+    this.binding = binding;
     this.connector = connector;
   }
 
@@ -91,8 +93,7 @@ final class Rebalancer {
         return;
       }
       connection.close();
-      if (message instanceof Welcome welcome
-          && welcome.position().databaseId().equals(session.watermark.getDatabaseId())) {
+      if (message instanceof Welcome welcome && binding.isBoundTo(welcome.identity().cluster())) {
         welcomed = true;
         session.flush();
       }

@@ -31,6 +31,11 @@ final class ServerSelector {
     rankAddresses(options.servers());
   }
 
+  /** Returns whether the next attempt starts a new round. */
+  boolean isRoundComplete() {
+    return untried.isEmpty();
+  }
+
   String selectNext() {
     if (untried.isEmpty()) {
       untried.addAll(addresses);

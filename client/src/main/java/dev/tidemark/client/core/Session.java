@@ -10,7 +10,9 @@ import dev.tidemark.client.core.SessionState.Disconnected;
 import dev.tidemark.client.core.SessionState.Linked;
 import dev.tidemark.client.core.SessionState.Serving;
 import dev.tidemark.client.core.SessionState.Stopped;
+import dev.tidemark.client.core.SessionState.Surveying;
 import dev.tidemark.client.core.SessionState.Verifying;
+import dev.tidemark.protocol.ClusterIdentity;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.Message;
@@ -23,6 +25,8 @@ import dev.tidemark.protocol.Message.Pong;
 import dev.tidemark.protocol.Message.PrimaryReply;
 import dev.tidemark.protocol.Message.Verdict;
 import dev.tidemark.protocol.Message.Welcome;
+import dev.tidemark.protocol.transport.ClusterSurvey;
+import dev.tidemark.protocol.transport.ClusterTally;
 import dev.tidemark.protocol.transport.Connector;
 import dev.tidemark.protocol.transport.Scheduler;
 import java.util.Objects;
@@ -73,7 +77,7 @@ final class Session {
   private final Connector connector;
   private final ServerSelector servers;
   private final Rebalancer rebalancer;
-  private final FounderCheck founderCheck;
+  private final ClusterBinding binding;
   private final CacheMaintenance maintenance = new CacheMaintenance(this);
   private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
@@ -104,8 +108,8 @@ final class Session {
     this.watermark = new Watermark(cache, observer, counters);
     this.heartbeat = new Heartbeat(options.lease(), scheduler.getNanos());
     this.servers = new ServerSelector(options, random);
-    this.rebalancer = new Rebalancer(this, servers, connector);
-    this.founderCheck = new FounderCheck(options.servers());
+    this.binding = new ClusterBinding(options);
+    this.rebalancer = new Rebalancer(this, servers, binding, connector);
     this.clientId = random.nextLong();
     this.wallOffsetNanos = scheduler.getWallOffsetNanos();
   }
@@ -253,11 +257,11 @@ final class Session {
           "the request to " + link.address + " is unanswered";
       case Serving(Link link) -> "the lease from " + link.address + " has expired";
       case CatchingUp(Link link) -> "catching up with " + link.address;
-      case Verifying _, Disconnected _ ->
+      case Verifying _, Surveying _, Disconnected _ ->
           "not connected to any of "
               + options.servers()
               + "; last failure: "
-              + Objects.requireNonNullElse(founderCheck.getLastRefusal(), lastFailure);
+              + Objects.requireNonNullElse(binding.getLastRefusal(), lastFailure);
       case Stopped _ -> "the client has stopped";
     };
   }
@@ -271,7 +275,10 @@ final class Session {
     counters.cacheFaults.increment();
     String message = "The cached version of object " + oid + " was wrong; the cache was discarded";
     LOG.error("Cache fault in client {}: {}", options.name(), message);
-    watermark.reset(position, () -> new UnavailableException(message + "; nothing was saved"));
+    watermark.reset(
+        generation.getCluster(),
+        position,
+        () -> new UnavailableException(message + "; nothing was saved"));
     Lease current = lease;
     lease = current == null ? null : new Lease(watermark.getGeneration(), current.deadlineNanos());
   }
@@ -281,7 +288,12 @@ final class Session {
       return;
     }
     try {
-      heartbeat.recordMessage(message);
+      // A lagging server keeps sending, but its pongs arrive after their leases have ended.
+      heartbeat.recordMessage(
+          message,
+          !(state instanceof Serving)
+              || !servers.hasAlternative()
+              || findLeasedGeneration() != null);
       if (requestId == 0) {
         handleStreamMessage(link, message);
       } else if (message instanceof PrimaryReply reply
@@ -316,6 +328,27 @@ final class Session {
   }
 
   private void connect() {
+    if (servers.isRoundComplete() && binding.startRound()) {
+      ClusterSurvey survey =
+          new ClusterSurvey(options.servers(), scheduler, this::connectAfterSurvey);
+      state = new Surveying(survey);
+      survey.start(connector, options.unavailableTimeout());
+    } else {
+      openLink();
+    }
+  }
+
+  private void connectAfterSurvey(ClusterTally tally) {
+    state = new Disconnected();
+    if (binding.acceptSurvey(tally, watermark.getDatabaseId())) {
+      runGuarded(this::openLink);
+      flush();
+    } else {
+      schedule(servers.computeDelayNanos(), this::connect);
+    }
+  }
+
+  private void openLink() {
     Link link = new Link(servers.selectNext(), this, connector);
     state = new Verifying(link);
     heartbeat.restart();
@@ -337,19 +370,28 @@ final class Session {
   }
 
   private void acceptWelcome(Link link, Welcome welcome) {
-    if (!founderCheck.acceptWelcome(link.address, welcome)) {
-      disconnect(link, "it may have been rolled back");
+    ClusterIdentity cluster = welcome.identity().cluster();
+    if (!binding.acceptServer(link.address, welcome.identity())) {
+      disconnect(link, "it belongs to another cluster");
       return;
     }
+    ClusterIdentity previousCluster = watermark.getGeneration().findCluster();
     HistoryPosition own = watermark.getPosition();
-    if (welcome.verdict() == Verdict.RESUME) {
+    if (previousCluster != null && !previousCluster.equals(cluster)) {
+      String message =
+          "The database was restored or recovered: %s has replaced %s"
+              .formatted(cluster.formatName(), previousCluster.formatName());
+      LOG.warn("Client {} discards its cache. {}", options.name(), message);
+      watermark.reset(cluster, welcome.position(), () -> new HistoryDivergedException(message));
+    } else if (welcome.verdict() == Verdict.RESUME) {
       if (!welcome.position().equals(own)) {
         throw new ProtocolViolation(
             String.format("the stream resumes at %s, not %s", welcome.position(), own));
       }
+      watermark.getGeneration().bindCluster(cluster);
     } else if (welcome.verdict() == Verdict.DIVERGED && verification != null) {
       String message =
-          "The history at %s, now at %s, lacks this client's %s: saved commits were lost, or it is another database"
+          "The history at %s, now at %s, lacks this client's %s: saved commits were lost"
               .formatted(link.address, welcome.position(), own);
       LOG.error(message);
       stop(() -> new HistoryDivergedException(message));
@@ -360,12 +402,11 @@ final class Session {
             "Discarding the cache at {}: {} answered {}", own, link.address, welcome.verdict());
       }
       watermark.reset(
+          cluster,
           welcome.position(),
-          welcome.verdict() == Verdict.RESTORED
-              ? () -> new HistoryDivergedException("The database was restored from a backup")
-              : () -> new SnapshotTooOldException("The changes since the snapshot have expired"));
+          () -> new SnapshotTooOldException("The changes since the snapshot have expired"));
     }
-    servers.addMembers(link.address, welcome.serverAddresses());
+    servers.addMembers(link.address, welcome.identity().serverAddresses());
     state = new CatchingUp(link);
   }
 
@@ -377,7 +418,6 @@ final class Session {
     long deadlineNanos = pong.sendNanos() + options.lease().toNanos() / 100 * 99;
     if (state instanceof CatchingUp) {
       state = new Serving(link);
-      timeoutFactor = 1;
       servers.recordSuccess(link.address);
       if (verification != null) {
         counters.reconnections.increment();
@@ -387,6 +427,9 @@ final class Session {
     lease = new Lease(watermark.getGeneration(), deadlineNanos);
     if (nowNanos - deadlineNanos >= 0) {
       heartbeat.requestUrgentPing();
+    } else {
+      timeoutFactor = 1;
+      heartbeat.recordMessage(pong, true);
     }
     operations.startWaiting();
   }
@@ -448,6 +491,8 @@ final class Session {
     oidPool.clear();
     if (previous instanceof Linked linked) {
       linked.link().close();
+    } else if (previous instanceof Surveying(ClusterSurvey survey)) {
+      survey.cancel();
     }
     rebalancer.cancelAttempt();
     operations.stopAll(cause);

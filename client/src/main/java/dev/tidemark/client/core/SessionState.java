@@ -1,5 +1,6 @@
 package dev.tidemark.client.core;
 
+import dev.tidemark.protocol.transport.ClusterSurvey;
 import java.util.function.Supplier;
 
 /**
@@ -7,6 +8,7 @@ import java.util.function.Supplier;
  *
  * <pre>
  * Disconnected --Hello--&gt; Verifying --Welcome--&gt; CatchingUp --Pong--&gt; Serving
+ * Disconnected --the cluster is in doubt--&gt; Surveying --&gt; Verifying or Disconnected
  * a state with a link --closed, silent, or protocol violation--&gt; Disconnected
  * any state --close(), diverged history, or broken invariant--&gt; Stopped
  * </pre>
@@ -17,6 +19,8 @@ sealed interface SessionState {
   }
 
   record Disconnected() implements SessionState {}
+
+  record Surveying(ClusterSurvey survey) implements SessionState {}
 
   record Verifying(Link link) implements Linked {}
 

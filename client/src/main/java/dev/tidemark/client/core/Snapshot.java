@@ -8,6 +8,7 @@ import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
 import java.util.Arrays;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,10 @@ public sealed class Snapshot permits WritableSnapshot {
 
   public final long getTid() {
     return point.tid();
+  }
+
+  public final UUID getClusterId() {
+    return point.generation().getCluster().clusterId();
   }
 
   public final long getCacheGeneration() {

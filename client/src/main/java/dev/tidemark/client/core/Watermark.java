@@ -2,6 +2,7 @@ package dev.tidemark.client.core;
 
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.cache.ObjectCache;
+import dev.tidemark.protocol.ClusterIdentity;
 import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.InvalidationRecords;
 import dev.tidemark.protocol.Message.ChangeSummary;
@@ -103,7 +104,10 @@ final class Watermark {
    * Discards the cache and continues at {@code position}. The generation ends first, so a lookup
    * that finds an entry of the new history also finds that its transaction has failed.
    */
-  void reset(HistoryPosition position, Supplier<TidemarkException> transactionFailure) {
+  void reset(
+      ClusterIdentity cluster,
+      HistoryPosition position,
+      Supplier<TidemarkException> transactionFailure) {
     if (databaseId != null) {
       counters.cacheResets.increment();
     }
@@ -111,7 +115,9 @@ final class Watermark {
     cache.clear();
     recent.clear();
     moveTo(position);
-    generation = new Generation(generation.getNumber() + 1);
+    Generation next = new Generation(generation.getNumber() + 1);
+    next.bindCluster(cluster);
+    generation = next;
     observer.onReset(generation.getNumber(), tid);
   }
 
@@ -133,6 +139,7 @@ final class Watermark {
     private final Invalidations batch;
     private final PendingFills fills;
     private @Nullable UUID lastEpochId = epochId;
+    private final @Nullable KnownTids knownTids = generation.getKnownTids();
     private long oidCount;
     private int decodedCount;
 
@@ -165,6 +172,13 @@ final class Watermark {
       }
       oidCount += decodedCount;
       decodedCount = 0;
+    }
+
+    @Override
+    public void visitCommitEnd(long commitTid) {
+      if (knownTids != null) {
+        knownTids.addTid(commitTid);
+      }
     }
 
     @Override

@@ -6,6 +6,8 @@ import dev.tidemark.protocol.Message.KeepAlive;
 import dev.tidemark.protocol.Message.Pong;
 import dev.tidemark.protocol.Message.Verdict;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -62,13 +64,14 @@ class LeaseTest extends ScriptedSession {
   }
 
   @Test
-  void clientThatIsBehindStaysConnectedButRefusesReads() {
+  void clientThatCatchesUpStaysConnectedButRefusesReads() {
+    welcome(Verdict.RESUME, breakConnection().position().tid());
     for (long tid = 11; tid < 30; tid++) {
       invalidate(tid, Y);
       scheduler.advance(Duration.ofMillis(500));
     }
 
-    assertThat(connections).hasSize(1);
+    assertThat(connections).hasSize(2);
     assertThat(core.chooseSnapshot()).isNotDone();
   }
 
@@ -141,5 +144,24 @@ class LeaseTest extends ScriptedSession {
     invalidate(20, X);
     server.answerLastPing();
     assertThat(getResult(begin).tid()).isEqualTo(20);
+  }
+
+  @Test
+  void clientLeavesAServerWhosePongsArriveAfterTheirLeases() {
+    ScriptedConnection lagging = server;
+    Deque<Pong> delayedPongs = new ArrayDeque<>();
+    for (int step = 0; step < 12; step++) {
+      scheduler.advance(Duration.ofMillis(500));
+      delayedPongs.add(new Pong(lagging.getLastPing().sendNanos()));
+      if (!lagging.isClosed()) {
+        invalidate(20 + step, X);
+      }
+      if (step >= 7) {
+        lagging.push(delayedPongs.remove());
+      }
+    }
+
+    assertThat(lagging.isClosed()).isTrue();
+    assertThat(server.getRemoteAddress()).isNotEqualTo(lagging.getRemoteAddress());
   }
 }

@@ -6,6 +6,7 @@ import dev.tidemark.client.core.ScriptedConnection.Request;
 import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.Message.Finish;
 import dev.tidemark.protocol.Message.Hello;
+import dev.tidemark.protocol.Message.Identity;
 import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.Message.Saved;
 import dev.tidemark.protocol.Message.Verdict;
@@ -13,8 +14,6 @@ import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Message.Voted;
 import dev.tidemark.protocol.Message.Welcome;
 import java.time.Duration;
-import java.util.List;
-import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 /** The return of a client to its preferred server. */
@@ -42,7 +41,7 @@ class RebalanceTest extends ScriptedSession {
 
     ScriptedConnection probe = awaitProbe();
     assertThat(fallback.isClosed()).isFalse();
-    welcomeProbe(probe, DATABASE);
+    welcomeProbe(probe, IDENTITY);
 
     assertThat(probe.isClosed()).isTrue();
     assertThat(fallback.isClosed()).isTrue();
@@ -53,10 +52,10 @@ class RebalanceTest extends ScriptedSession {
   }
 
   @Test
-  void clientStaysIfThePreferredServerIsSilentOrHasAnotherDatabase() {
+  void clientStaysIfThePreferredServerIsSilentOrBelongsToAnotherCluster() {
     reconnect();
     ScriptedConnection silent = awaitProbe();
-    welcomeProbe(awaitProbe(), new UUID(9, 9));
+    welcomeProbe(awaitProbe(), createRestoredIdentity());
 
     assertThat(silent.isClosed()).isTrue();
     assertThat(connections.get(1).isClosed()).isFalse();
@@ -71,7 +70,7 @@ class RebalanceTest extends ScriptedSession {
     var load = begin().load(X);
     Request<Load> request = fallback.expect(Load.class);
 
-    welcomeProbe(probe, DATABASE);
+    welcomeProbe(probe, IDENTITY);
     assertThat(fallback.isClosed()).isFalse();
     replyOpen(request, X, 5);
 
@@ -89,7 +88,7 @@ class RebalanceTest extends ScriptedSession {
     var _ = transaction.vote();
     fallback.reply(fallback.expect(Vote.class), new Voted(2000));
 
-    welcomeProbe(probe, DATABASE);
+    welcomeProbe(probe, IDENTITY);
     assertThat(fallback.isClosed()).isFalse();
     var finish = transaction.finish();
     Request<Finish> request = fallback.expect(Finish.class);
@@ -113,8 +112,8 @@ class RebalanceTest extends ScriptedSession {
     return probe;
   }
 
-  private static void welcomeProbe(ScriptedConnection probe, UUID databaseId) {
+  private static void welcomeProbe(ScriptedConnection probe, Identity identity) {
     probe.push(
-        new Welcome(Verdict.RESET, new HistoryPosition(databaseId, EPOCH, START_TID), List.of()));
+        new Welcome(Verdict.RESET, new HistoryPosition(DATABASE, EPOCH, START_TID), identity));
   }
 }

@@ -196,20 +196,6 @@ class ReconnectionTest extends ScriptedSession {
   }
 
   @Test
-  void restoreFailsOpenTransactionsAndCarriesOnWithAnEmptyCache() {
-    cacheVersion(X, 5);
-    WritableSnapshot open = begin();
-    open.write(X, WritableSnapshot.AS_READ, encodeVersion(X, 20));
-    breakConnection();
-    welcome(Verdict.RESTORED, 7);
-    server.answerLastPing();
-
-    assertThat(getFailure(open.commit())).isInstanceOf(HistoryDivergedException.class);
-    assertThat(core.getWatermark()).isEqualTo(7);
-    expectMiss(begin(), X, 6);
-  }
-
-  @Test
   void lostCommitsStopARunningClient() {
     breakConnection();
     welcome(Verdict.DIVERGED, 90);

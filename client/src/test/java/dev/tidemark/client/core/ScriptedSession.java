@@ -7,16 +7,21 @@ import dev.tidemark.client.cache.CacheLimits;
 import dev.tidemark.client.cache.ObjectCache;
 import dev.tidemark.client.cache.ObjectCaches;
 import dev.tidemark.client.core.ScriptedConnection.Request;
+import dev.tidemark.protocol.ClusterIdentity;
+import dev.tidemark.protocol.ClusterIdentity.Ancestor;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.InvalidationRecords;
 import dev.tidemark.protocol.Message.ChangeSummary;
 import dev.tidemark.protocol.Message.Hello;
+import dev.tidemark.protocol.Message.Identify;
+import dev.tidemark.protocol.Message.Identity;
 import dev.tidemark.protocol.Message.Invalidations;
 import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.Message.Loaded;
 import dev.tidemark.protocol.Message.Verdict;
 import dev.tidemark.protocol.Message.Welcome;
+import dev.tidemark.protocol.OidRange;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.transport.Connector;
 import java.io.ByteArrayOutputStream;
@@ -44,6 +49,8 @@ abstract class ScriptedSession {
   static final long START_TID = 10;
   static final UUID DATABASE = new UUID(1, 1);
   static final UUID EPOCH = new UUID(2, 2);
+  static final Identity IDENTITY =
+      new Identity(ClusterIdentity.createInitial(DATABASE), false, List.of());
   static final Duration LEASE = Duration.ofSeconds(3);
   static final Duration UNAVAILABLE_TIMEOUT = Duration.ofSeconds(10);
   static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(30);
@@ -107,7 +114,24 @@ abstract class ScriptedSession {
           }
         };
     core = new ClientCore(options, scheduler, connector, new Random(1), cache, observer);
+    answerSurvey(IDENTITY, IDENTITY);
+  }
+
+  /** Answers the survey that opened the last two connections, and removes them from the list. */
+  void answerSurvey(Identity... answers) {
     scheduler.runDueTasks();
+    List<ScriptedConnection> surveyed = List.of(connections.removeLast(), connections.removeLast());
+    surveyed.forEach(connection -> connection.expect(Identify.class));
+    for (int index = 0; index < answers.length; index++) {
+      surveyed.get(index).push(answers[index]);
+    }
+  }
+
+  /** Returns the identity of a cluster that was restored from a backup of {@link #DATABASE}. */
+  static Identity createRestoredIdentity() {
+    Ancestor ancestor = new Ancestor(DATABASE, 5, 7, new OidRange(100, 200));
+    return new Identity(
+        new ClusterIdentity(DATABASE, new UUID(3, 3), List.of(ancestor)), false, List.of());
   }
 
   Duration getRebalanceInterval() {
@@ -115,7 +139,7 @@ abstract class ScriptedSession {
   }
 
   void welcome(Verdict verdict, long tid) {
-    server.push(new Welcome(verdict, new HistoryPosition(DATABASE, EPOCH, tid), List.of()));
+    server.push(new Welcome(verdict, new HistoryPosition(DATABASE, EPOCH, tid), IDENTITY));
   }
 
   /** Breaks the connection, and returns the next one's hello. */

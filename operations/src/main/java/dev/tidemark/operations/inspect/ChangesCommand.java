@@ -39,7 +39,12 @@ public final class ChangesCommand implements Callable<Integer> {
     try (Cluster cluster = new Cluster(connection, "changes");
         ReadTransaction latest = cluster.pinLatest();
         Stream<Change> changes =
-            cluster.getClient().changesSince(computeStartTid(latest.getSnapshotTid()))) {
+            cluster
+                .getClient()
+                .changesSince(
+                    cluster
+                        .getClient()
+                        .findEquivalentTid(computeStartTid(latest.getSnapshotTid())))) {
       changes.forEach(this::printCommit);
     } catch (SnapshotTooOldException expired) {
       throw new CommandException(

@@ -63,7 +63,9 @@ abstract class OfflineCommand implements Callable<Integer> {
         ServerStatus.fetchAll(
                 config.getMembers(),
                 config.get(Settings.DATABASE_ID),
-                address -> ControlClient.connect(address, credentials, STATUS_TIMEOUT))
+                address ->
+                    ControlClient.connect(
+                        address, config.getClusterId(), credentials, STATUS_TIMEOUT))
             .values()) {
       if (isBlockedBy(peer)) {
         throw new CommandException(

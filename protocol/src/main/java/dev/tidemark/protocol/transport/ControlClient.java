@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -44,32 +45,47 @@ public final class ControlClient implements AutoCloseable {
   /** Like {@link #connect(String, Duration)}, with TLS unless {@code credentials} is null. */
   public static ControlClient connect(
       String address, @Nullable TlsCredentials credentials, Duration timeout) {
+    return connect(address, null, credentials, timeout);
+  }
+
+  /** Unless {@code clusterId} is null, a server of another cluster refuses every request. */
+  public static ControlClient connect(
+      String address,
+      @Nullable UUID clusterId,
+      @Nullable TlsCredentials credentials,
+      Duration timeout) {
     NettyTransport transport = new NettyTransport("tidemark-control", 1);
     return new ControlClient(
         transport.createConnector(credentials),
         transport.getNextScheduler(),
         address,
+        clusterId,
         timeout,
         transport::close);
   }
 
   /** Starts to connect through an existing transport. */
   public static ControlClient connect(
-      Connector connector, Scheduler scheduler, String address, Duration timeout) {
-    return new ControlClient(connector, scheduler, address, timeout, () -> {});
+      Connector connector,
+      Scheduler scheduler,
+      String address,
+      @Nullable UUID clusterId,
+      Duration timeout) {
+    return new ControlClient(connector, scheduler, address, clusterId, timeout, () -> {});
   }
 
   private ControlClient(
       Connector connector,
       Scheduler scheduler,
       String address,
+      @Nullable UUID clusterId,
       Duration timeout,
       Runnable closeAction) {
     this.scheduler = scheduler;
     this.address = address;
     this.timeout = timeout;
     this.closeAction = closeAction;
-    scheduler.execute(() -> exchange.open(connector));
+    scheduler.execute(() -> exchange.open(connector, clusterId));
   }
 
   /** Runs an administration command and returns the reply's body. */
@@ -124,9 +140,9 @@ public final class ControlClient implements AutoCloseable {
     private @Nullable Refused closure;
     private long lastRequestId;
 
-    void open(Connector connector) {
+    void open(Connector connector, @Nullable UUID clusterId) {
       connection = connector.connect(address, scheduler, this);
-      connection.send(0, new ControlHello(NAME));
+      connection.send(0, new ControlHello(NAME, clusterId));
       connection.flush();
     }
 

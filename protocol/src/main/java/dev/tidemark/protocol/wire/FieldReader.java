@@ -97,6 +97,10 @@ final class FieldReader {
     return new UUID(getLong(), getLong());
   }
 
+  @Nullable UUID getNullableUuid() {
+    return getBoolean() ? getUuid() : null;
+  }
+
   HistoryPosition getPosition() {
     return new HistoryPosition(getUuid(), getUuid(), getLong());
   }

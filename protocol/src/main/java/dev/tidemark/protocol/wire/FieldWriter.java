@@ -73,6 +73,10 @@ class FieldWriter {
     return putLong(value.getMostSignificantBits()).putLong(value.getLeastSignificantBits());
   }
 
+  final FieldWriter putNullableUuid(@Nullable UUID value) {
+    return value == null ? putBoolean(false) : putBoolean(true).putUuid(value);
+  }
+
   final FieldWriter putPosition(HistoryPosition position) {
     return putUuid(position.databaseId()).putUuid(position.epochId()).putLong(position.tid());
   }

@@ -40,7 +40,8 @@ public final class FrameReader {
     if (version != Frames.VERSION) {
       throw new MalformedFrameException(
           ErrorCode.UNSUPPORTED_VERSION,
-          "Protocol version " + version + " is not supported; expected version " + Frames.VERSION);
+          "Protocol version %s is not supported; expected version %s. Use the same release of Tidemark for servers, clients and commands"
+              .formatted(version, Frames.VERSION));
     }
     return true;
   }

@@ -15,7 +15,7 @@ import dev.tidemark.protocol.Limits;
  * The chunks of one lane concatenate to one bulk message. All but the last are full.
  */
 public final class Frames {
-  public static final int VERSION = 1;
+  public static final int VERSION = 2;
 
   /** The longest frame that a server accepts. */
   public static final int MAX_FRAME_BYTES_TO_SERVER = 128 << 10;

@@ -17,9 +17,12 @@ import dev.tidemark.protocol.Message.Changes;
 import dev.tidemark.protocol.Message.Conflict;
 import dev.tidemark.protocol.Message.ControlHello;
 import dev.tidemark.protocol.Message.Done;
+import dev.tidemark.protocol.Message.FindTid;
 import dev.tidemark.protocol.Message.Finish;
+import dev.tidemark.protocol.Message.FoundTid;
 import dev.tidemark.protocol.Message.Goodbye;
 import dev.tidemark.protocol.Message.Hello;
+import dev.tidemark.protocol.Message.Identify;
 import dev.tidemark.protocol.Message.Invalidations;
 import dev.tidemark.protocol.Message.KeepAlive;
 import dev.tidemark.protocol.Message.ListOids;
@@ -44,7 +47,6 @@ import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * The inverse of {@link MessageEncoder}. It checks structure only; whether values make sense is for
@@ -54,7 +56,6 @@ final class MessageDecoder {
   private static final MessageType[] TYPES = MessageType.values();
   private static final ErrorCode[] ERROR_CODES = ErrorCode.values();
   private static final Verdict[] VERDICTS = Verdict.values();
-  private static final int MAX_SERVER_ADDRESSES = 1024;
 
   /** Above the stated limit, so that a commit just over it is refused with the limit's name. */
   private static final int MAX_ELEMENTS = 2 * Limits.MAX_COMMIT_OBJECTS;
@@ -80,8 +81,12 @@ final class MessageDecoder {
       case GOODBYE -> new Goodbye(in.getEnum(ERROR_CODES), in.getString());
       case CHUNK -> throw new MalformedFrameException("A chunked message contains a chunk");
       case HELLO -> new Hello(in.getString(), in.getBoolean() ? in.getPosition() : null);
-      case CONTROL_HELLO -> new ControlHello(in.getString());
-      case WELCOME -> new Welcome(in.getEnum(VERDICTS), in.getPosition(), decodeAddresses(in));
+      case CONTROL_HELLO -> new ControlHello(in.getString(), in.getNullableUuid());
+      case WELCOME -> new Welcome(in.getEnum(VERDICTS), in.getPosition(), IdentityCodec.decode(in));
+      case IDENTIFY -> new Identify();
+      case IDENTITY -> IdentityCodec.decode(in);
+      case FIND_TID -> new FindTid(in.getLong());
+      case FOUND_TID -> new FoundTid(in.getLong());
       case INVALIDATIONS -> decodeInvalidations(in);
       case CHANGE_SUMMARY ->
           new ChangeSummary(
@@ -121,12 +126,6 @@ final class MessageDecoder {
       case ADMIN_REQUEST -> new AdminRequest(in.getString(), in.getBytes());
       case ADMIN_REPLY -> new AdminReply(in.getBytes());
     };
-  }
-
-  private static List<String> decodeAddresses(FieldReader in) {
-    return Stream.generate(in::getString)
-        .limit(in.getCount(Integer.BYTES, MAX_SERVER_ADDRESSES))
-        .toList();
   }
 
   private static Invalidations decodeInvalidations(FieldReader in) {

@@ -16,9 +16,13 @@ import dev.tidemark.protocol.Message.Changes;
 import dev.tidemark.protocol.Message.Conflict;
 import dev.tidemark.protocol.Message.ControlHello;
 import dev.tidemark.protocol.Message.Done;
+import dev.tidemark.protocol.Message.FindTid;
 import dev.tidemark.protocol.Message.Finish;
+import dev.tidemark.protocol.Message.FoundTid;
 import dev.tidemark.protocol.Message.Goodbye;
 import dev.tidemark.protocol.Message.Hello;
+import dev.tidemark.protocol.Message.Identify;
+import dev.tidemark.protocol.Message.Identity;
 import dev.tidemark.protocol.Message.Invalidations;
 import dev.tidemark.protocol.Message.KeepAlive;
 import dev.tidemark.protocol.Message.ListOids;
@@ -87,12 +91,16 @@ final class MessageEncoder {
               .putBoolean(m.urgent());
       case Pong m -> out.putEnum(MessageType.PONG).putLong(m.sendNanos());
       case Hello m -> encodeHello(m, out.putEnum(MessageType.HELLO));
-      case ControlHello m -> out.putEnum(MessageType.CONTROL_HELLO).putString(m.name());
+      case ControlHello m ->
+          out.putEnum(MessageType.CONTROL_HELLO).putString(m.name()).putNullableUuid(m.clusterId());
       case Welcome m -> {
         out.putEnum(MessageType.WELCOME).putEnum(m.verdict()).putPosition(m.position());
-        out.putInt(m.serverAddresses().size());
-        m.serverAddresses().forEach(out::putString);
+        IdentityCodec.encode(m.identity(), out);
       }
+      case Identify _ -> out.putEnum(MessageType.IDENTIFY);
+      case Identity m -> IdentityCodec.encode(m, out.putEnum(MessageType.IDENTITY));
+      case FindTid m -> out.putEnum(MessageType.FIND_TID).putLong(m.minimumTid());
+      case FoundTid m -> out.putEnum(MessageType.FOUND_TID).putLong(m.tid());
       case Goodbye m -> out.putEnum(MessageType.GOODBYE).putEnum(m.code()).putString(m.reason());
       case ChangeSummary m ->
           out.putEnum(MessageType.CHANGE_SUMMARY)

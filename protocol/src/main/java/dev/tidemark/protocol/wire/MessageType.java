@@ -1,6 +1,6 @@
 package dev.tidemark.protocol.wire;
 
-/** The type byte of a frame. The wire carries the ordinal: append only. */
+/** The type byte of a frame. The wire carries the ordinal: within one version, append only. */
 enum MessageType {
   /** Keeps its number and layout in every protocol version, so that it can report a mismatch. */
   GOODBYE,
@@ -8,6 +8,10 @@ enum MessageType {
   HELLO,
   CONTROL_HELLO,
   WELCOME,
+  IDENTIFY,
+  IDENTITY,
+  FIND_TID,
+  FOUND_TID,
   INVALIDATIONS,
   CHANGE_SUMMARY,
   PING,

@@ -52,10 +52,10 @@ class NettyTransportTest {
   @ParameterizedTest
   @CsvSource({
     "474554202f20485454502f312e31, does not speak the Tidemark protocol",
-    "54444d4b0063, Protocol version 99 is not supported",
-    "54444d4b00017fffffff, Frame length 2147483647 exceeds the limit",
-    "54444d4b0001000000090000000000000001ee, Unknown MessageType 238",
-    "54444d4b00010000000900000000000000010a, The message ends inside a field"
+    "54444d4b0001, Protocol version 1 is not supported",
+    "54444d4b00027fffffff, Frame length 2147483647 exceeds the limit",
+    "54444d4b0002000000090000000000000001ee, Unknown MessageType 238",
+    "54444d4b00020000000900000000000000010e, The message ends inside a field"
   })
   void badBytesCloseOnlyTheirConnection(String hex, String expectedReason) throws IOException {
     try (ControlClient other = ControlClient.connect(address, TIMEOUT);
@@ -128,7 +128,7 @@ class NettyTransportTest {
           });
       while (sockets.size() < connectionCount) {
         sockets.add(new Socket(InetAddress.getLoopbackAddress(), port));
-        sockets.getLast().getOutputStream().write(HexFormat.of().parseHex("54444d4b0001"));
+        sockets.getLast().getOutputStream().write(HexFormat.of().parseHex("54444d4b0002"));
       }
       allConnected.complete(null);
 

@@ -1,5 +1,6 @@
 package dev.tidemark.protocol.wire;
 
+import dev.tidemark.protocol.ClusterIdentity;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.HistoryPosition;
@@ -42,6 +43,7 @@ import dev.tidemark.protocol.Message.Verdict;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Message.Voted;
 import dev.tidemark.protocol.Message.Welcome;
+import dev.tidemark.protocol.OidRange;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
 import java.util.List;
@@ -53,6 +55,13 @@ public final class SampleMessages {
 
   public static List<Message> createAll() {
     UUID epochId = new UUID(3, -4);
+    ClusterIdentity.Ancestor ancestor =
+        new ClusterIdentity.Ancestor(new UUID(5, 6), 7, 8, new OidRange(9, 10));
+    Message.Identity identity =
+        new Message.Identity(
+            new ClusterIdentity(new UUID(1, 2), epochId, List.of(ancestor)),
+            true,
+            List.of("a:1", "b:2"));
     HistoryPosition position = new HistoryPosition(new UUID(1, 2), epochId, 5);
     CommitId commitId = new CommitId(6, -7, 8);
     long[] oids = {1, 2, Limits.MAX_OID};
@@ -62,8 +71,13 @@ public final class SampleMessages {
     return List.of(
         new Hello("cliënt", position),
         new Hello("", null),
-        new ControlHello("operator"),
-        new Welcome(Verdict.RESTORED, position, List.of("a:1", "b:2")),
+        new ControlHello("operator", null),
+        new ControlHello("operator", epochId),
+        new Message.Identify(),
+        identity,
+        new Message.FindTid(3),
+        new Message.FoundTid(4),
+        new Welcome(Verdict.DIVERGED, position, identity),
         new Goodbye(ErrorCode.OVERLOADED, "reason"),
         batch,
         new ChangeSummary(1, 2, epochId, bytes, true),

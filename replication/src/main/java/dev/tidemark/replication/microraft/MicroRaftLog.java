@@ -15,6 +15,7 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -275,6 +276,11 @@ public final class MicroRaftLog implements ReplicatedLog {
   public List<Member> getMembers() {
     Parts started = parts;
     return started == null ? settings.initialMembers() : started.driver().getMembers();
+  }
+
+  @Override
+  public UUID findClusterId() {
+    return settings.databaseId();
   }
 
   @Override

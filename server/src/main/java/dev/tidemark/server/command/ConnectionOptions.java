@@ -6,6 +6,7 @@ import dev.tidemark.protocol.transport.ControlClient;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -36,6 +37,8 @@ public final class ConnectionOptions {
       description = "Timeout of each request. Default: 10s.")
   private Duration timeout;
 
+  private final ClusterChooser chooser = new ClusterChooser();
+
   /** Returns the validated addresses. */
   public List<String> getServers() {
     try {
@@ -53,9 +56,19 @@ public final class ConnectionOptions {
     return timeout;
   }
 
-  /** Opens a control connection to one server. */
+  /**
+   * Opens a control connection to one server, which refuses every request unless it belongs to the
+   * cluster that {@code --servers} leads to.
+   *
+   * @throws CommandException if the addresses lead to no single usable cluster
+   */
   public ControlClient connect(String address) {
-    return ControlClient.connect(address, loadCredentials(certificates), timeout);
+    return connect(address, chooser.chooseClusterId(this));
+  }
+
+  /** Opens a control connection to a server of the given cluster. */
+  public ControlClient connect(String address, @Nullable UUID clusterId) {
+    return ControlClient.connect(address, clusterId, loadCredentials(certificates), timeout);
   }
 
   /** Reads a certificate directory, if there is one, and reports a bad one as a usage error. */

@@ -23,13 +23,14 @@ import dev.tidemark.protocol.transport.Scheduler;
 import dev.tidemark.server.ServerEnvironment;
 import dev.tidemark.server.state.Command;
 import dev.tidemark.server.state.Entry;
-import dev.tidemark.server.state.EpochOrigin;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.server.state.Timeline;
 import dev.tidemark.storage.DamagedRecordException;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 
 /**
  * The primary for one term: it decides every {@link PrimaryRequest}. It is ready once its own epoch
@@ -48,7 +49,6 @@ final class CommitCoordinator implements PrimaryEndpoint {
   private final Votes votes;
   private final HorizonPolicy horizonPolicy;
   private boolean ready;
-  private long epochMembersIndex;
   private long nextOid;
   private long lastTickNanos;
 
@@ -60,7 +60,11 @@ final class CommitCoordinator implements PrimaryEndpoint {
     this.votes = new Votes(context, proposer, diskBudget);
     this.lastTickNanos = scheduler.getNanos();
     this.horizonPolicy = new HorizonPolicy(context.settings(), lastTickNanos);
-    proposeEpoch(whenApplied(() -> start(onReady), _ -> {}));
+    RandomGenerator random = context.environment().random();
+    proposer.proposeEpoch(
+        new UUID(random.nextLong(), random.nextLong()),
+        context.state().get().getRestoredTid(),
+        whenApplied(() -> start(onReady), _ -> {}));
   }
 
   long getTerm() {
@@ -94,12 +98,6 @@ final class CommitCoordinator implements PrimaryEndpoint {
 
   void onEntryApplied(Entry entry, Set<CommitId> rejectedCommits) {
     proposer.onEntryApplied(entry, rejectedCommits);
-    // Clients learn of a membership from the epoch's ID. An epoch would discard a staged commit.
-    if (ready
-        && epochMembersIndex != context.environment().log().getMembersIndex()
-        && proposer.isQueueEmpty()) {
-      proposeEpoch(whenApplied(() -> {}, _ -> {}));
-    }
   }
 
   @Override
@@ -107,19 +105,6 @@ final class CommitCoordinator implements PrimaryEndpoint {
     ready = false;
     votes.close(DEPOSED);
     proposer.close();
-  }
-
-  private void proposeEpoch(Proposer.Completion completion) {
-    ReplicatedState state = context.state().get();
-    epochMembersIndex = context.environment().log().getMembersIndex();
-    proposer.proposeEpoch(
-        new EpochOrigin(term, epochMembersIndex)
-            .createEpochId(
-                state,
-                context.environment().log().isUnprovenFounder(),
-                context.environment().random()),
-        state.getRestoredTid(),
-        completion);
   }
 
   private void start(Runnable onReady) {
@@ -144,6 +129,9 @@ final class CommitCoordinator implements PrimaryEndpoint {
   }
 
   private PrimaryReply findOutcome(CommitId commitId) {
+    if (context.state().get().skipAbandonedTids(commitId.baseTid()) != commitId.baseTid()) {
+      return new OutcomeUnknown();
+    }
     long tid;
     try {
       tid = context.environment().changeLog().findCommit(commitId);

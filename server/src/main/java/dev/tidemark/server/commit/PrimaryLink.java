@@ -15,11 +15,13 @@ import dev.tidemark.protocol.transport.Connection;
 import dev.tidemark.protocol.transport.ConnectionHandler;
 import dev.tidemark.protocol.transport.Scheduler;
 import dev.tidemark.server.ServerEnvironment;
+import dev.tidemark.server.state.ReplicatedState;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +42,7 @@ final class PrimaryLink implements PrimaryEndpoint {
 
   private final String address;
   private final ServerEnvironment environment;
+  private final Supplier<ReplicatedState> state;
   private final Scheduler scheduler;
   private final Runnable onReady;
   private @Nullable Attempt attempt;
@@ -48,6 +51,7 @@ final class PrimaryLink implements PrimaryEndpoint {
   PrimaryLink(String address, CommitContext context, Runnable onReady) {
     this.address = address;
     this.environment = context.environment();
+    this.state = context.state();
     this.scheduler = context.scheduler();
     this.onReady = onReady;
     scheduler.execute(this::connect);
@@ -90,7 +94,8 @@ final class PrimaryLink implements PrimaryEndpoint {
 
     /** Only a ready primary answers the probe, so no commit is sent into a dead connection. */
     void start() {
-      connection.send(0, new ControlHello("server " + environment.memberId()));
+      connection.send(
+          0, new ControlHello("server " + environment.memberId(), state.get().findClusterId()));
       forward(
           AllocateOids.QUERY,
           reply -> {

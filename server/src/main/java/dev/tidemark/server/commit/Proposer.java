@@ -76,11 +76,6 @@ final class Proposer {
     enqueue(() -> new Command.StartEpoch(assignTid(), epochId, restoredTid), completion);
   }
 
-  /** Returns whether every proposed command has been passed to the log. */
-  boolean isQueueEmpty() {
-    return queue.isEmpty() && largeCommits.isEmpty();
-  }
-
   /** Sets the TID that commits must exceed, which is known once the epoch is applied. */
   void continueAfter(long epochTid) {
     lastAssignedTid = epochTid;

@@ -53,7 +53,7 @@ final class VoteValidation {
     for (Write write : vote.writes()) {
       long oid = write.oid();
       boolean marker = ImportGuard.isMarker(oid, state);
-      if (oid >= state.getNextOid() && !marker) {
+      if (!state.isOidIssued(oid) && !marker) {
         return new Refused(ErrorCode.INVALID_REQUEST, "OID " + oid + " was never allocated");
       }
       long currentTid = store.getCurrentTid(oid);

@@ -51,6 +51,7 @@ public record NodeResources(
   }
 
   private ControlClient connectPeer(String address, Duration timeout) {
-    return ControlClient.connect(connector, commitScheduler, address, timeout);
+    return ControlClient.connect(
+        connector, commitScheduler, address, config.getClusterId(), timeout);
   }
 }

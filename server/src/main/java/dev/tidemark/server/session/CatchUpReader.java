@@ -1,5 +1,6 @@
 package dev.tidemark.server.session;
 
+import dev.tidemark.protocol.InvalidationRecords;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.ChangeSummary;
 import dev.tidemark.protocol.Message.Invalidations;
@@ -65,6 +66,25 @@ public final class CatchUpReader {
       counters.damagedRecords.increment();
       damagedThroughTid = maxTid;
       return List.of();
+    }
+  }
+
+  /** Returns the lowest TID of this history from {@code minimumTid} on, as far as it is known. */
+  long findTid(long minimumTid) {
+    long tid = state.get().skipAbandonedTids(minimumTid);
+    long lastTid = tail.getLastTid();
+    if (tid <= 0 || tid >= lastTid) {
+      return tid;
+    }
+    try {
+      Invalidations batch = changeLog.read(tid - 1, lastTid, 1);
+      return batch == null || batch.records().length == 0
+          ? tid
+          : InvalidationRecords.getFirstTid(batch.records());
+    } catch (DamagedRecordException e) {
+      LOG.error("The change log is damaged at TID {}", tid, e);
+      counters.damagedRecords.increment();
+      return tid;
     }
   }
 

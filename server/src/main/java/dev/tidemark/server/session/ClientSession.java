@@ -8,6 +8,8 @@ import dev.tidemark.protocol.Message.AllocateOids;
 import dev.tidemark.protocol.Message.Audit;
 import dev.tidemark.protocol.Message.Barrier;
 import dev.tidemark.protocol.Message.Changes;
+import dev.tidemark.protocol.Message.FindTid;
+import dev.tidemark.protocol.Message.FoundTid;
 import dev.tidemark.protocol.Message.Hello;
 import dev.tidemark.protocol.Message.Invalidations;
 import dev.tidemark.protocol.Message.KeepAlive;
@@ -25,7 +27,6 @@ import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Message.Welcome;
 import dev.tidemark.protocol.transport.Connection;
 import dev.tidemark.protocol.transport.Role;
-import dev.tidemark.replication.Member;
 import dev.tidemark.server.state.ImportGuard;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.DamagedRecordException;
@@ -34,7 +35,6 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -104,6 +104,11 @@ final class ClientSession extends Session {
               () -> CacheAudit.run(audit, hello.clientName(), context, sentTid));
       case ReadChanges(long afterTid) ->
           answerOn(context.catchUpExecutor(), requestId, () -> readChanges(afterTid));
+      case FindTid(long minimumTid) ->
+          answerOn(
+              context.catchUpExecutor(),
+              requestId,
+              () -> new FoundTid(context.catchUpReader().findTid(minimumTid)));
       case Barrier _ -> closeOnUnexpected(message);
       case Vote vote when vote.snapshotTid() > sentTid || vote.commitId().baseTid() > sentTid ->
           connection.send(
@@ -218,9 +223,7 @@ final class ClientSession extends Session {
     if (position == null || verdict != Verdict.RESUME) {
       position = state.getHistoryPosition(lastTid);
     }
-    List<String> addresses =
-        context.environment().log().getMembers().stream().map(Member::clientAddress).toList();
-    connection.send(0, new Welcome(verdict, position, addresses));
+    connection.send(0, new Welcome(verdict, position, context.createIdentity()));
     cursor =
         new InvalidationCursor(
             connection, context, group.catchUpPacer, position.tid(), this::flushStream);

@@ -1,5 +1,9 @@
 package dev.tidemark.server.session;
 
+import dev.tidemark.protocol.Message.Identity;
+import dev.tidemark.replication.ClusterKind;
+import dev.tidemark.replication.Member;
+import dev.tidemark.replication.ReplicatedLog;
 import dev.tidemark.server.ServerCounters;
 import dev.tidemark.server.ServerEnvironment;
 import dev.tidemark.server.ServerSettings;
@@ -24,4 +28,12 @@ public record SessionContext(
     PrimaryRouter router,
     BooleanSupplier draining,
     Semaphore replyBudget,
-    ServerCounters counters) {}
+    ServerCounters counters) {
+  Identity createIdentity() {
+    ReplicatedLog log = environment.log();
+    return new Identity(
+        state.get().getClusterIdentity(),
+        log.getClusterKind() == ClusterKind.STANDALONE,
+        log.getMembers().stream().map(Member::clientAddress).toList());
+  }
+}

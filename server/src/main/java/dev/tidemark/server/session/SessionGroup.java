@@ -1,20 +1,20 @@
 package dev.tidemark.server.session;
 
+import dev.tidemark.protocol.ClusterIdentity;
 import dev.tidemark.protocol.ErrorCode;
-import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.ControlHello;
 import dev.tidemark.protocol.Message.Hello;
+import dev.tidemark.protocol.Message.Identify;
 import dev.tidemark.protocol.transport.Connection;
 import dev.tidemark.protocol.transport.ConnectionHandler;
-import dev.tidemark.protocol.transport.Role;
 import dev.tidemark.protocol.transport.Scheduler;
-import dev.tidemark.server.state.EpochOrigin;
 import dev.tidemark.server.state.ReplicatedState;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -260,18 +260,17 @@ public final class SessionGroup {
         session.onMessage(requestId, message);
       } else if (message instanceof Hello hello) {
         startClientSession(hello);
-      } else if (message instanceof ControlHello && !closed) {
-        session = new ControlSession(connection, context, loadSlicer);
+      } else if (message instanceof ControlHello hello && !closed) {
+        startControlSession(hello.clusterId());
+      } else if (message instanceof Identify) {
+        sendIdentity();
       } else {
         Session.close(connection, ErrorCode.MALFORMED_FRAME, "The first message must be a hello");
       }
     }
 
     private void startClientSession(Hello hello) {
-      String unavailability =
-          reportMembership(hello)
-              ? "The server's disk predates a membership that the client has seen"
-              : findUnavailability();
+      String unavailability = findUnavailability();
       if (unavailability != null) {
         refuse(unavailability);
         return;
@@ -282,17 +281,29 @@ public final class SessionGroup {
       awaitingBarrier.add(client);
     }
 
-    /** Returns whether the hello proves a rollback. That can stop the server, so readers cannot. */
-    private boolean reportMembership(Hello hello) {
-      HistoryPosition position = hello.position();
-      if (position == null || !connection.getRemoteRole().includes(Role.WRITE)) {
-        return false;
-      }
+    private void startControlSession(@Nullable UUID expectedClusterId) {
       ReplicatedState state = context.state().get();
-      EpochOrigin origin = EpochOrigin.findOrigin(position.epochId(), state);
-      return origin != null
-          && position.databaseId().equals(state.getDatabaseId())
-          && context.environment().log().reportMembership(origin.term(), origin.membersIndex());
+      ClusterIdentity cluster = state.getClusterIdentity();
+      // Members name the configured ID, which differs from the state's after a restore by 0.1.
+      if (expectedClusterId != null
+          && !expectedClusterId.equals(context.environment().log().findClusterId())
+          && state.findClusterId() != null
+          && !expectedClusterId.equals(cluster.clusterId())) {
+        refuse(
+            "The server belongs to %s, not to cluster %s"
+                .formatted(cluster.formatName(), expectedClusterId));
+      } else {
+        session = new ControlSession(connection, context, loadSlicer);
+      }
+    }
+
+    private void sendIdentity() {
+      if (context.state().get().findClusterId() != null) {
+        connection.send(0, context.createIdentity());
+        connection.close();
+      } else {
+        refuse("The server has no data yet");
+      }
     }
 
     void refuse(String reason) {

@@ -54,28 +54,6 @@ public final class ReplicatedState {
   }
 
   /**
-   * Returns the state of a restored database, whose change log is created at {@code startTid}.
-   *
-   * @param lastCommitTid the restored store's last TID
-   * @param startTid above {@code lastCommitTid} and at least the current time, so that it also
-   *     exceeds the TIDs of the abandoned history
-   */
-  public static ReplicatedState createRestored(
-      UUID databaseId, UUID epochId, long lastCommitTid, long startTid, long nextOid) {
-    Ancestor ancestor = new Ancestor(databaseId, lastCommitTid, startTid, new OidRange(0, 0));
-    ReplicatedState state =
-        new ReplicatedState(new ClusterIdentity(databaseId, epochId, List.of(ancestor)));
-    state.epochs = List.of(new Epoch(epochId, lastCommitTid, startTid));
-    // Above the start of a new log, so an empty member gets a store copy instead of a replay.
-    state.position = new LogPosition(1, 1000);
-    state.lastCommitTid = lastCommitTid;
-    state.lastTid = startTid;
-    state.horizonTid = startTid;
-    state.nextOid = nextOid;
-    return state;
-  }
-
-  /**
    * Returns the first state of a new cluster that is made from this cluster's data: by a restore, a
    * conversion or a forced recovery. Its change log must be created at its last TID.
    *
@@ -130,6 +108,45 @@ public final class ReplicatedState {
   /** Returns the cluster's identity. A state without an epoch only assumes the initial one. */
   public ClusterIdentity getClusterIdentity() {
     return identity;
+  }
+
+  /** Returns null while this state has no epoch, as on an empty member. */
+  public @Nullable UUID findClusterId() {
+    return epochs.isEmpty() ? null : identity.clusterId();
+  }
+
+  public boolean isOidIssued(long oid) {
+    if (oid >= nextOid) {
+      return false;
+    }
+    for (Ancestor ancestor : identity.ancestors()) {
+      if (ancestor.skippedOids().containsOid(oid)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Returns the lowest TID from {@code tid} on that lies in none of the ranges in which only an
+   * ancestor can have committed: from the end of its data to its successor's start, and between two
+   * epochs of a successor.
+   */
+  public long skipAbandonedTids(long tid) {
+    if (identity.ancestors().isEmpty()) {
+      return tid;
+    }
+    for (Ancestor ancestor : identity.ancestors()) {
+      if (ancestor.lastSharedTid() < tid && tid < ancestor.successorStartTid()) {
+        return ancestor.successorStartTid();
+      }
+    }
+    for (Epoch epoch : epochs) {
+      if (epoch.previousTid() < tid && tid < epoch.startTid()) {
+        return epoch.startTid();
+      }
+    }
+    return tid;
   }
 
   public OidGaps getOidGaps() {
@@ -196,6 +213,6 @@ public final class ReplicatedState {
       }
       epochLastTid = epoch.previousTid();
     }
-    return cache.tid() < getRestoredTid() ? Verdict.RESTORED : Verdict.DIVERGED;
+    return Verdict.DIVERGED;
   }
 }

@@ -282,6 +282,11 @@ final class Application {
     switch (failure) {
       case CancellationException _ -> {}
       case ConflictException _ -> simulator.count(Coverage.CONFLICT);
+      case UnavailableException _, CommitOutcomeUnknownException _
+          when cluster.hasHistoryChanged()
+              && String.valueOf(failure.getMessage()).contains("but this client uses") ->
+          // Another database has taken the only address, so an operator restarts the client.
+          host.restart(random.nextDurationNanos(1, 500));
       case UnavailableException _ -> simulator.count(Coverage.UNAVAILABLE);
       case CommitOutcomeUnknownException _ -> simulator.count(Coverage.OUTCOME_UNKNOWN);
       case SnapshotTooOldException _

@@ -89,7 +89,7 @@ final class ClientMonitor implements Connector, SessionObserver {
 
   @Override
   public Connection connect(String address, Scheduler scheduler, ConnectionHandler handler) {
-    Tap tap = new Tap(handler, cluster.getHistory());
+    Tap tap = new Tap(handler, cluster.getHistory(), address.equals(StrayServer.ADDRESS));
     return new TappedConnection(cluster.network.connect(address, scheduler, tap), tap);
   }
 
@@ -108,13 +108,15 @@ final class ClientMonitor implements Connector, SessionObserver {
   private final class Tap implements ConnectionHandler {
     private final ConnectionHandler handler;
     private final TrueHistory serverHistory;
+    private final boolean toStrayServer;
     private @Nullable HistoryPosition presentedPosition;
     private boolean closed;
 
     /** False for the connection with which a client probes its preferred server. */
     private boolean pinged;
 
-    Tap(ConnectionHandler handler, TrueHistory serverHistory) {
+    Tap(ConnectionHandler handler, TrueHistory serverHistory, boolean toStrayServer) {
+      this.toStrayServer = toStrayServer;
       this.handler = handler;
       this.serverHistory = serverHistory;
     }
@@ -141,14 +143,15 @@ final class ClientMonitor implements Connector, SessionObserver {
     @Override
     public void onMessage(long requestId, Message message) {
       switch (message) {
+        case Welcome _ when toStrayServer -> {}
         case Welcome _ when !pinged -> simulator.count(Coverage.REBALANCE);
         case Welcome welcome -> {
           if (presentedPosition != null) {
-            checkVerdict(welcome.verdict(), presentedPosition);
+            checkVerdict(welcome, presentedPosition);
           }
           history = serverHistory;
         }
-        case Pong pong -> {
+        case Pong pong when !toStrayServer -> {
           verifiedTap = this;
           pongNanos = pong.sendNanos();
         }
@@ -168,19 +171,20 @@ final class ClientMonitor implements Connector, SessionObserver {
       handler.onMessage(requestId, message);
     }
 
-    private void checkVerdict(Verdict verdict, HistoryPosition position) {
+    private void checkVerdict(Welcome welcome, HistoryPosition position) {
+      Verdict verdict = welcome.verdict();
+      boolean restored = !welcome.identity().cluster().ancestors().isEmpty();
       simulator.count(
           switch (verdict) {
             case RESUME -> Coverage.RESUMED_CACHE;
             case RESET -> Coverage.EXPIRED_CACHE;
-            case RESTORED -> Coverage.RESTORED_CACHE;
-            case DIVERGED -> Coverage.FOREIGN_CACHE;
+            case DIVERGED -> restored ? Coverage.RESTORED_CACHE : Coverage.FOREIGN_CACHE;
           });
       boolean justified =
           switch (verdict) {
             case RESUME -> serverHistory.containsSnapshot(history, observedTid) || observedTid == 0;
             case RESET -> simulator.scenario.retentionShort();
-            case RESTORED, DIVERGED -> cluster.hasHistoryChanged();
+            case DIVERGED -> cluster.hasHistoryChanged();
           };
       simulator.check(
           justified,

@@ -10,7 +10,7 @@ enum Fault {
   STALL_THREAD,
   JUMP_WALL_CLOCK,
   FORCE_ELECTION,
-  /** A membership entry that keeps the voters, after which the primary starts an epoch. */
+  /** A membership entry that keeps the voters, and that the state machine never sees. */
   CHANGE_MEMBERSHIP,
   DRAIN_SERVER,
   CRASH_SERVER,

@@ -85,7 +85,7 @@ record Scenario(
   SessionOptions createSessionOptions(String name, List<String> servers, SeededRandom random) {
     return new SessionOptions(
         name,
-        random.isHit(0.3) ? List.of(random.choose(servers)) : servers,
+        servers,
         random.isHit(0.5),
         lease,
         Duration.ofMillis(random.choose(1000, 10_000)),

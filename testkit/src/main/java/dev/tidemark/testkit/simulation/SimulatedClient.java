@@ -60,7 +60,8 @@ final class SimulatedClient {
     ClientMonitor monitor = new ClientMonitor(simulator, cluster, process, cache);
     ClientCore core =
         new ClientCore(
-            simulator.scenario.createSessionOptions(name, cluster.getAddresses(), simulator.random),
+            simulator.scenario.createSessionOptions(
+                name, cluster.chooseClientAddresses(), simulator.random),
             process.createThread(),
             monitor,
             simulator.random,

@@ -1,12 +1,15 @@
 package dev.tidemark.testkit.simulation;
 
+import dev.tidemark.protocol.Tids;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.ServerSettings;
 import dev.tidemark.server.state.CheckpointCodec;
+import dev.tidemark.server.state.DataEnd;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.MemoryChangeLog;
 import dev.tidemark.storage.MemoryObjectStore;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,6 +32,7 @@ final class SimulatedCluster {
   private final Simulator simulator;
   private final UUID databaseId;
   private final Map<Integer, SimulatedServer.Backup> backups = new HashMap<>();
+  private final boolean strayServerListed;
   private TrueHistory history;
   private boolean historyChanged;
 
@@ -55,6 +59,22 @@ final class SimulatedCluster {
                         settings,
                         SimulatedServer.Disk.createEmpty(databaseId)))
             .toList();
+    strayServerListed = servers.size() > 1 && simulator.random.isHit(0.3);
+    if (strayServerListed) {
+      var _ = new StrayServer(simulator, network, databaseId, createId());
+    }
+  }
+
+  /** Returns the addresses for a client: one server's, or all and perhaps a stray server's. */
+  List<String> chooseClientAddresses() {
+    List<String> addresses = new ArrayList<>(getAddresses());
+    if (simulator.random.isHit(0.3)) {
+      return List.of(simulator.random.choose(addresses));
+    }
+    if (strayServerListed) {
+      addresses.add(StrayServer.ADDRESS);
+    }
+    return addresses;
   }
 
   TrueHistory getHistory() {
@@ -141,13 +161,15 @@ final class SimulatedCluster {
 
   private void restoreBackup(SimulatedServer server, SimulatedServer.Backup backup) {
     MemoryObjectStore store = backup.disk().store();
+    Instant now = Tids.toInstant(RESTORE_TID);
     ReplicatedState state =
-        ReplicatedState.createRestored(
-            databaseId, createId(), store.getLastTid(), RESTORE_TID, backup.state().getNextOid());
+        backup
+            .state()
+            .createSuccessor(DataEnd.createFromState(backup.state(), now), createId(), now);
     consensus.restartAfter(state.getPosition());
     server.replaceDisk(
         new SimulatedServer.Disk(
-            store, new MemoryChangeLog(RESTORE_TID), CheckpointCodec.encode(state)));
+            store, new MemoryChangeLog(state.getLastTid()), CheckpointCodec.encode(state)));
   }
 
   private UUID createId() {

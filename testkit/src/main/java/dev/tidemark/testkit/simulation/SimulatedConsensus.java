@@ -5,8 +5,6 @@ import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.ReplicatedLog;
 import dev.tidemark.server.ServerCore;
-import dev.tidemark.server.state.EpochOrigin;
-import dev.tidemark.server.state.ReplicatedState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -148,7 +146,6 @@ final class SimulatedConsensus {
     private final long verifiedNanos;
     private @Nullable ServerCore core;
     private int nextIndex;
-    private long membersIndex;
     private long knownTerm;
     private @Nullable Member knownLeader;
     private boolean catchUpScheduled;
@@ -164,13 +161,6 @@ final class SimulatedConsensus {
     void attach(ServerCore server, LogPosition checkpoint) {
       core = server;
       nextIndex = Math.toIntExact(checkpoint.index() + 1 - firstIndex);
-      membersIndex =
-          committed.stream()
-              .limit(nextIndex)
-              .filter(LoggedEntry::isMembership)
-              .mapToLong(entry -> entry.position().index())
-              .max()
-              .orElse(0);
       replicas.add(this);
     }
 
@@ -196,11 +186,6 @@ final class SimulatedConsensus {
     @Override
     public List<Member> getMembers() {
       return members;
-    }
-
-    @Override
-    public long getMembersIndex() {
-      return membersIndex;
     }
 
     @Override
@@ -261,31 +246,10 @@ final class SimulatedConsensus {
       ServerCore server = Objects.requireNonNull(core);
       for (; nextIndex < committed.size(); nextIndex++) {
         LoggedEntry entry = committed.get(nextIndex);
-        if (entry.isMembership()) {
-          membersIndex = entry.position().index();
-        } else {
-          applyThread.execute(() -> applyEntry(server, entry));
+        if (!entry.isMembership()) {
+          applyThread.execute(() -> server.apply(entry.position(), entry.bytes()));
         }
       }
-    }
-
-    private void applyEntry(ServerCore server, LoggedEntry entry) {
-      EpochOrigin previous = findEpochOrigin(server.getState());
-      server.apply(entry.position(), entry.bytes());
-      EpochOrigin current = findEpochOrigin(server.getState());
-      if (previous != null
-          && current != null
-          && current.term() == previous.term()
-          && current.membersIndex() != previous.membersIndex()) {
-        simulator.count(Coverage.MID_TERM_EPOCH);
-      }
-    }
-
-    private static @Nullable EpochOrigin findEpochOrigin(ReplicatedState state) {
-      long tid = state.getLastTid();
-      return tid == 0
-          ? null
-          : EpochOrigin.findOrigin(state.getHistoryPosition(tid).epochId(), state);
     }
 
     private void reportLeader(long newTerm, @Nullable Member newLeader) {

@@ -9,6 +9,8 @@ import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.client.HistoryDivergedException;
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.client.TidemarkClientBuilder;
+import dev.tidemark.client.UnavailableException;
 import dev.tidemark.client.cache.CacheLimits;
 import dev.tidemark.client.cache.ObjectCache;
 import dev.tidemark.client.cache.ObjectCaches;
@@ -18,6 +20,7 @@ import dev.tidemark.testkit.EmbeddedServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -91,10 +94,14 @@ class HistoryIdentityTest {
   }
 
   @Test
-  void anotherDatabaseAtTheSameAddressStopsARunningClientAndResetsAStartingOne() {
+  void anotherDatabaseAtTheSameAddressIsUnavailableToARunningClientAndResetsAStartingOne() {
     String address = FreePorts.findAddress();
     EmbeddedServer first = startServer("first", address);
-    TidemarkClient running = connect(address, "cache");
+    TidemarkClient running =
+        createBuilder(address, "cache")
+            .unavailableTimeout(Duration.ofSeconds(3))
+            .retryTimeout(Duration.ofMillis(1))
+            .connect();
     try (first) {
       storeText(running, TidemarkClient.ROOT_OID, "first database");
     }
@@ -105,7 +112,8 @@ class HistoryIdentityTest {
       storeText(other, TidemarkClient.ROOT_OID, "second database");
       try (running) {
         assertThatThrownBy(() -> readText(running, TidemarkClient.ROOT_OID))
-            .isInstanceOf(HistoryDivergedException.class);
+            .isInstanceOf(UnavailableException.class)
+            .hasMessageContaining(other.getClusterIdentity().formatName());
       }
       try (TidemarkClient starting = connect(address, "cache")) {
         assertThat(readText(starting, TidemarkClient.ROOT_OID)).isEqualTo("second database");
@@ -153,11 +161,14 @@ class HistoryIdentityTest {
   }
 
   private TidemarkClient connect(String address, String cacheName) {
+    return createBuilder(address, cacheName).connect();
+  }
+
+  private TidemarkClientBuilder createBuilder(String address, String cacheName) {
     return TidemarkClient.builder()
         .servers(address)
         .cacheDirectory(directory.resolve(cacheName))
-        .cacheSizeBytes(CACHE_BYTES)
-        .connect();
+        .cacheSizeBytes(CACHE_BYTES);
   }
 
   /** TIDs are times, so two histories share one only if the test arranges it. */

@@ -1,0 +1,105 @@
+package dev.tidemark.client.core;
+
+import dev.tidemark.protocol.ClusterIdentity;
+import dev.tidemark.protocol.Message.Identity;
+import dev.tidemark.protocol.transport.ClusterTally;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides which servers a client may use. The first accepted welcome binds it to one cluster, and a
+ * server of any other is an unusable address. It moves to another cluster of its database only if
+ * its own is unreachable and the other answers at a majority of the configured addresses. Confined
+ * to the session's scheduler.
+ */
+final class ClusterBinding {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterBinding.class);
+
+  private final SessionOptions options;
+  private final boolean singleAddress;
+  private @Nullable ClusterIdentity boundCluster;
+
+  /** The result of the last survey. It holds for one round of connection attempts. */
+  private @Nullable ClusterIdentity chosenCluster;
+
+  private boolean successorSeen;
+  private @Nullable String lastRefusal;
+
+  ClusterBinding(SessionOptions options) {
+    this.options = options;
+    this.singleAddress = new ClusterTally(options.servers()).getAddresses().size() == 1;
+  }
+
+  /** Starts a round of connection attempts, and returns whether a survey must precede it. */
+  boolean startRound() {
+    boolean surveyNeeded = boundCluster == null ? !singleAddress : successorSeen;
+    chosenCluster = null;
+    successorSeen = false;
+    return surveyNeeded;
+  }
+
+  /** Takes a survey's result, and returns whether there is a cluster to connect to. */
+  boolean acceptSurvey(ClusterTally tally, @Nullable UUID cachedDatabaseId) {
+    if (boundCluster != null) {
+      ClusterIdentity majority = tally.findMajority();
+      chosenCluster = majority != null && isSuccessor(majority) ? majority : null;
+      return true;
+    }
+    switch (tally.chooseCluster(cachedDatabaseId)) {
+      case ClusterTally.Chosen(ClusterIdentity cluster) -> {
+        chosenCluster = cluster;
+        lastRefusal = null;
+      }
+      case ClusterTally.Rejected(String reason) -> recordRefusal(reason);
+      case ClusterTally.Unanswered(String reason) -> lastRefusal = reason;
+    }
+    return chosenCluster != null;
+  }
+
+  /** Returns whether the client may use the server at {@code address}, and binds it if so. */
+  boolean acceptServer(String address, Identity server) {
+    ClusterIdentity cluster = server.cluster();
+    if (isBoundTo(cluster)
+        || cluster.equals(chosenCluster)
+        || (boundCluster == null && singleAddress)) {
+      boundCluster = cluster;
+      chosenCluster = null;
+      successorSeen = false;
+      lastRefusal = null;
+      return true;
+    }
+    ClusterIdentity own = boundCluster != null ? boundCluster : chosenCluster;
+    successorSeen |= isSuccessor(cluster);
+    recordRefusal(
+        "%s leads to %s, but this client uses %s"
+            .formatted(address, cluster.formatName(), own == null ? "none" : own.formatName()));
+    return false;
+  }
+
+  boolean isBoundTo(ClusterIdentity cluster) {
+    return cluster.equals(boundCluster);
+  }
+
+  /** Returns why the last survey or server was unusable, or null if one was accepted since. */
+  @Nullable String getLastRefusal() {
+    return lastRefusal;
+  }
+
+  /** An ancestor holds a history that the bound cluster has abandoned, so it never qualifies. */
+  private boolean isSuccessor(ClusterIdentity cluster) {
+    ClusterIdentity own = boundCluster;
+    return own != null
+        && cluster.databaseId().equals(own.databaseId())
+        && !cluster.equals(own)
+        && !own.descendsFrom(cluster.clusterId());
+  }
+
+  private void recordRefusal(String reason) {
+    if (lastRefusal == null) {
+      LOG.warn("Client {}: {}", options.name(), reason);
+    }
+    lastRefusal = reason;
+  }
+}

@@ -1,0 +1,51 @@
+package dev.tidemark.protocol.wire;
+
+import dev.tidemark.protocol.ClusterIdentity;
+import dev.tidemark.protocol.ClusterIdentity.Ancestor;
+import dev.tidemark.protocol.Message.Identity;
+import dev.tidemark.protocol.OidRange;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The fields of an {@link Identity}, which is a message and also part of a welcome. */
+final class IdentityCodec {
+  private static final int ANCESTOR_BYTES = 48;
+  private static final int MAX_SERVER_ADDRESSES = 1024;
+
+  private IdentityCodec() {}
+
+  static void encode(Identity identity, FieldWriter out) {
+    ClusterIdentity cluster = identity.cluster();
+    out.putUuid(cluster.databaseId()).putUuid(cluster.clusterId());
+    out.putInt(cluster.ancestors().size());
+    for (Ancestor ancestor : cluster.ancestors()) {
+      out.putUuid(ancestor.clusterId());
+      out.putLong(ancestor.lastSharedTid()).putLong(ancestor.successorStartTid());
+      out.putLong(ancestor.skippedOids().firstOid());
+      out.putLong(ancestor.skippedOids().endOidExclusive());
+    }
+    out.putBoolean(identity.standalone()).putInt(identity.serverAddresses().size());
+    identity.serverAddresses().forEach(out::putString);
+  }
+
+  static Identity decode(FieldReader in) {
+    return new Identity(
+        new ClusterIdentity(in.getUuid(), in.getUuid(), decodeAncestors(in)),
+        in.getBoolean(),
+        Stream.generate(in::getString)
+            .limit(in.getCount(Integer.BYTES, MAX_SERVER_ADDRESSES))
+            .toList());
+  }
+
+  private static List<Ancestor> decodeAncestors(FieldReader in) {
+    return Stream.generate(
+            () ->
+                new Ancestor(
+                    in.getUuid(),
+                    in.getLong(),
+                    in.getLong(),
+                    new OidRange(in.getLong(), in.getLong())))
+        .limit(in.getCount(ANCESTOR_BYTES, Integer.MAX_VALUE))
+        .toList();
+  }
+}

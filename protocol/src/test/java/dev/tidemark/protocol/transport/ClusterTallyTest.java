@@ -1,0 +1,102 @@
+package dev.tidemark.protocol.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.protocol.ClusterIdentity;
+import dev.tidemark.protocol.ClusterIdentity.Ancestor;
+import dev.tidemark.protocol.Message.Identity;
+import dev.tidemark.protocol.OidRange;
+import dev.tidemark.protocol.transport.ClusterTally.Chosen;
+import dev.tidemark.protocol.transport.ClusterTally.Rejected;
+import dev.tidemark.protocol.transport.ClusterTally.Unanswered;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ClusterTallyTest {
+  private static final UUID DATABASE_ID = new UUID(1, 1);
+  private static final Identity OWN =
+      new Identity(ClusterIdentity.createInitial(DATABASE_ID), false, List.of("0", "1", "2"));
+  private static final Identity COPY =
+      new Identity(
+          new ClusterIdentity(
+              DATABASE_ID,
+              new UUID(2, 2),
+              List.of(new Ancestor(DATABASE_ID, 1, 2, new OidRange(3, 4)))),
+          false,
+          List.of("3", "x", "y"));
+  private static final Identity FOREIGN =
+      new Identity(ClusterIdentity.createInitial(new UUID(3, 3)), false, List.of("3", "x", "y"));
+  private static final Identity STANDALONE =
+      new Identity(ClusterIdentity.createInitial(new UUID(4, 4)), true, List.of("0"));
+
+  @Test
+  void majorityDecidesBeforeTheOtherAddressesAnswer() {
+    ClusterTally tally = new ClusterTally(List.of("0", "1", "2"));
+    tally.recordAnswer("0", OWN);
+    assertThat(tally.isDecided()).isFalse();
+    tally.recordAnswer("1", OWN);
+
+    assertThat(tally.isDecided()).isTrue();
+    assertThat(tally.chooseCluster(null)).isEqualTo(new Chosen(OWN.cluster()));
+  }
+
+  @Test
+  void silentMemberCountsForANewClientButNotForFollowingARestore() {
+    ClusterTally tally = createTally(null, OWN, OWN, FOREIGN);
+
+    assertThat(tally.chooseCluster(null)).isEqualTo(new Chosen(OWN.cluster()));
+    assertThat(tally.findMajority()).isNull();
+  }
+
+  @Test
+  void tieIsRejectedWithBothClusters() {
+    assertThat(createTally(OWN, COPY).chooseCluster(null))
+        .isInstanceOfSatisfying(
+            Rejected.class,
+            rejected ->
+                assertThat(rejected.reason())
+                    .contains("0: " + OWN.cluster().formatName())
+                    .contains("1: " + COPY.cluster().formatName()));
+  }
+
+  @Test
+  void soleClusterInTheMinorityIsChosenOnlyWithoutEvidenceOfAnother() {
+    assertThat(createTally(null, null, null, FOREIGN).chooseCluster(null))
+        .isEqualTo(new Chosen(FOREIGN.cluster()));
+    assertThat(createTally(null, null, null, FOREIGN).chooseCluster(DATABASE_ID))
+        .isInstanceOf(Rejected.class);
+    assertThat(createTally(null, null, null, COPY).chooseCluster(null))
+        .isInstanceOf(Rejected.class);
+    assertThat(createTally(null, COPY).chooseCluster(null)).isEqualTo(new Chosen(COPY.cluster()));
+  }
+
+  @Test
+  void standaloneServerMustBeTheOnlyAddress() {
+    assertThat(createTally(STANDALONE).chooseCluster(null))
+        .isEqualTo(new Chosen(STANDALONE.cluster()));
+    assertThat(createTally(STANDALONE, null).chooseCluster(null)).isInstanceOf(Rejected.class);
+    assertThat(createTally(STANDALONE, STANDALONE).findMajority()).isNull();
+  }
+
+  @Test
+  void failuresAreReportedByAddress() {
+    assertThat(createTally(null, null).chooseCluster(null))
+        .isEqualTo(new Unanswered("0: refused; 1: refused"));
+  }
+
+  /** The addresses are the indexes of {@code answers}; null is a failed connection. */
+  private static ClusterTally createTally(Identity... answers) {
+    ClusterTally tally =
+        new ClusterTally(IntStream.range(0, answers.length).mapToObj(String::valueOf).toList());
+    for (int index = 0; index < answers.length; index++) {
+      if (answers[index] == null) {
+        tally.recordFailure(String.valueOf(index), "refused");
+      } else {
+        tally.recordAnswer(String.valueOf(index), answers[index]);
+      }
+    }
+    return tally;
+  }
+}

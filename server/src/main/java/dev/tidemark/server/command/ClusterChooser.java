@@ -1,0 +1,52 @@
+package dev.tidemark.server.command;
+
+import dev.tidemark.protocol.ClusterIdentity;
+import dev.tidemark.protocol.tls.TlsCredentials;
+import dev.tidemark.protocol.transport.ClusterSurvey;
+import dev.tidemark.protocol.transport.ClusterTally;
+import dev.tidemark.protocol.transport.Connector;
+import dev.tidemark.protocol.transport.NettyTransport;
+import dev.tidemark.protocol.transport.Scheduler;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Binds a command's control connections to one cluster, by a new client's rule. Thread-safe. */
+final class ClusterChooser {
+  /** Matches no cluster, so only a server that has no data yet accepts it. */
+  private static final UUID NO_CLUSTER_ID = new UUID(0, 0);
+
+  private @Nullable UUID clusterId;
+  private volatile long surveyCount;
+
+  /** Returns the cluster ID for a control connection, or null if any server will do. */
+  @Nullable UUID chooseClusterId(ConnectionOptions options) {
+    long earlierSurveyCount = surveyCount;
+    synchronized (this) {
+      // Callers that waited for a survey share its result, also if no server answered.
+      if (clusterId == null && surveyCount == earlierSurveyCount) {
+        switch (runSurvey(options).chooseCluster(null)) {
+          case ClusterTally.Chosen(ClusterIdentity cluster) -> clusterId = cluster.clusterId();
+          case ClusterTally.Rejected(String reason) ->
+              throw new CommandException(ExitCode.UNAVAILABLE, "--servers: " + reason);
+          case ClusterTally.Unanswered _ -> surveyCount = earlierSurveyCount + 1;
+        }
+      }
+      return clusterId != null || options.getServers().size() == 1 ? clusterId : NO_CLUSTER_ID;
+    }
+  }
+
+  private static ClusterTally runSurvey(ConnectionOptions options) {
+    List<String> addresses = options.getServers();
+    TlsCredentials credentials = ConnectionOptions.loadCredentials(options.getCertificates());
+    try (NettyTransport transport = new NettyTransport("tidemark-survey", 1)) {
+      Scheduler scheduler = transport.getNextScheduler();
+      Connector connector = transport.createConnector(credentials);
+      CompletableFuture<ClusterTally> result = new CompletableFuture<>();
+      ClusterSurvey survey = new ClusterSurvey(addresses, scheduler, result::complete);
+      scheduler.execute(() -> survey.start(connector, options.getTimeout()));
+      return result.join();
+    }
+  }
+}
