@@ -43,6 +43,11 @@ loaded, which grows without bound.
 An interrupted `tpc_abort` makes ZODB skip the invalidation of objects that went through a savepoint.
 The storage therefore reports every stored OID at the next boundary unless its commit was saved.
 
+The test that raises at every line found a case that reasoning had missed, and only on a loaded
+machine. After an exception between `FINISH` and its reply, the commit took effect after the next
+snapshot, so an application that looked for its write concluded wrongly that it was lost. The abort
+now resolves the commit, which waits for it or fences it.
+
 ## Errors that ZODB cannot take
 
 - `poll_invalidations` never raises. An error there made a saved commit raise, and left an explicit

@@ -1,5 +1,6 @@
 """Server and agent processes of a checkout, for the tests and the benchmark."""
 
+import json
 import os
 import shutil
 import signal
@@ -84,6 +85,10 @@ class Deployment:
         self.run("restore", "--input", backup, "--directory", self._cluster_directory)
         self.start_servers()
 
+    def kill_primary(self) -> None:
+        status = json.loads(self.run("status", "--servers", self.servers, "--format", "json"))
+        self.kill_server(self.servers.split(",").index(status["primary"]))
+
     def kill_server(self, index: int) -> None:
         pid_path = self._cluster_directory / f"server-{index}" / "pid"
         os.kill(int(pid_path.read_text()), signal.SIGKILL)
@@ -105,12 +110,12 @@ class Deployment:
         self.kill_agent(signal_number)
         self.start_agent()
 
-    def signal_agent(self, signal_number: int) -> None:
+    def get_agent_pid(self) -> int:
         assert self._agent is not None
-        self._agent.send_signal(signal_number)
+        return self._agent.pid
 
     def kill_agent(self, signal_number: int = signal.SIGKILL) -> None:
         if self._agent is not None:
-            self.signal_agent(signal_number)
+            self._agent.send_signal(signal_number)
             self._agent.communicate()
             self._agent = None

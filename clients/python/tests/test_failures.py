@@ -1,6 +1,5 @@
 """Twenty processes update shared BTrees while the primary and the agent are killed."""
 
-import json
 import multiprocessing
 import random
 import time
@@ -74,10 +73,7 @@ def test_trees_survive_killing_the_primary_and_the_agent(cluster):
             assert time.monotonic() < deadline
             time.sleep(0.01)
 
-    def kill_primary():
-        status = json.loads(cluster.run("status", "--servers", cluster.servers, "--format", "json"))
-        cluster.kill_server(cluster.servers.split(",").index(status["primary"]))
-
+    kill_primary = cluster.kill_primary
     for faults in [kill_primary], [cluster.kill_agent], [kill_primary, cluster.kill_agent]:
         wait_for_commits()
         for fault in faults:

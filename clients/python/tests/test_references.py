@@ -8,6 +8,7 @@ from BTrees.Length import Length
 from helpers import open_connection, open_database
 from persistent.mapping import PersistentMapping
 from persistent.wref import WeakRef
+from ZODB.POSException import DanglingReferenceError
 from ZODB.utils import p64
 
 from tidemark_zodb import TidemarkStorage
@@ -26,6 +27,11 @@ def test_only_a_new_strong_reference_to_an_absent_object_is_refused(deployment):
     storage = TidemarkStorage(deployment.socket_path)
     with closing(ZODB.DB(storage, databases=databases, database_name="main")) as database:
         manager, root = open_connection(database)
+        root["missing"] = create_unstored_object(root._p_jar)
+        with pytest.raises(DanglingReferenceError):
+            manager.commit()
+        manager.abort()
+
         foreign = Length()
         root._p_jar.get_connection("other").add(foreign)
         assert foreign._p_oid > p64(10**6)

@@ -1,7 +1,9 @@
 """The agent, or the whole cluster, is replaced under running connections."""
 
+import contextlib
 import io
 import os
+import resource
 import signal
 import socket
 import threading
@@ -108,7 +110,7 @@ class TestAgentRestart:
 
     def test_sigterm_lets_a_voted_commit_finish(self, shared_deployment):
         def terminate_agent():
-            shared_deployment.signal_agent(signal.SIGTERM)
+            os.kill(shared_deployment.get_agent_pid(), signal.SIGTERM)
             wait_until(lambda: not os.path.exists(shared_deployment.socket_path))
 
         hook_results = []
@@ -154,6 +156,33 @@ class TestAgentRestart:
         os.unlink(shared_deployment.socket_path)
         with open_database(shared_deployment, timeout=120) as database:
             store_values(database, value=1)
+
+
+def test_agent_survives_without_file_descriptors(deployment):
+    pid = deployment.get_agent_pid()
+
+    def count_descriptors():
+        return len(os.listdir(f"/proc/{pid}/fd"))
+
+    with open_database(deployment, timeout=120) as database:
+        limit = max(map(int, os.listdir(f"/proc/{pid}/fd"))) + 10
+        resource.prlimit(pid, resource.RLIMIT_NOFILE, (limit, limit))
+        with contextlib.ExitStack() as sockets:
+            for _ in range(limit):
+                sockets.enter_context(socket.socket(socket.AF_UNIX)).connect(deployment.socket_path)
+            wait_until(lambda: count_descriptors() == limit)
+            store_values(database, value=1)
+    with open_database(deployment, timeout=120) as database:
+        assert open_connection(database)[1]["value"] == 1
+
+
+def test_finish_survives_a_failover(cluster):
+    with open_database(cluster) as database:
+        manager, root = open_connection(database)
+        root["order"] = 1
+        manager.get().join(Resource(on_finish=cluster.kill_primary))
+        manager.commit()
+        assert open_connection(database)[1]["order"] == 1
 
 
 def test_vote_outlives_the_vote_timeout(create_deployment):

@@ -1,5 +1,6 @@
 """One two-phase commit: its vote with conflict resolution, and its finish."""
 
+import contextlib
 import os
 import time
 
@@ -44,6 +45,7 @@ class PendingCommit:
         self._builder: WriteBuilder | None = None
         self._connection: AgentConnection | None = None
         self._commit_id = b""
+        self._is_finishing = False
         self._imported_serials: dict[bytes, bytes] = {}
         self._allow_dangling_references = False
         if isinstance(transaction, ImportTransaction):
@@ -74,15 +76,17 @@ class PendingCommit:
         if self._builder is None or not self._commit_id:
             raise StorageTransactionError("tpc_finish needs a successful tpc_vote")
         self.merged_oids = set()
+        self._is_finishing = True
         try:
             for _ in range(_MAX_FINISHES):
                 if tid := self._try_finish():
                     return tid
                 self._vote_until_granted(self._builder, may_merge)
             raise UnavailableError(f"The vote was lost {_MAX_FINISHES} times")
-        except CommitOutcomeUnknownError:
-            raise
         except POSError as error:
+            self._is_finishing = False
+            if isinstance(error, CommitOutcomeUnknownError):
+                raise
             raise FinishFailedError(
                 f"The commit was not saved after its vote ({type(error).__name__}: {error})."
                 " Other resources of the transaction may have committed; check them before a retry"
@@ -94,6 +98,17 @@ class PendingCommit:
         if connection is not None:
             connection.abort()
             self._release_connection()
+        if (
+            self._is_finishing
+            and self._commit_id
+            and self._writes
+            and self.process_id == os.getpid()
+        ):
+            # An interrupted finish may be in flight. It must not take effect after the next
+            # snapshot, from which the application learns whether it was saved.
+            with contextlib.suppress(CommitOutcomeUnknownError):
+                resolve_commit(self._pool, self._commit_id)
+            self._is_finishing = False
 
     def _release_connection(self) -> None:
         connection, self._connection = self._connection, None
@@ -153,9 +168,9 @@ class PendingCommit:
         try:
             tid = self._connection.finish()
         except (ConnectionError, UnavailableError):
-            is_refusal = self._connection.is_usable()
+            may_be_saved = bool(self._writes) and not self._connection.is_usable()
             self._release_connection()
-            return 0 if is_refusal else resolve_commit(self._pool, self._commit_id)
+            return resolve_commit(self._pool, self._commit_id) if may_be_saved else 0
         except (VoteConflict, DanglingReference):
             tid = 0  # The agent repeated the vote after a failover.
         self._release_connection()

@@ -9,7 +9,6 @@ final class WorkerVote implements AutoCloseable {
   private final WorkerSnapshot snapshot;
   private final IssuedOids issuedOids;
   private @Nullable Transaction voted;
-  private boolean hasWrites;
   private volatile CommitId commitId = new CommitId(0, 0, 0);
 
   WorkerVote(WorkerSnapshot snapshot, IssuedOids issuedOids) {
@@ -28,10 +27,6 @@ final class WorkerVote implements AutoCloseable {
       }
       request.addTo(transaction);
       issuedOids.claimOids(request.findHighestCreatedOid());
-      hasWrites = !request.writes().isEmpty();
-      if (!hasWrites && request.checks().length > 0) {
-        transaction.create(new byte[0]);
-      }
       transaction.observeCommitIds(id -> commitId = id).vote();
     } catch (RuntimeException e) {
       transaction.close();
@@ -46,7 +41,7 @@ final class WorkerVote implements AutoCloseable {
       throw new IllegalStateException("FINISH needs a successful VOTE");
     }
     try {
-      return hasWrites ? voted.finish() : voted.getSnapshotTid();
+      return voted.finish();
     } finally {
       close();
     }

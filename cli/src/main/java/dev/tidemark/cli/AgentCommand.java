@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -50,6 +51,7 @@ final class AgentCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    CompletableFuture<Boolean> clientClosed = new CompletableFuture<>();
     try (TidemarkClient client =
             Cluster.configureClient(connection)
                 .name("agent " + socket)
@@ -57,19 +59,23 @@ final class AgentCommand implements Callable<Integer> {
                 .cacheSizeBytes(cacheSizeBytes)
                 .connect();
         Agent agent = new Agent(client, socket)) {
-      Runtime.getRuntime().addShutdownHook(new Thread(() -> stopAgent(agent, client)));
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> stopAgent(agent, clientClosed)));
       output.printResult(new Result(socket.toString()), () -> "Serving on " + socket);
       agent.serve();
+    } finally {
+      clientClosed.complete(true);
     }
     return ExitCode.SUCCESS.getCode();
   }
 
-  /** Disconnects the workers first. Closing the client then checkpoints the cache. */
-  private static void stopAgent(Agent agent, TidemarkClient client) {
-    try (client) {
+  /** Ends {@code serve}, and delays the exit until the client has checkpointed its cache. */
+  private static void stopAgent(Agent agent, CompletableFuture<Boolean> clientClosed) {
+    try {
       agent.close();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    } finally {
+      clientClosed.join();
     }
   }
 }
