@@ -85,7 +85,8 @@ public interface Transaction extends ReadTransaction {
   /**
    * Passes the ID of each commit attempt to {@code observer} before it is sent, so that another
    * process can call {@link TidemarkClient#resolveCommit} if this one dies. A new ID means that the
-   * earlier ones were not saved. It runs on the network thread and must neither block nor throw.
+   * earlier ones were not saved. It runs on the network thread and must not block. If it throws,
+   * the commit fails unsaved.
    */
   Transaction observeCommitIds(Consumer<CommitId> observer);
 

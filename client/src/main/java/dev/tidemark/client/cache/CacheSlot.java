@@ -17,19 +17,22 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One locked subdirectory {@code slot-N} of a cache directory, with the files of its {@link
  * SlotLock}, {@code records} and {@code checkpoint}. Only the owner may access them.
  */
 final class CacheSlot implements CacheFiles {
+  private static final Logger LOG = LoggerFactory.getLogger(CacheSlot.class);
   private static final Pattern SLOT_NAME = Pattern.compile("slot-[0-9]+");
   private static final String CHECKPOINT_NAME = "checkpoint";
   private static final int STREAM_BUFFER_BYTES = 1 << 16;
@@ -52,7 +55,7 @@ final class CacheSlot implements CacheFiles {
     backgroundSync = BackgroundSync.create(() -> recordChannel.force(false));
   }
 
-  /** Locks the free slot with the largest checkpoint, or a new slot if all are in use. */
+  /** Locks the free slot with the largest checkpoint, or a new slot if none is free and usable. */
   static CacheSlot lockWarmestSlot(Path cacheDirectory) throws IOException {
     createPrivateDirectories(cacheDirectory);
     Path root = cacheDirectory.toRealPath();
@@ -63,15 +66,24 @@ final class CacheSlot implements CacheFiles {
           .forEach(
               slot -> checkpointSizes.put(slot, slot.resolve(CHECKPOINT_NAME).toFile().length()));
     }
-    Iterator<Path> candidates =
+    List<Path> warmestFirst =
         checkpointSizes.entrySet().stream()
             .sorted(Map.Entry.<Path, Long>comparingByValue().reversed())
             .map(Map.Entry::getKey)
-            .iterator();
-    for (int nextNumber = 0; ; ) {
-      CacheSlot slot =
-          tryLockSlot(
-              candidates.hasNext() ? candidates.next() : root.resolve("slot-" + nextNumber++));
+            .toList();
+    for (Path directory : warmestFirst) {
+      try {
+        CacheSlot slot = tryLockSlot(directory);
+        if (slot != null) {
+          return slot;
+        }
+      } catch (IOException e) {
+        LOG.warn("Skipping the cache slot {}: {}", directory, e.toString());
+      }
+    }
+    for (int number = 0; ; number++) {
+      Path directory = root.resolve("slot-" + number);
+      CacheSlot slot = checkpointSizes.containsKey(directory) ? null : tryLockSlot(directory);
       if (slot != null) {
         return slot;
       }

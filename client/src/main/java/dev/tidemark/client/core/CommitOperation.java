@@ -70,7 +70,10 @@ final class CommitOperation extends Operation<Long> implements Link.ReplyHandler
       failWithConflict(conflict);
       return;
     }
-    CommitId commitId = votedId == null ? request.createCommitId(session) : votedId;
+    CommitId commitId = votedId == null ? request.createCommitId(this) : votedId;
+    if (commitId == null) {
+      return;
+    }
     PendingFills.Fill[] fills = registerFills(link);
     long requestId =
         link.sendRequest(voteNeeded ? request.toVote(commitId, true) : new Finish(commitId), this);

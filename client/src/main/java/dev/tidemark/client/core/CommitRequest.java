@@ -1,6 +1,7 @@
 package dev.tidemark.client.core;
 
 import dev.tidemark.client.ConflictException;
+import dev.tidemark.client.TidemarkException;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Message.Conflict;
 import dev.tidemark.protocol.Message.Vote;
@@ -75,11 +76,16 @@ record CommitRequest(
     return sizeBytes >= MIN_PRECHECKED_BYTES;
   }
 
-  /** Returns a new commit ID, which the observer has seen. */
-  CommitId createCommitId(Session session) {
-    CommitId commitId = session.createCommitId();
-    commitIdObserver.accept(commitId);
-    return commitId;
+  /** Returns a new ID that the observer has seen. If that throws, fails the operation instead. */
+  @Nullable CommitId createCommitId(Operation<?> operation) {
+    CommitId commitId = operation.session.createCommitId();
+    try {
+      commitIdObserver.accept(commitId);
+      return commitId;
+    } catch (Throwable e) {
+      operation.fail(new TidemarkException("The commit ID observer failed; nothing was saved", e));
+      return null;
+    }
   }
 
   Vote toVote(CommitId commitId, boolean finish) {

@@ -30,11 +30,12 @@ final class VoteOperation extends Operation<VoteOperation.Grant> implements Link
 
   @Override
   void start(Link servingLink) {
-    if (!failIfEnded(request.point().generation())) {
-      link = servingLink;
-      if (commitId == null) {
-        commitId = request.createCommitId(session);
-      }
+    if (failIfEnded(request.point().generation())) {
+      return;
+    }
+    link = servingLink;
+    commitId = commitId == null ? request.createCommitId(this) : commitId;
+    if (commitId != null) {
       servingLink.sendRequest(request.toVote(commitId, false), this);
     }
   }

@@ -211,6 +211,15 @@ class CacheDirectoryTest {
   }
 
   @Test
+  void unusableSlotIsSkipped() throws IOException {
+    Files.createFile(directory.resolve("slot-0"));
+    Files.createDirectories(directory.resolve("slot-1/records"));
+    fillAndClose(openCache(), OBJECT_COUNT);
+
+    assertThat(countHitsAfterReopening()).isEqualTo(OBJECT_COUNT);
+  }
+
+  @Test
   void onlyTheOwnerMayAccessASlot() throws IOException {
     fillAndClose(openCache(), 1);
     try (Stream<Path> paths = Files.walk(directory.resolve("slot-0"))) {

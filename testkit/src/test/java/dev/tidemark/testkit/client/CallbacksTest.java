@@ -93,6 +93,16 @@ class CallbacksTest {
     assertThat(readLatestText(client, oid)).isEqualTo("initial");
   }
 
+  @Test
+  void failingCommitIdObserverFailsOnlyItsCommit() {
+    assertThatThrownBy(
+            () ->
+                client.run(tx -> tx.store(oid, encode("new")).observeCommitIds(_ -> throwError())))
+        .hasMessageContaining("nothing was saved");
+
+    assertThat(readLatestText(client, oid)).isEqualTo("initial");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void listenerKeepsReceivingAfterAnErrorOrAnInterrupt(boolean interrupt) {
