@@ -1,5 +1,6 @@
 package dev.tidemark.cli;
 
+import dev.tidemark.server.node.ClusterDirectory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.awaitility.Awaitility.await;
@@ -144,6 +145,18 @@ class DataCommandsTest {
           .extracting(Outcome::exitCode)
           .isEqualTo(ExitCode.CORRUPTION.getCode());
     }
+  }
+
+  @Test
+  void clusterStartRefusesTheDirectoryOfAnInterruptedRestore() throws Exception {
+    ClusterDirectory layout = new ClusterDirectory(directory.resolve("cluster"));
+    Files.createDirectories(layout.getRestoreStagingDirectory());
+
+    Outcome outcome = run("cluster", "start", "--directory", layout.path(), "--port", firstPort);
+
+    assertThat(outcome.exitCode()).isEqualTo(ExitCode.USAGE.getCode());
+    assertThat(outcome.output()).contains("unfinished restore");
+    assertThat(layout.listMemberIds()).isEmpty();
   }
 
   @Test

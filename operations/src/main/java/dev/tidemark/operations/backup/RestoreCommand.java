@@ -62,6 +62,10 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (cluster.hasAuthority() && !cluster.hasServers()) {
+      throw new CommandException(
+          ExitCode.USAGE, "--authority needs --servers, for which it issues the certificates");
+    }
     try (Archive archive = Archive.openForReading(input)) {
       BackupManifest manifest = BackupManifest.readFrom(archive);
       long targetTid =

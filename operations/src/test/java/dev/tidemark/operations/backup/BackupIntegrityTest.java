@@ -161,6 +161,7 @@ class BackupIntegrityTest {
     CertificateAuthority.create(authority);
     runBackup().assertSuccess();
 
+    runRestore("--authority=" + authority).assertFailure(ExitCode.USAGE, "--servers");
     runRestore("--servers=127.0.0.1:1", "--authority=" + authority).assertSuccess();
 
     Path certificates =

@@ -110,6 +110,7 @@ class TransferTest {
     }
     long partialTid = reader.getLastTid();
     assertThat(reader.listOids(partialTid, 0, ImportMarker.OID).count()).isBetween(1L, 4999L);
+    target.restart();
 
     try (TidemarkClient application =
         target.createClientBuilder().unavailableTimeout(Duration.ofSeconds(2)).connect()) {
