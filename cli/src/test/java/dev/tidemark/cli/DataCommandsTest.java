@@ -1,6 +1,5 @@
 package dev.tidemark.cli;
 
-import dev.tidemark.server.node.ClusterDirectory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.awaitility.Awaitility.await;
@@ -14,6 +13,7 @@ import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.protocol.transport.FreePorts;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.Json;
+import dev.tidemark.server.node.ClusterDirectory;
 import dev.tidemark.testkit.EmbeddedServer;
 import dev.tidemark.testkit.LocalCluster;
 import java.io.PrintWriter;
@@ -233,7 +233,7 @@ class DataCommandsTest {
         TidemarkClient client = server.createClientBuilder().connect()) {
       byte[] cbor = HexFormat.of().parseHex("a1616b62781b"); // {"k": "x<escape>"}
       client.run(tx -> tx.store(0, new byte[] {1, 2}));
-      client.run(tx -> tx.store(0, cbor, 77));
+      client.run(tx -> tx.allowDanglingReferences().store(0, cbor, 77));
 
       Outcome verified = run("verify", "--servers", server.getAddress());
       assertThat(verified.exitCode()).isEqualTo(ExitCode.CORRUPTION.getCode());

@@ -70,17 +70,19 @@ final class RestoreTarget {
           "the backup covers TIDs %s to %s"
               .formatted(manifest.firstTid(), manifest.position().tid()));
     }
-    if (baseChanges.getFloorTid() == 0 && !hasCommit(0, tid)) {
-      throw createTidRefusal(tid, "it precedes the database's first commit");
-    }
     // StateRestorer explains the refusal of such a TID.
     boolean inexact =
         manifest.increments().stream()
             .anyMatch(
                 increment ->
                     !increment.exact() && increment.afterTid() < tid && tid <= increment.lastTid());
-    if (!inexact
-        && tid - manifest.firstTid() > MAX_TID_DISTANCE
+    if (inexact) {
+      return;
+    }
+    if (baseChanges.getFloorTid() == 0 && !hasCommit(0, tid)) {
+      throw createTidRefusal(tid, "it precedes the database's first commit");
+    }
+    if (tid - manifest.firstTid() > MAX_TID_DISTANCE
         && !hasCommit(tid - MAX_TID_DISTANCE, tid + MAX_TID_DISTANCE)
         && !isEquivalentTime(tid)) {
       throw createTidRefusal(tid, "no commit in the backup has that TID");
