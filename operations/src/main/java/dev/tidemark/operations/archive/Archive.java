@@ -53,7 +53,7 @@ public final class Archive implements AutoCloseable {
 
   private static final String MANIFEST = "manifest.json";
   private static final Set<String> IGNORED_NAMES =
-      Set.of(LOST_AND_FOUND, MANIFEST + DurableFiles.TEMPORARY_SUFFIX);
+      Set.of(LOST_AND_FOUND, ArchiveLock.FILE_NAME, MANIFEST + DurableFiles.TEMPORARY_SUFFIX);
   private static final String CHECKSUM_FIELD = "crc32c";
   private static final int VERIFY_CONCURRENCY = 4;
   private static final JsonSetter.Value REJECT_NULLS =
@@ -73,9 +73,9 @@ public final class Archive implements AutoCloseable {
           .build();
 
   private final Path directory;
-  private final @Nullable DirectoryLock lock;
+  private final @Nullable ArchiveLock lock;
 
-  private Archive(Path directory, @Nullable DirectoryLock lock) {
+  private Archive(Path directory, @Nullable ArchiveLock lock) {
     this.directory = directory;
     this.lock = lock;
   }
@@ -100,7 +100,7 @@ public final class Archive implements AutoCloseable {
       }
     }
     PrivateFiles.createDirectory(directory);
-    return new Archive(directory, DirectoryLock.acquire(directory));
+    return new Archive(directory, ArchiveLock.acquireLock(directory));
   }
 
   public Path resolve(String name) {

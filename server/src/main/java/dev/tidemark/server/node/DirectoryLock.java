@@ -41,7 +41,7 @@ public final class DirectoryLock implements AutoCloseable {
   public static DirectoryLock acquire(Path directory) {
     long descriptor;
     try (Arena arena = Arena.ofConfined()) {
-      descriptor = OPEN.call(arena.allocateFrom(directory.toString()).address(), O_RDONLY_CLOEXEC);
+      descriptor = OPEN.call(Libc.allocatePath(arena, directory), O_RDONLY_CLOEXEC);
     }
     if (descriptor < 0) {
       throw new CommandException(

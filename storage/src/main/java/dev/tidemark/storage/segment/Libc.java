@@ -1,5 +1,7 @@
 package dev.tidemark.storage.segment;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import java.nio.file.Path;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -32,6 +34,7 @@ public final class Libc {
   static final int EUCLEAN = 117;
   static final int EDQUOT = 122;
 
+  private static final Charset NATIVE_CHARSET = Charset.forName(System.getProperty("native.encoding"));
   private static final Linker LINKER = Linker.nativeLinker();
   private static final MemoryLayout CALL_STATE = Linker.Option.captureStateLayout();
   private static final long ERRNO_OFFSET =
@@ -106,6 +109,12 @@ public final class Libc {
 
   private Libc() {}
 
+  /** Returns the address of {@code path} as a C string, in the bytes that the JDK uses for it. */
+  public static long allocatePath(Arena arena, Path path) {
+    byte[] bytes = path.toString().getBytes(NATIVE_CHARSET);
+    return arena.allocateFrom(JAVA_BYTE, Arrays.copyOf(bytes, bytes.length + 1)).address();
+  }
+
   /** Returns the text with which the JDK, too, reports {@code errno}. */
   public static String describeError(long errno) {
     String bytes =
@@ -114,7 +123,7 @@ public final class Libc {
             .getString(0, StandardCharsets.ISO_8859_1);
     return new String(
         bytes.getBytes(StandardCharsets.ISO_8859_1),
-        Charset.forName(System.getProperty("native.encoding")));
+        NATIVE_CHARSET);
   }
 
   /** Returns the texts of the errors for a full disk and for an exhausted quota. */

@@ -46,7 +46,7 @@ final class NativeFile implements AutoCloseable {
   private NativeFile(Path path, int flags) {
     this.path = path;
     try (Arena arena = Arena.ofConfined()) {
-      long name = arena.allocateFrom(path.toString()).address();
+      long name = Libc.allocatePath(arena, path);
       long result;
       do {
         result = OPEN.call(name, flags, FILE_MODE);

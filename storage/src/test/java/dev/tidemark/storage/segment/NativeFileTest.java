@@ -1,5 +1,7 @@
 package dev.tidemark.storage.segment;
 
+import java.util.Iterator;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -15,6 +17,30 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class NativeFileTest {
+  /** No process maps address 0, so a read there fails with EIO like an unreadable sector. */
+  @Test
+  void unreadableSectorEndsReadWithoutError() {
+    try (NativeFile file = NativeFile.openFile(Path.of("/proc/self/mem"));
+        Arena arena = Arena.ofConfined()) {
+      assertThat(file.readBytes(arena.allocate(8), 0)).isZero();
+    }
+  }
+
+  @Test
+  void writeOfChannelWaitsForFullDiskAndExhaustedQuotaOnly(@TempDir Path directory) {
+    try (var _ = FullDisks.registerDirectory(directory, Libc.listDiskFullMessages())) {
+      Iterator<Integer> errors = List.of(Libc.ENOSPC, Libc.EDQUOT, Libc.EIO).iterator();
+      assertThatThrownBy(
+              () ->
+                  FullDisks.writeWhenSpace(
+                      directory,
+                      () -> {
+                        throw new IOException(Libc.describeError(errors.next()));
+                      }))
+          .hasMessage(Libc.describeError(Libc.EIO));
+    }
+  }
+
   @Test
   void writeToFullDiskWaitsOnlyWhileItsDirectoryIsRegistered(@TempDir Path directory)
       throws IOException {

@@ -1,5 +1,6 @@
 package dev.tidemark.storage.segment;
 
+import dev.tidemark.protocol.io.FileWatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -287,6 +288,73 @@ final class SegmentObjectStoreTest extends ObjectStoreContract {
             });
     assertThat(openAfterCrash(directory).load(1, 20_000).startTid()).isEqualTo(1);
     assertThat(store.load(50, 20_000).startTid()).isEqualTo(50);
+  }
+
+  @Test
+  void compactionMovesTheReadableRecordsOfPartlyUnreadableSegment() throws IOException {
+    store.apply(1, createWrites(1, 1));
+    for (long tid = 2; tid <= 600; tid++) {
+      store.apply(tid, createWrites(8, tid));
+    }
+    store.sync();
+    Path segment = listFiles(Segment.SUFFIX).getFirst();
+    TestFiles.truncateFile(segment, 5_000);
+    for (long tid = store.getLastTid() + 1; tid <= 20_000; tid++) {
+      store.apply(tid, createWrites(tid % 50 == 0 ? tid : 8, tid));
+      store.setHorizon(tid);
+    }
+
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .until(
+            () -> {
+              store.sync();
+              return !Files.exists(segment);
+            });
+    assertThat(store.load(1, 20_000).startTid()).isEqualTo(1);
+  }
+
+  @Test
+  void verifiesSyncedRecordsOnTheDevice() throws IOException {
+    store.apply(1, createWrites(7, 1));
+    assertThat(store.verifyOnDevice(7)).as("not written yet").isTrue();
+    store.sync();
+    assertThat(store.verifyOnDevice(7)).isTrue();
+    Version intact = store.load(7, 1);
+
+    TestFiles.flipByte(listFiles(Segment.SUFFIX).getFirst(), RecordHeader.MIN_BYTES);
+    assertThat(store.verifyOnDevice(7)).isFalse();
+
+    store.repair(intact);
+    store.sync();
+    assertThat(store.verifyOnDevice(7)).isTrue();
+  }
+
+  @Test
+  void checkpointFailsAfterAnotherProcessDeletedTheActiveSegment() throws IOException {
+    try (FileWatch _ = FileWatch.watchPaths(List.of(directory.resolve("store")))) {
+      store.apply(1, createWrites(7, 1));
+      store.sync();
+      Files.delete(listFiles(Segment.SUFFIX).getFirst());
+      store.apply(2, createWrites(8, 2));
+
+      assertThatThrownBy(store::sync)
+          .isInstanceOf(DamagedRecordException.class)
+          .hasMessageContaining("was deleted");
+    }
+    assertThat(openAfterCrash(directory).getLastTid()).isEqualTo(1);
+  }
+
+  @Test
+  void reportsNoOwnDeletionOrReuseOfFileAsLoss() {
+    try (FileWatch watch = FileWatch.watchPaths(List.of(directory.resolve("store")))) {
+      for (int round = 0; round < 20; round++) {
+        model.applyCommits(store, 200);
+        store.setHorizon(model.getLastTid());
+        store.sync();
+        assertThat(watch.findLostFiles()).isEmpty();
+      }
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.tidemark.replication.microraft.store;
 
+import dev.tidemark.replication.microraft.store.LogEnvironment.MarkerDirectory;
 import dev.tidemark.protocol.io.Disk;
 import dev.tidemark.protocol.io.Disk.OpenFlag;
 import dev.tidemark.protocol.io.DiskFile;
@@ -23,7 +24,8 @@ import org.slf4j.LoggerFactory;
  * Proves after a process restart that the disk is the one last written. The marker counts the
  * durable writes, before any vote or acknowledgment that depends on them leaves. It is kept in
  * memory-backed storage, which no backup or disk snapshot rolls back and which a reboot clears.
- * Only a verified server has one, and deleting one is always safe. Thread-safe.
+ * Only a verified server has one, and deleting one is always safe. It only saves time, so a server
+ * runs without one if it must, but never leaves one behind that counts too few writes. Thread-safe.
  *
  * <pre>
  * version:i64 incarnation:i64 stateWriteCounter:i64 logWriteCounter:i64 membersIndex:i64
@@ -39,45 +41,49 @@ final class DiskMarker implements AutoCloseable {
       PosixFilePermissions.fromString("rwx------");
 
   private final Disk disk;
-  private final @Nullable Path path;
+  private final MarkerDirectory markerDirectory;
+  private final String fileName;
   private final Path logDirectory;
   private final ByteBuffer header = ByteBuffer.allocateDirect(HEADER_BYTES);
-  private @Nullable DiskFile file;
 
-  /** Keeps no marker if {@code markerDirectory} is null. */
-  DiskMarker(Disk disk, @Nullable Path markerDirectory, LogSettings settings) {
+  /** Null until the directory has been usable once. */
+  private volatile @Nullable Path path;
+
+  private @Nullable DiskFile file;
+  private boolean active;
+  private boolean warned;
+
+  DiskMarker(Disk disk, MarkerDirectory markerDirectory, LogSettings settings) {
     this.disk = disk;
+    this.markerDirectory = markerDirectory;
+    fileName = settings.databaseId() + "-" + settings.memberId() + SUFFIX;
     logDirectory = settings.directory().toAbsolutePath();
-    path =
-        markerDirectory != null
-            ? markerDirectory.resolve(settings.databaseId() + "-" + settings.memberId() + SUFFIX)
-            : null;
     header.putLong(0, FORMAT_VERSION);
+    try {
+      path = markerDirectory.prepareDirectory().resolve(fileName);
+    } catch (IOException e) {
+      warnOnce(e);
+    }
   }
 
-  /** Creates {@code directory} on {@link Disk#SYSTEM}, and returns whether it can hold markers. */
-  static boolean prepareDirectory(Path directory) {
+  /** Creates {@code directory} on {@link Disk#SYSTEM}, and returns it if it can hold markers. */
+  static Path prepareDirectory(Path directory) throws IOException {
     try {
       Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(OWNER_ONLY));
-      if (!Set.of("tmpfs", "ramfs").contains(Files.getFileStore(directory).type())) {
-        throw new IOException("it is not on a tmpfs or ramfs file system");
-      }
-      PosixFileAttributes attributes =
-          Files.readAttributes(directory, PosixFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
-      if (!attributes.permissions().equals(OWNER_ONLY)
-          || !attributes.owner().equals(Files.getOwner(Path.of("/proc/self/")))) {
-        throw new IOException("it must be a directory of this user with permissions 0700");
-      }
-      deleteStaleMarkers(directory);
-      return true;
-    } catch (IOException | UnsupportedOperationException e) {
-      LOG.warn(
-          "Cannot use the marker directory {}, so every restart needs verification by the other"
-              + " servers: {}",
-          directory,
-          e.toString());
-      return false;
+    } catch (UnsupportedOperationException e) {
+      throw new IOException(directory + " does not support POSIX permissions", e);
     }
+    if (!Set.of("tmpfs", "ramfs").contains(Files.getFileStore(directory).type())) {
+      throw new IOException(directory + " is not on a tmpfs or ramfs file system");
+    }
+    PosixFileAttributes attributes =
+        Files.readAttributes(directory, PosixFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
+    if (!attributes.permissions().equals(OWNER_ONLY)
+        || !attributes.owner().equals(Files.getOwner(Path.of("/proc/self/")))) {
+      throw new IOException(directory + " must be a directory of this user with permissions 0700");
+    }
+    deleteStaleMarkers(directory);
+    return directory;
   }
 
   private static void deleteStaleMarkers(Path directory) throws IOException {
@@ -105,10 +111,15 @@ final class DiskMarker implements AutoCloseable {
     }
   }
 
+  private @Nullable ByteBuffer readOwnMarker() throws IOException {
+    Path marker = path;
+    return marker == null ? null : readMarker(disk, marker);
+  }
+
   /** Returns whether a disk with these counters holds every write that the marker has counted. */
   boolean provesDisk(long incarnation, long stateWriteCounter, long logWriteCounter)
       throws IOException {
-    ByteBuffer content = path == null ? null : readMarker(disk, path);
+    ByteBuffer content = readOwnMarker();
     return content != null
         && content.getLong(8) == incarnation
         && content.getLong(16) <= stateWriteCounter
@@ -124,29 +135,73 @@ final class DiskMarker implements AutoCloseable {
 
   /** Returns the index of the last committed membership, which only release 0.1 wrote, or 0. */
   long readMembersIndex() throws IOException {
-    ByteBuffer content = path == null ? null : readMarker(disk, path);
+    ByteBuffer content = readOwnMarker();
     return content == null ? 0 : content.getLong(32);
   }
 
   /** Stops publishing the counters, and returns whether there was a marker. */
   synchronized boolean deleteMarker() throws IOException {
-    close();
-    if (path == null || !disk.fileExists(path)) {
-      return false;
-    }
-    disk.deleteFile(path);
-    return true;
+    active = false;
+    return deleteFile();
   }
 
   /** Publishes the counters from now on. */
   synchronized void activate(long incarnation) throws IOException {
-    if (path != null && file == null) {
-      byte[] owner = logDirectory.toString().getBytes(StandardCharsets.UTF_8);
-      ByteBuffer content = ByteBuffer.allocate(HEADER_BYTES + owner.length);
-      content.put(header.putLong(8, incarnation).clear()).put(owner).flip();
-      file = disk.openFile(path, OpenFlag.WRITE, OpenFlag.CREATE);
-      file.writeFully(content, 0);
-      file.truncateFile(content.limit());
+    if (!active) {
+      active = true;
+      header.putLong(8, incarnation);
+      createFile();
+    }
+  }
+
+  /** Creates an active marker again if it is missing, as after systemd's {@code RemoveIPC}. */
+  synchronized void restoreIfMissing() throws IOException {
+    Path marker = path;
+    if (active && (file == null || marker == null || !disk.fileExists(marker))) {
+      createFile();
+    }
+  }
+
+  private void createFile() throws IOException {
+    closeFile();
+    byte[] owner = logDirectory.toString().getBytes(StandardCharsets.UTF_8);
+    ByteBuffer content = ByteBuffer.allocate(HEADER_BYTES + owner.length);
+    content.put(header.clear()).put(owner).flip();
+    try {
+      Path marker = markerDirectory.prepareDirectory().resolve(fileName);
+      path = marker;
+      DiskFile created = disk.openFile(marker, OpenFlag.WRITE, OpenFlag.CREATE);
+      file = created;
+      created.writeFully(content, 0);
+      created.truncateFile(content.limit());
+      warned = false;
+    } catch (IOException e) {
+      abandonFile(e);
+    }
+  }
+
+  /** Throws only if the outdated file cannot be deleted, since it would prove an old disk. */
+  private void abandonFile(IOException cause) throws IOException {
+    warnOnce(cause);
+    deleteFile();
+  }
+
+  private boolean deleteFile() throws IOException {
+    closeFile();
+    Path marker = path;
+    if (marker == null || !disk.fileExists(marker)) {
+      return false;
+    }
+    disk.deleteFile(marker);
+    return true;
+  }
+
+  private void warnOnce(IOException cause) {
+    if (!warned) {
+      warned = true;
+      LOG.warn(
+          "Cannot use the marker directory, so a restart needs verification by the other servers: {}",
+          cause.toString());
     }
   }
 
@@ -161,12 +216,25 @@ final class DiskMarker implements AutoCloseable {
   private void writeCounter(int offset, long counter) throws IOException {
     header.putLong(offset, counter);
     if (file != null) {
-      file.writeFully(header.clear(), 0);
+      try {
+        file.writeFully(header.clear(), 0);
+      } catch (IOException e) {
+        abandonFile(e);
+      }
     }
   }
 
   @Override
   public synchronized void close() throws IOException {
+    try {
+      restoreIfMissing();
+    } finally {
+      active = false;
+      closeFile();
+    }
+  }
+
+  private void closeFile() throws IOException {
     if (file != null) {
       file.close();
       file = null;

@@ -323,8 +323,12 @@ public final class DurableLog implements AutoCloseable {
     return environment.disk().getUsableBytes(settings.directory());
   }
 
-  /** Prepares files for future segments. Blocks; one background thread calls it. */
+  /**
+   * Prepares files for future segments, restores a deleted marker, and deletes the damaged files
+   * of a verified server. Blocks; one background thread calls it.
+   */
   public void maintainSpareFiles() throws IOException {
+    marker.restoreIfMissing();
     if (markedVerified) {
       environment.disk().deleteTree(settings.directory().resolve(DAMAGED_DIRECTORY));
     }

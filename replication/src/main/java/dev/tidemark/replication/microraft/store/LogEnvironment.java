@@ -1,5 +1,6 @@
 package dev.tidemark.replication.microraft.store;
 
+import java.io.IOException;
 import dev.tidemark.protocol.io.Disk;
 import dev.tidemark.replication.LogSettings;
 import java.nio.file.Path;
@@ -16,18 +17,24 @@ import org.jspecify.annotations.Nullable;
  * Everything outside a {@link DurableLog} that it uses, so that a simulation can supply it.
  *
  * @param markerDisk storage that a reboot clears and that no rollback of {@code disk} affects
- * @param markerDirectory an existing directory of {@code markerDisk}, or null to keep no marker
+ * @param markerDirectory prepares the directory for markers on {@code markerDisk}
  * @param writerExecutor runs the steps of the {@link LogWriter}, each of which waits for one write
  * @param random supplies salts, file names and incarnations, to the steps too
  */
 public record LogEnvironment(
     Disk disk,
     Disk markerDisk,
-    @Nullable Path markerDirectory,
+    MarkerDirectory markerDirectory,
     Executor writerExecutor,
     RandomGenerator random,
     LongSupplier nanoClock) {
   private static final long WRITER_IDLE_SECONDS = 10;
+
+  /** Called at the start, and again if another program deletes the marker. */
+  public interface MarkerDirectory {
+    /** Creates the directory if necessary and returns it, or throws if it cannot hold markers. */
+    Path prepareDirectory() throws IOException;
+  }
 
   /** Returns real files and one writer thread, which ends when it is idle. */
   static LogEnvironment createSystem(Path markerDirectory, LogSettings settings) {
@@ -46,7 +53,7 @@ public record LogEnvironment(
     return new LogEnvironment(
         Disk.SYSTEM,
         Disk.SYSTEM,
-        DiskMarker.prepareDirectory(markerDirectory) ? markerDirectory : null,
+        () -> DiskMarker.prepareDirectory(markerDirectory),
         writer,
         new SecureRandom(),
         System::nanoTime);

@@ -224,7 +224,7 @@ class DurableLogTest {
   private Path findNewestSegment() throws IOException {
     return new SegmentFiles(
             new LogEnvironment(
-                Disk.SYSTEM, Disk.SYSTEM, null, Runnable::run, new Random(), () -> 0),
+                Disk.SYSTEM, Disk.SYSTEM, () -> directory, Runnable::run, new Random(), () -> 0),
             directory,
             BLOCK)
         .getList()

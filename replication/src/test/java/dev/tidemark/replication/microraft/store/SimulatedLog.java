@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 /** One member's {@link DurableLog} on a {@link MemoryDisk}, without threads. */
 final class SimulatedLog {
   static final Path DIRECTORY = Path.of("/data/log");
-  private static final Path MARKER_DIRECTORY = Path.of("/");
+  static final Path MARKER_DIRECTORY = Path.of("/");
 
   final MemoryDisk disk;
   final List<Member> members;
@@ -31,7 +31,7 @@ final class SimulatedLog {
   DurableLog log;
   private final SplittableRandom random;
   private final long retainedBytes;
-  private MemoryDisk markerDisk = new MemoryDisk(0);
+  MemoryDisk markerDisk = new MemoryDisk(0);
 
   /** Founds a log whose segments have {@code segmentBytes}. */
   SimulatedLog(long seed, int voterCount, int segmentBytes) throws IOException {
@@ -74,7 +74,7 @@ final class SimulatedLog {
             bootstrap,
             null);
     LogEnvironment environment =
-        new LogEnvironment(disk, markerDisk, MARKER_DIRECTORY, steps::add, random, () -> 0);
+        new LogEnvironment(disk, markerDisk, () -> MARKER_DIRECTORY, steps::add, random, () -> 0);
     log = new DurableLog(settings, environment, new DurableLog.Listener() {});
     return log;
   }
@@ -109,7 +109,7 @@ final class SimulatedLog {
   }
 
   List<Segment> listSegments() throws IOException {
-    LogEnvironment environment = new LogEnvironment(disk, disk, null, steps::add, random, () -> 0);
+    LogEnvironment environment = new LogEnvironment(disk, disk, () -> MARKER_DIRECTORY, steps::add, random, () -> 0);
     return new SegmentFiles(environment, DIRECTORY, Blocks.BLOCK_BYTES).getList().segments();
   }
 

@@ -1,0 +1,51 @@
+package dev.tidemark.server.copy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.protocol.Version;
+import dev.tidemark.protocol.Write;
+import dev.tidemark.storage.ForwardingObjectStore;
+import dev.tidemark.storage.MemoryObjectStore;
+import dev.tidemark.storage.ObjectStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+class RepairingStoreTest {
+  private static final long DAMAGED_OID = 7;
+
+  @Test
+  void rewritesRecordThatOnlyThePageCacheHoldsIntact() {
+    List<Version> repairs = new ArrayList<>();
+    ObjectStore store =
+        new ForwardingObjectStore(new MemoryObjectStore()) {
+          @Override
+          public boolean verifyOnDevice(long oid) {
+            return oid != DAMAGED_OID || !repairs.isEmpty();
+          }
+
+          @Override
+          public void repair(Version version) {
+            repairs.add(version);
+          }
+        };
+    store.apply(1, List.of(new Write(DAMAGED_OID, Write.CREATE, new byte[] {1})));
+    store.apply(2, List.of(new Write(8, Write.CREATE, new byte[] {2})));
+    AtomicInteger repairCount = new AtomicInteger();
+    PeerConnections noConnections =
+        new PeerConnections(
+            address -> {
+              throw new AssertionError("Unexpected connection to " + address);
+            });
+    RepairingStore repairing =
+        new RepairingStore(store, noConnections, List::of, repairCount::incrementAndGet);
+
+    for (long oid : new long[] {8, DAMAGED_OID, DAMAGED_OID}) {
+      repairing.scrubRecord(oid, 2);
+    }
+
+    assertThat(repairs).extracting(Version::envelope).containsExactly(new byte[] {1});
+    assertThat(repairCount).hasValue(1);
+  }
+}
