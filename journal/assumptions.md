@@ -45,6 +45,21 @@ The closed client first ran tasks on the caller's thread from `close()` on. The 
 P5 violation at once, because a load then completed, as a failure, within the call. The check stayed as
 it was; the session now leaves its scheduler only just before that scheduler ends.
 
+## Assumptions about Linux and the C library
+
+| Assumption | What is true | Fix | Checked |
+|---|---|---|---|
+| `pread` checks the disk | The page cache answers it, so the scrubber never saw damage under a cached record | The scrubber reads with `O_DIRECT` ([lost-files.md](lost-files.md)) | `SegmentObjectStoreTest`, `RepairingStoreTest` |
+| Damage shows as a wrong checksum | A bad sector gives `EIO`, and a file system's own checksum `EBADMSG` or `EUCLEAN` | These end a read early, which every caller treats as damage. Compaction skips the block, and never copies zeros in its place, since the error may pass | `NativeFileTest`; a load with injected `EIO` |
+| `flock` on a directory excludes other hosts | NFS keeps it local | An archive also locks a regular file, as the log always did. A restore and `cluster` need no more: they end in a rename or in servers that lock their logs | Not on NFS |
+| A failed `flock` means "in use" | Only `EWOULDBLOCK` does | Other errors are reported with their text | By reading |
+| Memory gets huge pages only on request | With `always`, an isolated OID cost 2 MiB | Sparse index pages get `MADV_NOHUGEPAGE` | By reading |
+| A full disk gives `ENOSPC` and shows in `statfs` | A quota gives `EDQUOT` and may not show | Writes wait on both, and a waiting write counts as no free space | `NativeFileTest`, without a real quota |
+| `close` is repeated after `EINTR` | Linux has freed the descriptor, and another thread may own it | `close` is called once | By reading |
+| Every C library has `preadv2` | musl has it since 1.2.5 | It is optional; without it every load goes to a load thread | Not on musl |
+| Paths are UTF-8 | The JDK uses the locale's charset | Native calls use the same | A server in an ISO-8859-1 locale |
+| An envelope with a right checksum can be read | A faulty client can checksum malformed compressed data, which then failed every backup and `verify` | A vote expands each envelope once and refuses such an object; `verify` counts a stored one as damaged | `RequestChecksTest` |
+
 ## The stated limits
 
 Three server processes and the clients shared one 8-core VM and its disk, with default settings
@@ -111,7 +126,7 @@ charged the next version's size.
 - A server with less than about 1.1 GiB of heap refuses the largest commit, and the client reports only
   that it was not saved.
 - A sole voter's old disk leads alone if every witness is missing, and serves the clients that know no other server ([rejoin.md](rejoin.md#a-disk-from-before-the-cluster-grew)).
-- A last log record that has lost a whole sector passes for a torn write after a reboot ([torn-writes.md](torn-writes.md)).
+- A last log record that has lost more than its parity covers passes for a torn write after a reboot ([torn-writes.md](torn-writes.md)).
 - An open transaction may read its snapshot for one tick (100 ms) after a suspend. A pause of a virtual
   machine that stops both clocks cannot be detected.
 - `import` holds up to `--concurrency` objects of any size at once.

@@ -1,5 +1,6 @@
 package dev.tidemark.protocol;
 
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import net.jpountz.lz4.LZ4Compressor;
@@ -47,6 +48,19 @@ public final class Compression {
    */
   public static byte[] expandIfSmall(byte[] envelope) {
     return envelope.length <= MAX_SMALL_BYTES ? expand(envelope) : envelope;
+  }
+
+  /**
+   * Returns whether an intact envelope expands and has a readable reference list. Its checksum
+   * proves only that it is what its writer built.
+   */
+  public static boolean isWellFormed(byte[] envelope) {
+    try {
+      Envelope.getReferencedOids(expand(envelope));
+      return true;
+    } catch (IllegalArgumentException | BufferUnderflowException _) {
+      return false;
+    }
   }
 
   /** Returns at least the length of {@link #expand(byte[])}'s result, without expanding. */

@@ -96,19 +96,6 @@ final class ChangeSegment {
     throw new DamagedRecordException("File " + path + " is damaged or truncated");
   }
 
-  /** Durably removes the blocks that end above {@code tid}. */
-  synchronized void truncateAfter(long tid) throws IOException {
-    for (Header header : getHeaders()) {
-      if (header.lastTid() > tid) {
-        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
-          channel.truncate(header.offset()).force(true);
-        }
-        headers = null;
-        return;
-      }
-    }
-  }
-
   private List<Header> scanFile(long syncedTid) throws IOException {
     List<Header> intactHeaders = new ArrayList<>();
     try (DiskFile file = Disk.SYSTEM.openFile(path);

@@ -88,17 +88,6 @@ final class ChangeSegments implements ChangeRecords {
     return tid;
   }
 
-  /** Cuts the files at the synced TID, which ends a block. The caller then drops this instance. */
-  void discardUnsyncedRecords() throws IOException {
-    for (ChangeSegment segment : List.copyOf(segments.tailMap(syncedTid).values())) {
-      deleteSegment(segment);
-    }
-    if (!segments.isEmpty()) {
-      segments.lastEntry().getValue().truncateAfter(syncedTid);
-    }
-    DurableFiles.syncDirectory(directory);
-  }
-
   long getLastTid() {
     return lastTid;
   }

@@ -52,11 +52,6 @@ public final class FileChangeLog implements ChangeLog {
     }
   }
 
-  /** Removes the records after the last {@link #sync} from the closed log in {@code directory}. */
-  public static void discardUnsyncedRecords(Path directory) throws IOException {
-    new ChangeSegments(directory, 0, SEGMENT_BYTES).discardUnsyncedRecords();
-  }
-
   @Override
   public long getLastTid() {
     return segments.getLastTid();

@@ -8,7 +8,6 @@ import dev.tidemark.protocol.io.DurableFiles;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.config.PrivateFiles;
-import dev.tidemark.server.node.DirectoryLock;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -14,9 +14,9 @@ import java.nio.file.Path;
 import java.util.Objects;
 
 /**
- * Excludes other writers of an archive, also those on other hosts. NFS keeps a {@link DirectoryLock}
- * local but sends the lock of a regular file to its server, so this takes both. The file exists only
- * while it is held, and after a crash.
+ * Excludes other writers of an archive, also those on other hosts. NFS keeps a {@link
+ * DirectoryLock} local but sends the lock of a regular file to its server, so this takes both. The
+ * file exists only while it is held, and after a crash.
  */
 final class ArchiveLock implements AutoCloseable {
   static final String FILE_NAME = ".lock";

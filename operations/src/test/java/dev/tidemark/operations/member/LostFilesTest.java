@@ -1,7 +1,7 @@
 package dev.tidemark.operations.member;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;

@@ -93,7 +93,9 @@ public final class RangeVerifier {
     try {
       Version version = store.load(oid, snapshotTid);
       byte[] envelope = version.envelope();
-      return envelope == null || Envelope.isIntact(envelope) ? version : null;
+      return envelope == null || (Envelope.isIntact(envelope) && Compression.isWellFormed(envelope))
+          ? version
+          : null;
     } catch (DamagedRecordException _) {
       return null;
     }

@@ -66,11 +66,16 @@ final class RequestChecks {
         return "Object %s exceeds %s bytes, or %s with its reference list"
             .formatted(write.oid(), Limits.MAX_OBJECT_BYTES, Limits.MAX_ENVELOPE_BYTES);
       }
-      commitBytes += envelope.length;
+      commitBytes += Compression.getExpandedBytes(envelope);
+      if (commitBytes > Limits.MAX_COMMIT_BYTES + Limits.ENVELOPE_ALLOWANCE_BYTES) {
+        return "A commit is limited to " + Limits.MAX_COMMIT_BYTES + " bytes";
+      }
+      // Once saved, such an object would fail every load, backup and export that meets it.
+      if (!Compression.isWellFormed(envelope)) {
+        return "Object " + write.oid() + " has malformed compressed data or references";
+      }
     }
-    return commitBytes > Limits.MAX_COMMIT_BYTES + Limits.ENVELOPE_ALLOWANCE_BYTES
-        ? "A commit is limited to " + Limits.MAX_COMMIT_BYTES + " bytes"
-        : null;
+    return null;
   }
 
   static long[] getWrittenOids(Vote vote) {

@@ -1,7 +1,6 @@
 package dev.tidemark.storage.segment;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import java.nio.file.Path;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -15,6 +14,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +34,8 @@ public final class Libc {
   static final int EUCLEAN = 117;
   static final int EDQUOT = 122;
 
-  private static final Charset NATIVE_CHARSET = Charset.forName(System.getProperty("native.encoding"));
+  private static final Charset NATIVE_CHARSET =
+      Charset.forName(System.getProperty("native.encoding"));
   private static final Linker LINKER = Linker.nativeLinker();
   private static final MemoryLayout CALL_STATE = Linker.Option.captureStateLayout();
   private static final long ERRNO_OFFSET =
@@ -121,9 +122,7 @@ public final class Libc {
         MemorySegment.ofAddress(STRERROR.call(errno))
             .reinterpret(1024)
             .getString(0, StandardCharsets.ISO_8859_1);
-    return new String(
-        bytes.getBytes(StandardCharsets.ISO_8859_1),
-        NATIVE_CHARSET);
+    return new String(bytes.getBytes(StandardCharsets.ISO_8859_1), NATIVE_CHARSET);
   }
 
   /** Returns the texts of the errors for a full disk and for an exhausted quota. */

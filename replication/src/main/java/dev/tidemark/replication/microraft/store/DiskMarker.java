@@ -1,10 +1,10 @@
 package dev.tidemark.replication.microraft.store;
 
-import dev.tidemark.replication.microraft.store.LogEnvironment.MarkerDirectory;
 import dev.tidemark.protocol.io.Disk;
 import dev.tidemark.protocol.io.Disk.OpenFlag;
 import dev.tidemark.protocol.io.DiskFile;
 import dev.tidemark.replication.LogSettings;
+import dev.tidemark.replication.microraft.store.LogEnvironment.MarkerDirectory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;

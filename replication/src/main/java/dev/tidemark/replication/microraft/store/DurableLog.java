@@ -324,8 +324,8 @@ public final class DurableLog implements AutoCloseable {
   }
 
   /**
-   * Prepares files for future segments, restores a deleted marker, and deletes the damaged files
-   * of a verified server. Blocks; one background thread calls it.
+   * Prepares files for future segments, restores a deleted marker, and deletes the damaged files of
+   * a verified server. Blocks; one background thread calls it.
    */
   public void maintainSpareFiles() throws IOException {
     marker.restoreIfMissing();

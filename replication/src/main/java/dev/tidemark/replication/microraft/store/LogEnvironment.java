@@ -1,8 +1,8 @@
 package dev.tidemark.replication.microraft.store;
 
-import java.io.IOException;
 import dev.tidemark.protocol.io.Disk;
 import dev.tidemark.replication.LogSettings;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.concurrent.Executor;
@@ -11,7 +11,6 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Everything outside a {@link DurableLog} that it uses, so that a simulation can supply it.

@@ -109,7 +109,8 @@ final class SimulatedLog {
   }
 
   List<Segment> listSegments() throws IOException {
-    LogEnvironment environment = new LogEnvironment(disk, disk, () -> MARKER_DIRECTORY, steps::add, random, () -> 0);
+    LogEnvironment environment =
+        new LogEnvironment(disk, disk, () -> MARKER_DIRECTORY, steps::add, random, () -> 0);
     return new SegmentFiles(environment, DIRECTORY, Blocks.BLOCK_BYTES).getList().segments();
   }
 
