@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.tidemark.client.CommitOutcomeUnknownException;
 import dev.tidemark.client.ConflictException;
 import dev.tidemark.client.HistoryDivergedException;
+import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.UnavailableException;
@@ -12,11 +13,15 @@ import dev.tidemark.client.core.ClientCore;
 import dev.tidemark.client.core.Snapshot;
 import dev.tidemark.client.core.SnapshotPoint;
 import dev.tidemark.client.core.WritableSnapshot;
+import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.testkit.simulation.CheckedClient.CheckedPoint;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 
 /**
  * One application thread, which runs random transactions one after another. After healing it must
@@ -105,6 +110,9 @@ final class Application {
     if (!simulator.isHealed() && random.isHit(0.5)) {
       return client.chooseSnapshot(random.isHit(0.15)).thenComposeAsync(this::readObjects, thread);
     }
+    if (!simulator.isHealed() && random.isHit(0.15)) {
+      return core.allocateOids(2).thenComposeAsync(this::createAndDeleteObject, thread);
+    }
     long[] oids = chooseOids();
     if (!random.isHit(0.15)) {
       return runWriteTransaction(oids, 0);
@@ -178,6 +186,46 @@ final class Application {
             thread);
   }
 
+  /**
+   * Deletes a new object from a snapshot that has aged for up to seconds, while one other
+   * transaction may add a reference to it. Nobody else writes it, so only that reference conflicts.
+   */
+  private CompletableFuture<?> createAndDeleteObject(long oid) {
+    return createObject(oid, (_, _) -> completedFuture(null))
+        .thenComposeAsync(
+            _ ->
+                createObject(
+                    oid + 1,
+                    (transaction, attempt) -> {
+                      cluster.deleteCandidateOid = oid;
+                      attempt.writes.put(oid, null);
+                      transaction.write(oid, WritableSnapshot.AS_READ, null);
+                      return sleep(random.nextDurationNanos(5, 3000));
+                    }),
+            thread);
+  }
+
+  private CompletableFuture<?> createObject(
+      long oid, BiFunction<WritableSnapshot, Attempt, CompletableFuture<?>> beforeCommit) {
+    return client
+        .chooseSnapshot(false)
+        .thenComposeAsync(
+            begun -> {
+              if (cluster.hasHistoryChanged()) {
+                throw new CancellationException("OID " + oid + " may belong to a lost history");
+              }
+              WritableSnapshot transaction = core.openTransaction(begun.point());
+              Attempt attempt = begun.history().createAttempt(begun.point().tid());
+              attempt.createdOid = oid;
+              writeObject(transaction, attempt, oid, Write.CREATE);
+              return beforeCommit
+                  .apply(transaction, attempt)
+                  .thenCompose(_ -> commit(transaction, attempt))
+                  .whenCompleteAsync((_, _) -> transaction.close(), thread);
+            },
+            thread);
+  }
+
   /** At least one write has an envelope, by which the oracle recognizes the attempt. */
   private CompletableFuture<?> writeObjects(
       WritableSnapshot transaction, Attempt attempt, long[] oids) {
@@ -219,9 +267,32 @@ final class Application {
   }
 
   private void writeObject(WritableSnapshot transaction, Attempt attempt, long oid, long readTid) {
+    attempt.references.put(oid, chooseReferences(attempt, oid));
     byte[] envelope = attempt.createEnvelope(oid, random.nextInt(choosePaddingLimit()));
     attempt.writes.put(oid, envelope);
     transaction.write(oid, readTid, envelope);
+  }
+
+  /** Keeps most references, and sometimes takes over a removed one or adds any. */
+  private List<Long> chooseReferences(Attempt attempt, long oid) {
+    List<Long> targets = new ArrayList<>(attempt.history.findReferences(oid, attempt.snapshotTid));
+    targets.removeIf(_ -> random.isHit(0.3));
+    for (long writtenOid : attempt.writes.keySet()) {
+      attempt.history.findReferences(writtenOid, attempt.snapshotTid).stream()
+          .filter(target -> !attempt.getReferences(writtenOid).contains(target))
+          .filter(_ -> random.isHit(0.3))
+          .forEach(targets::add);
+    }
+    long target = chooseOid();
+    if (cluster.deleteCandidateOid != 0
+        && !attempt.writes.containsKey(cluster.deleteCandidateOid)) {
+      target = cluster.deleteCandidateOid;
+      cluster.deleteCandidateOid = 0;
+    }
+    if (random.isHit(attempt.history.isPresent(target, attempt.snapshotTid) ? 0.5 : 0.03)) {
+      targets.add(target);
+    }
+    return targets;
   }
 
   /** Large objects bypass the cache, split load replies and take the paths of large votes. */
@@ -287,6 +358,7 @@ final class Application {
               && String.valueOf(failure.getMessage()).contains("but this client uses") ->
           // Another database has taken the only address, so an operator restarts the client.
           host.restart(random.nextDurationNanos(1, 500));
+      case RefusedException refused when refused.getCode() == ErrorCode.DANGLING_REFERENCE -> {}
       case UnavailableException _ -> simulator.count(Coverage.UNAVAILABLE);
       case CommitOutcomeUnknownException _ -> simulator.count(Coverage.OUTCOME_UNKNOWN);
       case SnapshotTooOldException _

@@ -3,6 +3,7 @@ package dev.tidemark.testkit.simulation;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -20,6 +21,9 @@ final class Attempt {
 
   /** Envelopes, or null for deletes. */
   final Map<Long, byte @Nullable []> writes = new TreeMap<>();
+
+  /** The reference lists of the written objects that have one. */
+  final Map<Long, List<Long>> references = new TreeMap<>();
 
   final Set<Long> checkedOids = new TreeSet<>();
 
@@ -43,7 +47,21 @@ final class Attempt {
 
   byte[] createEnvelope(long oid, int paddingBytes) {
     ByteBuffer data = ByteBuffer.allocate(Integer.BYTES + Long.BYTES + paddingBytes);
-    return Envelope.encode(data.putInt(id).putLong(oid).array(), new long[0]);
+    return Envelope.encode(
+        data.putInt(id).putLong(oid).array(),
+        getReferences(oid).stream().mapToLong(Long::longValue).toArray());
+  }
+
+  List<Long> getReferences(long oid) {
+    return references.getOrDefault(oid, List.of());
+  }
+
+  Stream<Long> streamTargets() {
+    return references.values().stream().flatMap(List::stream);
+  }
+
+  boolean deletesObject(long oid) {
+    return writes.containsKey(oid) && writes.get(oid) == null;
   }
 
   Stream<Long> streamContendedOids() {
@@ -52,7 +70,7 @@ final class Attempt {
 
   @Override
   public String toString() {
-    return "attempt %s (snapshot %s, writes %s, checks %s)"
-        .formatted(id, snapshotTid, writes.keySet(), checkedOids);
+    return "attempt %s (snapshot %s, writes %s, checks %s, references %s)"
+        .formatted(id, snapshotTid, writes.keySet(), checkedOids, references);
   }
 }

@@ -3,10 +3,12 @@ package dev.tidemark.testkit.simulation;
 import dev.tidemark.client.CommitOutcomeUnknownException;
 import dev.tidemark.client.ConflictException;
 import dev.tidemark.client.ObjectVersion;
+import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.cache.PinnedVersion;
 import dev.tidemark.client.core.ClientCore;
 import dev.tidemark.client.core.Snapshot;
 import dev.tidemark.client.core.SnapshotPoint;
+import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Version;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -101,11 +103,25 @@ final class CheckedClient {
     } else if (!(cause instanceof CommitOutcomeUnknownException)) {
       checkNotSaved(attempt);
     }
+    if (cause instanceof RefusedException refused
+        && refused.getCode() == ErrorCode.DANGLING_REFERENCE) {
+      simulator.count(Coverage.REFUSED_REFERENCE);
+      simulator.check(
+          attempt.history.addsDanglingReference(attempt, attempt.snapshotTid),
+          () ->
+              "References: %s adds no dangling reference, but got %s".formatted(attempt, refused));
+    }
     if (cause instanceof ConflictException conflict) {
       long winnerTid = Arrays.stream(conflict.getCurrentTids()).max().orElseThrow();
       checkWatermark(winnerTid);
+      boolean changed = monitor.getHistory().hasChangeAfterSnapshot(attempt);
+      boolean referenceRace = !changed && monitor.getHistory().hasReferenceRace(attempt);
+      if (referenceRace) {
+        simulator.count(Coverage.REFERENCE_CONFLICT);
+      }
       simulator.check(
-          monitor.getHistory().hasChangeAfterSnapshot(attempt)
+          changed
+              || referenceRace
               || monitor.getHistory().findStartTid(attempt.createdOid, Long.MAX_VALUE) != 0,
           () -> "P4: %s had no concurrent writer, but got %s".formatted(attempt, conflict));
     }

@@ -29,6 +29,9 @@ final class SimulatedCluster {
   /** The OIDs that applications use: existing, deleted, or allocated but not yet created. */
   final List<Long> knownOids = new ArrayList<>(List.of(0L));
 
+  /** An object that an open transaction deletes, for another to refer to, or 0. */
+  long deleteCandidateOid;
+
   private final Simulator simulator;
   private final UUID databaseId;
   private final Map<Integer, SimulatedServer.Backup> backups = new HashMap<>();

@@ -5,6 +5,7 @@ import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,6 +110,68 @@ final class TrueHistory {
         .anyMatch(oid -> findStartTid(oid, Long.MAX_VALUE) > attempt.snapshotTid);
   }
 
+  boolean isPresent(long oid, long snapshotTid) {
+    return findStartTid(oid, snapshotTid) != 0 && !isDeleted(oid, snapshotTid);
+  }
+
+  List<Long> findReferences(long oid, long snapshotTid) {
+    Commit commit = commits.get(findStartTid(oid, snapshotTid));
+    return commit == null ? List.of() : commit.attempt().getReferences(oid);
+  }
+
+  /** Returns whether {@code attempt} adds a reference to an object that it leaves absent. */
+  boolean addsDanglingReference(Attempt attempt, long tid) {
+    return streamAbsentTargets(attempt, tid).anyMatch(oid -> addsReference(attempt, oid));
+  }
+
+  /**
+   * Returns whether a concurrent commit deleted one of the attempt's targets, or lists an object
+   * that it deletes. The latter includes references that are not new, which a client may declare.
+   */
+  boolean hasReferenceRace(Attempt attempt) {
+    return streamLaterAttempts(attempt)
+        .anyMatch(
+            later ->
+                attempt.streamTargets().anyMatch(later::deletesObject)
+                    || later.streamTargets().anyMatch(attempt::deletesObject));
+  }
+
+  private Stream<Long> streamAbsentTargets(Attempt attempt, long tid) {
+    return attempt
+        .streamTargets()
+        .filter(
+            oid ->
+                attempt.writes.containsKey(oid)
+                    ? attempt.deletesObject(oid)
+                    : !isPresent(oid, tid));
+  }
+
+  private Stream<Attempt> streamLaterAttempts(Attempt attempt) {
+    return commits.tailMap(attempt.snapshotTid, false).values().stream().map(Commit::attempt);
+  }
+
+  /** A reference that only moves between the attempt's objects is not added. */
+  private boolean addsReference(Attempt attempt, long targetOid) {
+    int countChange = 0;
+    boolean hasNewSource = false;
+    for (long oid : attempt.writes.keySet()) {
+      int before = Collections.frequency(findReferences(oid, attempt.snapshotTid), targetOid);
+      int after = Collections.frequency(attempt.getReferences(oid), targetOid);
+      countChange += after - before;
+      hasNewSource |= before == 0 && after > 0;
+    }
+    return hasNewSource && countChange > 0;
+  }
+
+  private boolean deletesNewlyReferencedObject(Attempt attempt) {
+    return streamLaterAttempts(attempt)
+        .anyMatch(
+            later ->
+                later
+                    .streamTargets()
+                    .anyMatch(oid -> attempt.deletesObject(oid) && addsReference(later, oid)));
+  }
+
   void checkRead(String reader, long oid, long snapshotTid, Version version) {
     simulator.count(Coverage.CHECKED_READ);
     long expectedTid = findStartTid(oid, snapshotTid);
@@ -158,6 +222,12 @@ final class TrueHistory {
     if (violation != null) {
       simulator.reportViolation(violation + ": " + attempt + " at TID " + tid);
     }
+    if (attempt.streamTargets().anyMatch(oid -> addsReference(attempt, oid))) {
+      simulator.count(Coverage.ADDED_REFERENCE);
+    }
+    if (streamAbsentTargets(attempt, tid).findAny().isPresent()) {
+      simulator.count(Coverage.KEPT_DANGLING_REFERENCE);
+    }
     addCommit(tid, new Commit(attempt, simulator.getNanos()));
   }
 
@@ -174,6 +244,10 @@ final class TrueHistory {
       return "P2: a commit's snapshot belongs to a lost history";
     } else if (hasChangeAfterSnapshot(attempt)) {
       return "P4: a commit is saved although one of its objects changed after its snapshot";
+    } else if (addsDanglingReference(attempt, tid)) {
+      return "References: a commit adds a reference to an absent object";
+    } else if (deletesNewlyReferencedObject(attempt)) {
+      return "References: a commit deletes an object that gained a reference after its snapshot";
     }
     return null;
   }

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 /** Shows that the oracle reports planted violations. */
 class TrueHistoryTest {
   private static final long OID = 7;
+  private static final long TARGET_OID = 8;
 
   private final Simulator simulator = new Simulator(0, null);
   private final TrueHistory history = new TrueHistory(simulator);
@@ -22,7 +23,11 @@ class TrueHistoryTest {
   }
 
   private static Attempt applyCommit(TrueHistory target, long tid, Attempt attempt) {
-    target.recordCommit(tid, List.of(new Write(OID, Write.BLIND, attempt.writes.get(OID))));
+    target.recordCommit(
+        tid,
+        attempt.writes.entrySet().stream()
+            .map(write -> new Write(write.getKey(), Write.BLIND, write.getValue()))
+            .toList());
     return attempt;
   }
 
@@ -71,5 +76,34 @@ class TrueHistoryTest {
     applyCommit(history.fork(0), 2, createAttempt(1));
 
     assertThat(simulator.getViolation()).hasMessageContaining("lost history");
+  }
+
+  @Test
+  void referenceToAnAbsentObjectIsReported() {
+    applyCommit(history, 1, createReferringAttempt(0));
+
+    assertThat(simulator.getViolation()).hasMessageContaining("reference to an absent object");
+  }
+
+  @Test
+  void deleteOfAConcurrentlyReferencedObjectIsReported() {
+    Attempt creation = createAttempt(0);
+    creation.writes.put(TARGET_OID, creation.createEnvelope(TARGET_OID, 0));
+    applyCommit(history, 1, creation);
+    applyCommit(history, 2, createReferringAttempt(1));
+    assertThat(simulator.getViolation()).isNull();
+
+    Attempt deletion = history.createAttempt(1);
+    deletion.finishRequested = true;
+    deletion.writes.put(TARGET_OID, null);
+    deletion.writes.put(TARGET_OID + 1, deletion.createEnvelope(TARGET_OID + 1, 0));
+    applyCommit(history, 3, deletion);
+    assertThat(simulator.getViolation()).hasMessageContaining("gained a reference");
+  }
+
+  private Attempt createReferringAttempt(long snapshotTid) {
+    Attempt attempt = createAttempt(snapshotTid);
+    attempt.references.put(OID, List.of(TARGET_OID));
+    return attempt;
   }
 }
