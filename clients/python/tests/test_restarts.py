@@ -17,6 +17,7 @@ from transaction.interfaces import TransientError
 from ZODB.utils import u64
 
 from tidemark_zodb import AgentError, FinishFailedError, TidemarkStorage, UnavailableError
+from tidemark_zodb.transfer import export_file_storage
 
 
 def store_values(database, **values):
@@ -205,8 +206,8 @@ def test_no_object_is_used_while_the_agent_is_unverified(deployment):
             len(root)
 
 
-@pytest.mark.parametrize("restarts_agent", [False])
-def test_restore_ends_transactions_and_oid_blocks(deployment, restarts_agent):
+@pytest.mark.parametrize("restarts_agent", [False, True])
+def test_restore_ends_transactions_and_oid_blocks(deployment, restarts_agent, tmp_path):
     with open_database(deployment) as database:
         manager, root = open_connection(database)
         root["page"] = PersistentMapping(title="backed up")
@@ -228,6 +229,10 @@ def test_restore_ends_transactions_and_oid_blocks(deployment, restarts_agent):
             root["new"] = PersistentMapping(title=root["page"]["title"])
         assert root["new"]["title"] == "backed up"
         assert u64(root["new"]._p_oid) > u64(other_page._p_oid)
+        # These choose snapshots by time, and scan across the OIDs that the restore skipped.
+        assert "new" not in database.open(before=root["new"]._p_serial).root()
+        assert len(database.history(root["page"]._p_oid, 9)) == 1
+        assert export_file_storage(database.storage, str(tmp_path / "Copy.fs")) == 4
 
 
 def test_storages_are_identified_by_their_database(create_deployment, tmp_path):

@@ -14,6 +14,7 @@ import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.UnavailableException;
+import dev.tidemark.protocol.ClusterIdentity;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.ImportMarker;
@@ -69,8 +70,9 @@ final class WorkerSession implements AutoCloseable {
 
   /** Serves requests until the worker disconnects or breaks the protocol, or the agent stops. */
   void run() throws IOException, InterruptedException {
+    ClusterIdentity identity = client.getClusterIdentity();
     ByteBuffer greeting = createReply(Status.OK, 5 * Long.BYTES).putLong(GREETING);
-    channel.send(putUuid(putUuid(greeting, client.getDatabaseId()), client.getDatabaseId()));
+    channel.send(putUuid(putUuid(greeting, identity.databaseId()), identity.clusterId()));
     try {
       for (int code; (isCommitting || !isStopping) && (code = channel.readOpcode()) >= 0; ) {
         if (code >= OPCODES.length) {
@@ -221,7 +223,7 @@ final class WorkerSession implements AutoCloseable {
     if (tid > client.getLastTid()) {
       client.beginLatest().close();
     }
-    return client.beginAt(Math.min(tid, client.getLastTid()));
+    return client.beginAt(client.findEquivalentTid(Math.min(tid, client.getLastTid())));
   }
 
   private void prefetch(long[] oids) {

@@ -90,7 +90,7 @@ final class WorkerSnapshot implements AutoCloseable {
 
   private SnapshotToken createToken(ReadTransaction transaction) {
     return new SnapshotToken(
-        client.getDatabaseId(),
+        transaction.getClusterId(),
         agentId,
         transaction.getCacheGeneration(),
         transaction.getSnapshotTid());
