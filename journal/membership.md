@@ -46,6 +46,9 @@ The last row was a wrong guess. Refusing a change while a voter is down is no sa
 already excludes an incomplete change. It stays, since it keeps that state to milliseconds instead of an outage's length.
 It applies to removals too: one rule is simpler than two, and `remove` takes several IDs for two dead voters of five.
 
+At first the leader judged a voter by its open connection, and a test promoted a server just after another had stopped.
+Now each voter must answer a message that was sent after the request.
+
 Growth to five with both leaders replicating did not finish in 400 s, and depth-first search did not reach the last two
 violations in that time either; the bound `LEADERS` fixed both. A variant that accepts votes from processes newer than
 the candidacy was safe with one election, so `rejoin.pml` remains the check for that rule.

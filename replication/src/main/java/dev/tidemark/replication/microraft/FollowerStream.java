@@ -74,12 +74,17 @@ final class FollowerStream {
   }
 
   private void rewindTo(long index) {
-    generation++;
     window.clear();
     windowBytes = 0;
     sentIndex = index;
     sentTerm = UNKNOWN_TERM;
     sentCommitIndex = 0;
+    requestAcknowledgment();
+  }
+
+  /** Forgets the follower's replies until it has answered a message that is sent from now on. */
+  void requestAcknowledgment() {
+    generation++;
     acknowledgedIndex = 0;
     lastSendNanos = context.getNanos() - context.getHeartbeatNanos();
   }

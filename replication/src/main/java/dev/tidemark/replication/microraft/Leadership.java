@@ -65,6 +65,8 @@ final class Leadership {
       change.fail("A later membership change has replaced this one");
     }
     change = next;
+    // A voter that has just died or is paused still looks connected.
+    streams.values().forEach(FollowerStream::requestAcknowledgment);
   }
 
   void checkTransferTarget(int memberId) {
