@@ -4,6 +4,8 @@ import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,6 +17,9 @@ import tools.jackson.core.JsonToken;
 
 /** The codecs of lists, sets, maps and optionals. They decode to unmodifiable collections. */
 final class ContainerCodecs {
+  private static final Set<Class<?>> HASHED_TYPES =
+      Set.of(HashSet.class, LinkedHashSet.class, HashMap.class, LinkedHashMap.class);
+
   private ContainerCodecs() {}
 
   /** A collection or map, which is stored as a CBOR array and is never null. */
@@ -39,7 +44,10 @@ final class ContainerCodecs {
   record CollectionCodec(ValueCodec elementCodec, boolean isSet) implements ArrayCodec {
     @Override
     public void write(Encoder encoder, Object value) {
-      Collection<?> elements = isSet ? checkDistinctKeys((Set<?>) value) : (List<?>) value;
+      Collection<?> elements = isSet ? (Set<?>) value : (List<?>) value;
+      if (isSet) {
+        checkDistinctKeys(value, elements, elementCodec);
+      }
       encoder.generator.writeStartArray(elements, elements.size());
       for (Object element : elements) {
         encoder.writeNullable(elementCodec, element);
@@ -87,7 +95,7 @@ final class ContainerCodecs {
     @Override
     public void write(Encoder encoder, Object value) {
       Map<?, ?> entries = (Map<?, ?>) value;
-      checkDistinctKeys(entries.keySet());
+      checkDistinctKeys(value, entries.keySet(), keyCodec);
       encoder.generator.writeStartArray(entries, entries.size());
       for (Map.Entry<?, ?> entry : entries.entrySet()) {
         encoder.generator.writeStartArray(entry, 2);
@@ -193,13 +201,16 @@ final class ContainerCodecs {
   }
 
   /** A set that compares by identity or by a comparator, or whose elements changed, can fail. */
-  private static Set<?> checkDistinctKeys(Set<?> keys) {
+  private static void checkDistinctKeys(Object container, Collection<?> keys, ValueCodec keyCodec) {
+    if (keyCodec instanceof ScalarCodec
+        && (HASHED_TYPES.contains(container.getClass()) || isImmutable(container))) {
+      return;
+    }
     if (keys.size() > 1 && new ObjectOpenHashSet<>(keys).size() != keys.size()) {
       throw new SchemaException(
           "the %s has equal elements or keys, so it could not be read back. Remove the duplicates, or use a List"
-              .formatted(keys.getClass().getName()));
+              .formatted(container.getClass().getName()));
     }
-    return keys;
   }
 
   private static void checkDecodedCount(int distinctCount, int storedCount) {

@@ -67,6 +67,10 @@ final class Decoder {
     parser.nextToken();
   }
 
+  boolean hasFieldName(String name) {
+    return parser.hasToken(JsonToken.PROPERTY_NAME) && name.equals(parser.currentName());
+  }
+
   String readString() {
     return expectToken(JsonToken.VALUE_STRING).getString();
   }

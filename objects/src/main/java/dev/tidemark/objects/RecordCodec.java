@@ -131,7 +131,21 @@ final class RecordCodec implements ValueCodec {
     @Nullable Object[] values = new Object[fields.length];
     boolean[] present = new boolean[fields.length];
     Map<String, Bytes> unknownValues = null;
-    for (String name; (name = decoder.parser.nextName()) != null; ) {
+    if (decoder.parser.nextName(ID_FIELD)) {
+      decoder.parser.nextToken();
+      identity.checkId(decoder.readLong());
+      advanceToField(decoder, fields, 0);
+    }
+    // Fields that are stored in the order of the components need no name lookup.
+    for (int index = 0;
+        index < fields.length && decoder.hasFieldName(fields[index].names().name());
+        advanceToField(decoder, fields, ++index)) {
+      decoder.parser.nextToken();
+      present[index] = true;
+      values[index] = readField(decoder, fields[index]);
+    }
+    for (; decoder.parser.hasToken(JsonToken.PROPERTY_NAME); decoder.parser.nextToken()) {
+      String name = decoder.parser.currentName();
       decoder.parser.nextToken();
       Integer index = indexByName.get(name);
       if (index != null) {
@@ -167,6 +181,15 @@ final class RecordCodec implements ValueCodec {
       decoder.attachUnknownFields(instance, unknownValues);
     }
     return instance;
+  }
+
+  /** Advances by one token, which is fastest if that is the name of {@code fields[index]}. */
+  private static void advanceToField(Decoder decoder, Field[] fields, int index) {
+    if (index < fields.length) {
+      decoder.parser.nextName(fields[index].encodedName());
+    } else {
+      decoder.parser.nextToken();
+    }
   }
 
   private @Nullable Object readField(Decoder decoder, Field field) {

@@ -1,8 +1,9 @@
 package dev.tidemark.objects;
 
-import java.lang.reflect.Constructor;
-import java.lang.reflect.Field;
-import java.lang.reflect.Method;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.AccessibleObject;
 import java.lang.reflect.RecordComponent;
 import java.util.Collection;
 import java.util.List;
@@ -26,27 +27,38 @@ final class RecordShape {
   /** False until an instance has {@link UnknownFields}, which saves a lookup per written record. */
   volatile boolean mayHaveUnknownFields;
 
-  private final Method[] accessors;
-  private final Field[] fields;
-  private final Constructor<?> constructor;
+  private final Class<?> type;
+  private final MethodHandle[] accessors;
+  private final MethodHandle[] fields;
+  private final MethodHandle constructor;
 
   private RecordShape(Class<?> type) {
+    this.type = type;
     components = List.of(type.getRecordComponents());
-    accessors = components.stream().map(RecordComponent::getAccessor).toArray(Method[]::new);
-    fields = new Field[accessors.length];
+    accessors = new MethodHandle[components.size()];
+    fields = new MethodHandle[components.size()];
+    MethodHandles.Lookup lookup = MethodHandles.lookup();
+    MethodType getterType = MethodType.genericMethodType(1);
     try {
+      Class<?>[] parameterTypes =
+          components.stream().map(RecordComponent::getType).toArray(Class<?>[]::new);
       constructor =
-          type.getDeclaredConstructor(
-              components.stream().map(RecordComponent::getType).toArray(Class<?>[]::new));
+          lookup
+              .unreflectConstructor(makeAccessible(type.getDeclaredConstructor(parameterTypes)))
+              .asSpreader(Object[].class, parameterTypes.length)
+              .asType(MethodType.methodType(Object.class, Object[].class));
       for (int index = 0; index < fields.length; index++) {
-        fields[index] = type.getDeclaredField(components.get(index).getName());
+        RecordComponent component = components.get(index);
+        accessors[index] =
+            lookup.unreflect(makeAccessible(component.getAccessor())).asType(getterType);
+        fields[index] =
+            lookup
+                .unreflectGetter(makeAccessible(type.getDeclaredField(component.getName())))
+                .asType(getterType);
       }
     } catch (ReflectiveOperationException e) {
       throw new SchemaException(type.getName() + " is not a well-formed record: " + e, e);
     }
-    constructor.setAccessible(true);
-    Method.setAccessible(accessors, true);
-    Field.setAccessible(fields, true);
   }
 
   static RecordShape getInstance(Class<?> type) {
@@ -82,29 +94,21 @@ final class RecordShape {
   @Nullable Object[] getComponents(Object instance) {
     @Nullable Object[] values = new Object[accessors.length];
     for (int index = 0; index < values.length; index++) {
-      try {
-        values[index] = accessors[index].invoke(instance);
-      } catch (ReflectiveOperationException e) {
-        throw new SchemaException(accessors[index] + " failed: " + e.getCause(), e);
-      }
+      values[index] = invokeGetter(accessors, instance, index);
     }
     return values;
   }
 
   /** Returns the private field, which an overridden accessor may hide. */
   @Nullable Object getField(Object instance, int index) {
-    try {
-      return fields[index].get(instance);
-    } catch (IllegalAccessException e) {
-      throw new SchemaException(fields[index] + " is not accessible", e);
-    }
+    return invokeGetter(fields, instance, index);
   }
 
   Object createInstance(@Nullable Object[] values) {
     try {
-      return constructor.newInstance(values);
-    } catch (ReflectiveOperationException e) {
-      throw new SchemaException(constructor + " failed: " + e.getCause(), e);
+      return constructor.invokeExact(values);
+    } catch (Throwable e) {
+      throw createFailure("The constructor of " + type.getName(), e);
     }
   }
 
@@ -117,5 +121,25 @@ final class RecordShape {
           instance.getClass().getName()
               + " would not read back equal: its canonical constructor, applied to the results of its accessors, gives a different value. Make the constructor idempotent, and return each component unchanged");
     }
+  }
+
+  private @Nullable Object invokeGetter(MethodHandle[] getters, Object instance, int index) {
+    try {
+      return getters[index].invokeExact(instance);
+    } catch (Throwable e) {
+      throw createFailure(type.getName() + "." + components.get(index).getName() + "()", e);
+    }
+  }
+
+  private static SchemaException createFailure(String memberName, Throwable cause) {
+    if (cause instanceof VirtualMachineError error) {
+      throw error;
+    }
+    return new SchemaException(memberName + " failed: " + cause, cause);
+  }
+
+  private static <T extends AccessibleObject> T makeAccessible(T member) {
+    member.setAccessible(true);
+    return member;
   }
 }

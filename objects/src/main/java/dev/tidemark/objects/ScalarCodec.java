@@ -5,6 +5,7 @@ import java.math.BigInteger;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.temporal.ChronoField;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -166,7 +167,7 @@ record ScalarCodec(
           String text = decoder.readString();
           Object value = parser.apply(text);
           // The parsers accept several texts per value, such as "007" for 7.
-          if (!formatter.apply(value).equals(text)) {
+          if (!isCanonicalInstant(value, text) && !formatter.apply(value).equals(text)) {
             throw new SchemaException(
                 "the stored text \"%s\" would become \"%s\" as a %s. Declare it as a String"
                     .formatted(text, value, type.getSimpleName()));
@@ -175,6 +176,20 @@ record ScalarCodec(
         },
         parser,
         null);
+  }
+
+  /** Recognizes the usual text of an {@code Instant}, which is much faster than formatting it. */
+  private static boolean isCanonicalInstant(Object value, String text) {
+    if (!(value instanceof Instant instant)) {
+      return false;
+    }
+    int nanos = instant.get(ChronoField.NANO_OF_SECOND);
+    int fractionLength = nanos == 0 ? 0 : nanos % 1_000_000 == 0 ? 4 : nanos % 1000 == 0 ? 7 : 10;
+    return text.length() == "0000-00-00T00:00:00Z".length() + fractionLength
+        && text.charAt(10) == 'T'
+        && text.endsWith("Z")
+        && !text.startsWith("24", 11)
+        && !text.startsWith("60", 17);
   }
 
   static int narrowToInt(long value) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.math.BigInteger;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A changed type reads what was stored, or throws with the remedy. */
 class SchemaMismatchTest {
@@ -32,6 +34,9 @@ class SchemaMismatchTest {
 
   @StoredType(name = "Box")
   record BigIntegerBox(BigInteger value) {}
+
+  @StoredType(name = "Box")
+  record InstantBox(Instant value) {}
 
   @StoredType(name = "Box")
   record ListBox(List<String> value) {}
@@ -141,6 +146,23 @@ class SchemaMismatchTest {
   @MethodSource("listExactReads")
   void exactReadSucceeds(Object written, Object expected) {
     assertThat(decodeObject(encodeObject(written), expected.getClass())).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "2020-01-01t00:00:00Z",
+        "2020-01-01T00:00:00z",
+        "2020-01-01T24:00:00Z",
+        "2020-01-01T23:59:60Z",
+        "2020-01-01T00:00:00.000Z",
+        "2020-01-01T00:00:00.5Z",
+        "2020-01-01T00:00:00.500000Z",
+        "2020-01-01T00:00:00.000001+01:00"
+      })
+  void otherTextOfAnInstantIsRefused(String text) {
+    assertThatThrownBy(() -> decodeObject(encodeObject(new TextBox(text)), InstantBox.class))
+        .hasMessageContaining("would become");
   }
 
   @Test
