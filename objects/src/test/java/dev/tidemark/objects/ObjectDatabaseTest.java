@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.client.ConflictException;
 import dev.tidemark.client.ObjectNotFoundException;
+import dev.tidemark.client.Transaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NoSuchElementException;
@@ -167,6 +168,17 @@ class ObjectDatabaseTest {
     assertThat(getPerson(ann)).isEqualTo(new Person("Anne", List.of(bob)));
     assertThat(database.read(tx -> tx.unwrap().loadVersion(ann.oid())).referencedOids())
         .containsExactly(bob.oid());
+  }
+
+  @Test
+  void secondWrapOfATransactionIsRefused() {
+    try (ObjectTransaction begun = database.begin();
+        Transaction untyped = database.getClient().begin()) {
+      database.wrap(untyped);
+      for (Transaction transaction : List.of(untyped, begun.unwrap())) {
+        assertThatThrownBy(() -> database.wrap(transaction)).hasMessageContaining("already wrapped");
+      }
+    }
   }
 
   private Ref<Person> createPerson(String name) {

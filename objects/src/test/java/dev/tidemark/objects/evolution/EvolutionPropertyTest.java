@@ -74,7 +74,7 @@ class EvolutionPropertyTest {
         versions.size() * VALUES_PER_BASIC_TYPE,
         (checker, index) ->
             checker.checkValue(
-                Location.values()[index % 2],
+                index % 2 == 0 ? Location.OBJECT : Location.MAP_VALUE,
                 versions.get(index / VALUES_PER_BASIC_TYPE),
                 versions,
                 false));
