@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class TypedCallBenchmark {
   private static final int ROUND_COUNT = 5;
   private static final long WARM_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final int KEYS_PER_WORD = 50;
   private static final long CACHE_BYTES = 512 << 20;
 
   record Document(String text, List<Ref<Document>> links) {}
@@ -70,7 +71,7 @@ public final class TypedCallBenchmark {
     Document document =
         new Document(
             "x".repeat(textBytes),
-            LongStream.range(0, linkCount).mapToObj(Ref<Document>::new).toList());
+            createTargets(linkCount));
     Ref<Document> reference = database.run(tx -> tx.create(document));
     database.read(
         tx -> {
@@ -87,6 +88,12 @@ public final class TypedCallBenchmark {
         "update without commit" + size,
         count,
         () -> runAndAbort(tx -> tx.update(reference, same -> same)));
+  }
+
+  /** Creates objects to refer to, because a commit with a dangling reference is refused. */
+  private List<Ref<Document>> createTargets(int count) {
+    Document target = new Document("", List.of());
+    return database.run(tx -> Stream.generate(() -> tx.create(target)).limit(count).toList());
   }
 
   private void measureBatchWork(int objectCount) {
@@ -156,9 +163,10 @@ public final class TypedCallBenchmark {
 
   private void measureSortedSet(int entryCount) {
     String size = ", " + entryCount + " entries";
+    List<Ref<Document>> targets = createTargets(2 * KEYS_PER_WORD);
     List<WordKey> keys =
         IntStream.range(0, entryCount)
-            .mapToObj(index -> new WordKey("w" + (1_000_000 + index / 50), new Ref<>(2L * index)))
+            .mapToObj(index -> new WordKey("w" + (1_000_000 + index / KEYS_PER_WORD), new Ref<>(targets.get(2 * (index % KEYS_PER_WORD)).oid())))
             .toList();
     Function<ObjectTransaction, PersistentSortedSet<WordKey>> build =
         tx -> {
