@@ -13,7 +13,9 @@ sealed interface EntryValueCodec {
   EntryValueCodec REFERENCE = new WithoutBytes(true, 0);
 
   static EntryValueCodec create(Type type) {
-    return Codecs.getRawType(type) == Ref.class ? REFERENCE : new Inline(Codecs.createCodec(type));
+    return Codecs.getRawType(type) == Ref.class
+        ? REFERENCE
+        : new Inline(Codecs.createCodec(type), 0);
   }
 
   /** Returns the codec for entries whose key is encoded by {@code keyCodec}. */
@@ -53,18 +55,22 @@ sealed interface EntryValueCodec {
     }
   }
 
-  /** The value's CBOR. */
-  record Inline(ValueCodec codec) implements EntryValueCodec {
+  /** The value's CBOR, except that a present {@code Optional} of a reference is a reference. */
+  record Inline(ValueCodec codec, int keyReferenceCount) implements EntryValueCodec {
     @Override
     public EntryValueCodec withKeyCodec(KeyCodec keyCodec) {
-      return this;
+      return new Inline(codec, keyCodec.referenceCount());
     }
 
     @Override
     public Encoded encode(Object value, @Nullable TreeEntry previous) {
       Decoded replaced =
           previous == null || codec instanceof ScalarCodec ? null : decodeEntry(previous);
-      return Encoder.encode(value, replaced, false, encoder -> codec.write(encoder, value));
+      Encoded encoded =
+          Encoder.encode(value, replaced, false, encoder -> codec.write(encoder, value));
+      return codec.acceptsKind(Cbor.Kind.REFERENCE) && encoded.referencedOids().length == 1
+          ? Encoded.ofReference(encoded.referencedOids()[0])
+          : encoded;
     }
 
     @Override
@@ -74,16 +80,22 @@ sealed interface EntryValueCodec {
 
     private Decoded decodeEntry(TreeEntry entry) {
       try {
-        if (entry.value().length == 0) {
-          throw new SchemaException("it is a reference, or the collection is a set");
-        }
         return Decoder.decode(
-            entry.value(),
+            entry.value().length > 0 ? entry.value() : encodeReference(entry),
             decoder ->
                 Objects.requireNonNull(decoder.readNullable(codec), "it is an empty Optional"));
       } catch (RuntimeException e) {
         throw new SchemaException("Cannot decode the map value: " + e.getMessage(), e);
       }
+    }
+
+    private byte[] encodeReference(TreeEntry entry) {
+      if (entry.referencedOids().length == keyReferenceCount) {
+        throw new SchemaException(
+            "the entry has none. Declare the collection as a PersistentSortedSet");
+      }
+      long oid = entry.referencedOids()[0];
+      return Encoder.encode(entry, null, false, encoder -> encoder.writeReference(oid)).data();
     }
   }
 }

@@ -176,7 +176,8 @@ class ObjectDatabaseTest {
         Transaction untyped = database.getClient().begin()) {
       database.wrap(untyped);
       for (Transaction transaction : List.of(untyped, begun.unwrap())) {
-        assertThatThrownBy(() -> database.wrap(transaction)).hasMessageContaining("already wrapped");
+        assertThatThrownBy(() -> database.wrap(transaction))
+            .hasMessageContaining("already wrapped");
       }
     }
   }

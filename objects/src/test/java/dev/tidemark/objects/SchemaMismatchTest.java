@@ -102,6 +102,9 @@ class SchemaMismatchTest {
   @StoredType(name = "Links")
   record LinkMap(PersistentSortedMap<Ref<Object>, Ref<Object>> links) {}
 
+  @StoredType(name = "Links")
+  record OptionalLinkMap(PersistentSortedMap<Ref<Object>, Optional<Ref<Object>>> links) {}
+
   static Stream<Arguments> listRefusedReads() {
     return Stream.of(
         Arguments.of(new OptionalBox(Optional.empty()), LongBox.class, "a primitive cannot hold"),
@@ -202,6 +205,26 @@ class SchemaMismatchTest {
     mapCode.run(tx -> tx.get(map).links().put(tx, key, key));
     assertThatThrownBy(() -> setCode.run(tx -> tx.get(set).links().add(tx, key)))
         .hasMessageContaining("entry has a value");
+  }
+
+  @Test
+  void referenceValueCanBecomeOptional() {
+    ObjectDatabase oldCode = SERVER.openDatabase(LinkMap.class);
+    ObjectDatabase newCode = ObjectDatabase.open(oldCode.getClient(), OptionalLinkMap.class);
+    @SuppressWarnings("unchecked")
+    Class<Ref<Object>> keyType = (Class<Ref<Object>>) (Class<?>) Ref.class;
+    Ref<LinkMap> map =
+        oldCode.run(tx -> tx.create(new LinkMap(PersistentSortedMap.createIndex(tx, keyType))));
+    Ref<Object> key = new Ref<>(map.oid());
+    var oldLinks = oldCode.read(tx -> tx.get(map)).links();
+    var newLinks = newCode.read(tx -> tx.get(new Ref<OptionalLinkMap>(map.oid()))).links();
+    oldCode.run(tx -> oldLinks.put(tx, key, key));
+    assertThat(newCode.run(tx -> newLinks.put(tx, key, Optional.of(key))).orElseThrow())
+        .contains(key);
+    assertThat(oldCode.read(tx -> oldLinks.get(tx, key)).orElseThrow()).isEqualTo(key);
+    newCode.run(tx -> newLinks.put(tx, key, Optional.empty()));
+    assertThatThrownBy(() -> oldCode.read(tx -> oldLinks.get(tx, key)))
+        .isInstanceOf(SchemaException.class);
   }
 
   private static byte[] encodeObject(Object value) {

@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 
 /**
  * Times the encoding and decoding of records of several shapes, without the decoded cache and
- * without commits. It prints the median of the rounds, per operation.
+ * without commits. It prints the median and the fastest round, per operation.
  */
 public final class RecordCodecBenchmark {
   private static final int ROUND_COUNT = 41;
@@ -64,7 +64,11 @@ public final class RecordCodecBenchmark {
           (name, nanos) -> {
             Arrays.sort(nanos);
             System.out.printf(
-                Locale.ROOT, "%-14s %6d ns%n", name, nanos[ROUND_COUNT / 2] / OPERATIONS_PER_ROUND);
+                Locale.ROOT,
+                "%-14s %6d ns, fastest %6d ns%n",
+                name,
+                nanos[ROUND_COUNT / 2] / OPERATIONS_PER_ROUND,
+                nanos[0] / OPERATIONS_PER_ROUND);
           });
     }
   }

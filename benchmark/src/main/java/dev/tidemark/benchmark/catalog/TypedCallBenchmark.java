@@ -68,10 +68,7 @@ public final class TypedCallBenchmark {
 
   private void measureRecords(int textBytes, int linkCount) {
     String size = ", " + textBytes + " bytes and " + linkCount + " references";
-    Document document =
-        new Document(
-            "x".repeat(textBytes),
-            createTargets(linkCount));
+    Document document = new Document("x".repeat(textBytes), createTargets(linkCount));
     Ref<Document> reference = database.run(tx -> tx.create(document));
     database.read(
         tx -> {
@@ -166,7 +163,11 @@ public final class TypedCallBenchmark {
     List<Ref<Document>> targets = createTargets(2 * KEYS_PER_WORD);
     List<WordKey> keys =
         IntStream.range(0, entryCount)
-            .mapToObj(index -> new WordKey("w" + (1_000_000 + index / KEYS_PER_WORD), new Ref<>(targets.get(2 * (index % KEYS_PER_WORD)).oid())))
+            .mapToObj(
+                index ->
+                    new WordKey(
+                        "w" + (1_000_000 + index / KEYS_PER_WORD),
+                        new Ref<>(targets.get(2 * (index % KEYS_PER_WORD)).oid())))
             .toList();
     Function<ObjectTransaction, PersistentSortedSet<WordKey>> build =
         tx -> {

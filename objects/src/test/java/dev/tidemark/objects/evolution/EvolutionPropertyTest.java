@@ -49,7 +49,7 @@ class EvolutionPropertyTest {
   private Random random;
 
   static LongStream listSeeds() {
-    return LongStream.rangeClosed(1, Long.getLong("tidemark.evolution.seeds", 1));
+    return LongStream.rangeClosed(1, Long.getLong("tidemark.evolution.seeds", 2));
   }
 
   @BeforeEach

@@ -53,6 +53,19 @@ final class ValueOracle {
     Object written = normalizeValue(writtenValue);
     Object actual = normalizeValue(actualValue);
     if (written instanceof List<?> expected && actual instanceof List<?> elements) {
+      if (isUnordered(writtenValue) && isUnordered(actualValue)) {
+        return expected.size() == elements.size()
+            && expected.stream()
+                .allMatch(
+                    item ->
+                        elements.stream()
+                            .anyMatch(other -> matchValues(item, other, otherFieldsTest)))
+            && elements.stream()
+                .allMatch(
+                    other ->
+                        expected.stream()
+                            .anyMatch(item -> matchValues(item, other, otherFieldsTest)));
+      }
       return expected.size() == elements.size()
           && IntStream.range(0, expected.size())
               .allMatch(
@@ -87,6 +100,12 @@ final class ValueOracle {
       case Boolean _, Bytes _, Record _ -> value;
       default -> value.toString();
     };
+  }
+
+  private static boolean isUnordered(Object value) {
+    return value instanceof Optional<?> optional
+        ? isUnordered(optional.orElse(null))
+        : value instanceof Set || value instanceof Map;
   }
 
   private static boolean isSameType(Class<?> first, Class<?> second) {
