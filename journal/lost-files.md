@@ -23,7 +23,9 @@ A check each second leaves a window. The store and the change log therefore chec
 the commits of that window in the log's replay. If it is the log that is lost, the state is whole but its last
 commits are only in memory, so the server closes its sessions and takes a checkpoint before it stops.
 
-The disk marker is the one file that is created again, since it holds only what is in memory anyway.
+The first version stopped for every file. For a deleted manifest that was worse than the fault: the next checkpoint
+used to write it again, and a stop left a store that cannot be opened. The four small files that are replaced as a
+whole are now kept in memory and restored, unless a directory is lost too. The disk marker is also created again.
 
 ## Reads after a failed fsync
 

@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ChangeSegments implements ChangeRecords {
   private static final Logger logger = LoggerFactory.getLogger(ChangeSegments.class);
-  private static final String STATE_FILE = "state";
+  static final String STATE_FILE = "state";
   private static final int FORMAT = 2;
 
   /** Its blocks are valid in the current format. */

@@ -52,6 +52,11 @@ public final class FileChangeLog implements ChangeLog {
     }
   }
 
+  /** Returns the file that holds the last synced TID of the log in {@code directory}. */
+  public static Path getStateFile(Path directory) {
+    return directory.resolve(ChangeSegments.STATE_FILE);
+  }
+
   @Override
   public long getLastTid() {
     return segments.getLastTid();

@@ -15,7 +15,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,8 +31,7 @@ class LostFilesTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {"", "identity.toml", "log", "state/objects", "state/changes", "state/checkpoint"})
+  @ValueSource(strings = {"", "log", "state/objects", "state/changes"})
   void stopsWhenPathIsMovedAway(String name) throws IOException {
     EmbeddedServer server = startServer();
     try {
@@ -59,6 +60,29 @@ class LostFilesTest {
       checkFailure(server, namePart, "was replaced");
     } finally {
       closeFailedServer(server);
+    }
+  }
+
+  @Test
+  void writesDeletedMetadataFilesAgainAndRestartsFromThem() throws IOException {
+    try (EmbeddedServer server = startServer()) {
+      long oid = createObject(server.getAddress());
+      List<Path> files =
+          Stream.of(
+                  "identity.toml",
+                  "state/checkpoint",
+                  "state/objects/manifest",
+                  "state/changes/state")
+              .map(getDataDirectory()::resolve)
+              .toList();
+
+      for (Path file : files) {
+        Files.delete(file);
+      }
+
+      TestCluster.waitUntil("the files exist", () -> files.stream().allMatch(Files::exists));
+      server.restart();
+      checkObject(server.getAddress(), oid);
     }
   }
 

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -13,10 +14,13 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Detects that another process has deleted, renamed or replaced a file. Writes and syncs through an
@@ -24,17 +28,28 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It remembers the inode of each watched path. {@link Disk#SYSTEM} reports this process's own
  * changes: a removal before its system call, and a creation after it. A path that has another inode
- * while its entry is still present was therefore changed by another process. Thread-safe.
+ * while its entry is still present was therefore changed by another process.
+ *
+ * <p>Small files that are only ever replaced as a whole are kept in memory and written again, since
+ * a stop without one of them would make all the others useless. Thread-safe.
  */
 public final class FileWatch implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(FileWatch.class);
   private static final List<FileWatch> WATCHES = new CopyOnWriteArrayList<>();
+
+  /** Renames share it. A restoration excludes them, or it could overwrite newer content. */
+  static final ReadWriteLock RENAME_LOCK = new ReentrantReadWriteLock();
 
   /** Compared by identity, because a new file may reuse the inode of its predecessor. */
   private static final class Inode {
     /** Null if the file was already missing when its creation was reported. */
     final @Nullable Object fileKey;
 
-    Inode(@Nullable Object fileKey) {
+    /** Null unless the file is restorable. */
+    final byte @Nullable [] content;
+
+    Inode(@Nullable Object fileKey, byte @Nullable [] content) {
+      this.content = content;
       this.fileKey = fileKey;
     }
   }
@@ -43,18 +58,23 @@ public final class FileWatch implements AutoCloseable {
   public record LostFile(Path path, String reason) {}
 
   private final Set<Path> roots;
+  private final Set<Path> restorablePaths;
   private final Map<Path, Inode> inodesByPath = new ConcurrentHashMap<>();
 
-  private FileWatch(Collection<Path> roots) {
+  private FileWatch(Collection<Path> roots, Collection<Path> restorablePaths) {
+    this.restorablePaths =
+        restorablePaths.stream().map(FileWatch::normalizePath).collect(Collectors.toSet());
     this.roots = roots.stream().map(FileWatch::normalizePath).collect(Collectors.toSet());
   }
 
   /**
    * Watches each of {@code roots} from when it exists, and the files directly inside those that are
    * directories. This process must not be changing them during the call.
+   *
+   * @param restorablePaths those of the watched files that are written again when they are lost
    */
-  public static FileWatch watchPaths(Collection<Path> roots) {
-    FileWatch watch = new FileWatch(roots);
+  public static FileWatch watchPaths(Collection<Path> roots, Collection<Path> restorablePaths) {
+    FileWatch watch = new FileWatch(roots, restorablePaths);
     watch.roots.stream().filter(Files::exists).forEach(watch::addPath);
     WATCHES.add(watch);
     return watch;
@@ -79,7 +99,8 @@ public final class FileWatch implements AutoCloseable {
     try {
       BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
       if (isRoot || !attributes.isDirectory()) {
-        inodesByPath.putIfAbsent(path, new Inode(attributes.fileKey()));
+        byte[] content = restorablePaths.contains(path) ? Files.readAllBytes(path) : null;
+        inodesByPath.putIfAbsent(path, new Inode(attributes.fileKey(), content));
       }
       if (isRoot && attributes.isDirectory()) {
         // Hidden files belong to other programs, such as editors and the NFS client.
@@ -88,7 +109,7 @@ public final class FileWatch implements AutoCloseable {
             .forEach(this::addPath);
       }
     } catch (IOException _) {
-      inodesByPath.putIfAbsent(path, new Inode(null));
+      inodesByPath.putIfAbsent(path, new Inode(null, null));
     }
   }
 
@@ -99,16 +120,19 @@ public final class FileWatch implements AutoCloseable {
     }
   }
 
-  /** Returns the watched paths that another process has changed. Costs one stat call per path. */
+  /**
+   * Returns the watched paths that another process has changed and that cannot be restored. Costs
+   * one stat call per path.
+   */
   public List<LostFile> findLostFiles() {
-    return checkPaths(_ -> true).toList();
+    return checkPaths(_ -> true);
   }
 
   /** Like {@link #findLostFiles()}, for what any watch covers in {@code directory}. */
   public static List<LostFile> findLostFiles(Path directory) {
     Path prefix = normalizePath(directory);
     return WATCHES.stream()
-        .flatMap(watch -> watch.checkPaths(path -> path.startsWith(prefix)))
+        .flatMap(watch -> watch.checkPaths(path -> path.startsWith(prefix)).stream())
         .toList();
   }
 
@@ -118,12 +142,53 @@ public final class FileWatch implements AutoCloseable {
         .formatted(lostFiles.getFirst().path(), lostFiles.getFirst().reason(), lostFiles.size());
   }
 
-  private Stream<LostFile> checkPaths(Predicate<Path> isSelected) {
-    return inodesByPath.entrySet().stream()
-        .filter(entry -> isSelected.test(entry.getKey()))
-        .map(entry -> checkPath(entry.getKey(), entry.getValue()))
-        .filter(Objects::nonNull)
-        .sorted(Comparator.comparing(LostFile::path));
+  private List<LostFile> checkPaths(Predicate<Path> isSelected) {
+    List<LostFile> lostFiles =
+        inodesByPath.entrySet().stream()
+            .filter(entry -> isSelected.test(entry.getKey()))
+            .map(entry -> checkPath(entry.getKey(), entry.getValue()))
+            .filter(Objects::nonNull)
+            .sorted(Comparator.comparing(LostFile::path))
+            .toList();
+    // Whatever now has the name of a lost directory is not this process's to write to.
+    boolean hasLostDirectory =
+        lostFiles.stream()
+            .anyMatch(
+                lost -> roots.contains(lost.path()) && !restorablePaths.contains(lost.path()));
+    List<LostFile> remaining = new ArrayList<>();
+    for (LostFile lost : lostFiles) {
+      if (hasLostDirectory || !tryRestoreFile(lost)) {
+        remaining.add(lost);
+      }
+    }
+    return remaining;
+  }
+
+  private boolean tryRestoreFile(LostFile lost) {
+    Path path = lost.path();
+    RENAME_LOCK.writeLock().lock();
+    try {
+      Inode inode = inodesByPath.get(path);
+      if (inode == null || checkPath(path, inode) == null) {
+        return true; // This process has replaced or deleted it meanwhile.
+      }
+      if (inode.content == null) {
+        return false;
+      }
+      // The file's owner may be writing the usual temporary file.
+      Path temporaryPath =
+          path.resolveSibling(path.getFileName() + ".restored" + DurableFiles.TEMPORARY_SUFFIX);
+      Files.write(temporaryPath, inode.content);
+      DurableFiles.syncFile(temporaryPath);
+      DurableFiles.moveAtomically(temporaryPath, path);
+      LOG.warn("{} {} by another process, and has been written again", path, lost.reason());
+      return true;
+    } catch (IOException failure) {
+      LOG.warn("Cannot write {} again: {}", path, failure.toString());
+      return false;
+    } finally {
+      RENAME_LOCK.writeLock().unlock();
+    }
   }
 
   @SuppressWarnings("ReferenceEquality")

@@ -121,10 +121,15 @@ final class SystemDisk implements Disk {
 
   @Override
   public void renameFile(Path source, Path target) throws IOException {
-    FileWatch.recordRemoval(source);
-    FileWatch.recordRemoval(target);
-    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
-    FileWatch.recordCreation(target);
+    FileWatch.RENAME_LOCK.readLock().lock();
+    try {
+      FileWatch.recordRemoval(source);
+      FileWatch.recordRemoval(target);
+      Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+      FileWatch.recordCreation(target);
+    } finally {
+      FileWatch.RENAME_LOCK.readLock().unlock();
+    }
   }
 
   @Override

@@ -28,7 +28,9 @@ class FileWatchTest {
   void startWatch() throws IOException {
     state = Files.createDirectory(directory.resolve("state"));
     existing = Files.createFile(state.resolve("existing"));
-    watch = FileWatch.watchPaths(List.of(state, state.resolve("objects")));
+    watch =
+        FileWatch.watchPaths(
+            List.of(state, state.resolve("objects")), List.of(state.resolve("checkpoint")));
   }
 
   @AfterEach
@@ -52,6 +54,32 @@ class FileWatchTest {
             new LostFile(existing, "was replaced"),
             new LostFile(created, "was deleted or renamed"));
     assertThat(FileWatch.findLostFiles(created.getParent())).hasSize(1);
+  }
+
+  @Test
+  void writesRestorableFileAgain() throws IOException {
+    Path checkpoint = state.resolve("checkpoint");
+    DISK.replaceFile(checkpoint, new byte[] {1});
+    DISK.replaceFile(checkpoint, new byte[] {2});
+
+    Files.delete(checkpoint);
+    assertThat(watch.findLostFiles()).isEmpty();
+    assertThat(checkpoint).hasBinaryContent(new byte[] {2});
+
+    Path foreign = Files.write(directory.resolve("foreign"), new byte[] {3});
+    Files.move(foreign, checkpoint, StandardCopyOption.ATOMIC_MOVE);
+    assertThat(watch.findLostFiles()).isEmpty();
+    assertThat(checkpoint).hasBinaryContent(new byte[] {2});
+  }
+
+  @Test
+  void writesNothingIntoReplacedDirectory() throws IOException {
+    DISK.replaceFile(state.resolve("checkpoint"), new byte[] {1});
+    Files.move(state, directory.resolve("moved"));
+    Files.createDirectory(state);
+
+    assertThat(watch.findLostFiles()).hasSize(3);
+    assertThat(state).isEmptyDirectory();
   }
 
   @Test

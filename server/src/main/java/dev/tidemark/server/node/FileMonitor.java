@@ -6,6 +6,8 @@ import dev.tidemark.server.ServerCore;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.storage.DamagedRecordException;
+import dev.tidemark.storage.FileChangeLog;
+import dev.tidemark.storage.segment.SegmentObjectStore;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -29,14 +31,20 @@ final class FileMonitor implements AutoCloseable {
   FileMonitor(DataDirectory directory) {
     StateDirectory state = directory.getState();
     statePath = state.path().toAbsolutePath().normalize();
+    Path identityFile = directory.getPath().resolve("identity.toml");
     watch =
         FileWatch.watchPaths(
             List.of(
-                directory.getPath().resolve("identity.toml"),
+                identityFile,
                 directory.getLogDirectory(),
                 state.path(),
                 state.getObjectsDirectory(),
-                state.getChangesDirectory()));
+                state.getChangesDirectory()),
+            List.of(
+                identityFile,
+                state.getCheckpointFile(),
+                SegmentObjectStore.getManifestFile(state.getObjectsDirectory()),
+                FileChangeLog.getStateFile(state.getChangesDirectory())));
   }
 
   /** Checks the files periodically. Closing the result waits for a running check. */

@@ -68,6 +68,11 @@ public final class SegmentObjectStore implements ObjectStore {
     }
   }
 
+  /** Returns the one file of the store in {@code directory} that is replaced as a whole. */
+  public static Path getManifestFile(Path directory) {
+    return directory.resolve(Manifest.FILE_NAME);
+  }
+
   @Override
   public long getLastTid() {
     return store.lastTid;

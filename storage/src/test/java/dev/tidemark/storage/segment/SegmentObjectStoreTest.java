@@ -332,7 +332,7 @@ final class SegmentObjectStoreTest extends ObjectStoreContract {
 
   @Test
   void checkpointFailsAfterAnotherProcessDeletedTheActiveSegment() throws IOException {
-    try (FileWatch _ = FileWatch.watchPaths(List.of(directory.resolve("store")))) {
+    try (FileWatch _ = FileWatch.watchPaths(List.of(directory.resolve("store")), List.of())) {
       store.apply(1, createWrites(7, 1));
       store.sync();
       Files.delete(listFiles(Segment.SUFFIX).getFirst());
@@ -347,7 +347,7 @@ final class SegmentObjectStoreTest extends ObjectStoreContract {
 
   @Test
   void reportsNoOwnDeletionOrReuseOfFileAsLoss() {
-    try (FileWatch watch = FileWatch.watchPaths(List.of(directory.resolve("store")))) {
+    try (FileWatch watch = FileWatch.watchPaths(List.of(directory.resolve("store")), List.of())) {
       for (int round = 0; round < 20; round++) {
         model.applyCommits(store, 200);
         store.setHorizon(model.getLastTid());
