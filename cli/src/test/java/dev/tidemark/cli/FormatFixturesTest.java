@@ -1,5 +1,6 @@
 package dev.tidemark.cli;
 
+import dev.tidemark.protocol.Tids;
 import static dev.tidemark.cli.CommandResult.runCommand;
 import static dev.tidemark.cli.fixtures.FixtureContents.ARTICLE_COUNT;
 import static dev.tidemark.cli.fixtures.FixtureContents.BYTE_OBJECT_COUNT;
@@ -99,6 +100,15 @@ class FormatFixturesTest {
         ReadTransaction tx = client.beginRead()) {
       assertThat(tx.load(1)).isEqualTo(new byte[1]);
       assertThat(tx.load(DELETED_OID)).isEqualTo(FixtureContents.createData(DELETED_OID));
+      assertTypedObjects(client, ARTICLE_COUNT / 2, 1_000);
+    }
+  }
+
+  @Test
+  void theBackupRestoresToATime() throws IOException {
+    String time = Tids.toInstant(Long.parseLong(readFact("baseTid")) + 1).toString();
+    try (LocalCluster cluster = restoreBackup("--to", time);
+        TidemarkClient client = connectClient(cluster, "empty-cache")) {
       assertTypedObjects(client, ARTICLE_COUNT / 2, 1_000);
     }
   }

@@ -1,19 +1,24 @@
 package dev.tidemark.operations.inspect;
 
-import dev.tidemark.client.Change;
+import java.time.Instant;
 import dev.tidemark.client.ReadTransaction;
-import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.operations.Cluster;
+import dev.tidemark.protocol.CommitTime;
 import dev.tidemark.protocol.Tids;
+import dev.tidemark.protocol.transport.ControlClient;
+import dev.tidemark.server.admin.CommitListing;
+import dev.tidemark.server.admin.CommitListing.Page;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.OutputOptions;
-import java.time.Instant;
+import dev.tidemark.server.command.Text;
 import java.time.OffsetDateTime;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -22,43 +27,71 @@ import picocli.CommandLine.Option;
 @Command(name = "changes", description = "List the commits after a time, each with its OIDs.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 public final class ChangesCommand implements Callable<Integer> {
-  record Commit(long tid, String time, long[] oids) {}
+  record Commit(long tid, @Nullable String time, long[] oids, String clientName, String label, byte[] metadata, long[] addedReferences) {}
 
   @Mixin private ConnectionOptions connection;
   @Mixin private OutputOptions output;
 
-  @Option(
-      names = "--since",
-      required = true,
-      paramLabel = "TIME",
-      description = "A time of the primary's clock with its zone, such as 2027-01-07T10:00:00Z.")
+  @Option(names = "--since", required = true, paramLabel = "TIME",
+      description = "A time with its zone, such as 2027-01-07T10:00:00Z.")
   private OffsetDateTime since;
+
+  /** The commits up to it are listed or precede {@link #since}; -1 until the start is found. */
+  private long listedTid = -1;
 
   @Override
   public Integer call() {
     try (Cluster cluster = new Cluster(connection, "changes");
-        ReadTransaction latest = cluster.pinLatest();
-        Stream<Change> changes =
-            cluster
-                .getClient()
-                .changesSince(
-                    cluster
-                        .getClient()
-                        .findEquivalentTid(computeStartTid(latest.getSnapshotTid())))) {
-      changes.forEach(this::printCommit);
-    } catch (SnapshotTooOldException expired) {
-      throw new CommandException(
-          ExitCode.USAGE,
-          "--since: the change log does not reach back to "
-              + since
-              + ". It covers changes.exact_retention, and nothing before a restore",
-          expired);
+        ReadTransaction latest = cluster.pinLatest()) {
+      long lastTid = latest.getSnapshotTid();
+      long sinceTid = cluster.getClient().findEquivalentTid(convertSinceToTid(lastTid));
+      cluster.callAnyServer(server -> listCommits(server, sinceTid, lastTid));
     }
     return ExitCode.SUCCESS.getCode();
   }
 
+  /** After a server's failure, the next call continues where this one stopped. */
+  private long listCommits(ControlClient server, long sinceTid, long lastTid) {
+    if (listedTid < 0) {
+      listedTid = findStartTid(server, sinceTid, lastTid);
+    }
+    while (listedTid < lastTid) {
+      Page page = CommitListing.fetchPage(server, listedTid, lastTid, Integer.MAX_VALUE);
+      if (page.floorTid() > listedTid) {
+        throw createExpiredException();
+      }
+      page.commits().forEach(this::printCommit);
+      listedTid = page.commits().isEmpty() ? lastTid : page.commits().getLast().tid();
+    }
+    return listedTid;
+  }
+
+  /**
+   * Searches for the last commit that is certainly dated at or before {@link #since}. A commit
+   * without a certain time counts as later, so the list errs toward too many.
+   *
+   * @param sinceTid no commit up to it is dated after {@link #since}, as no time exceeds its TID
+   */
+  private long findStartTid(ControlClient server, long sinceTid, long lastTid) {
+    long floorTid = CommitListing.fetchPage(server, lastTid, lastTid, 1).floorTid();
+    long lowTid = floorTid;
+    for (long highTid = lastTid; lowTid < highTid; ) {
+      long middleTid = lowTid + (highTid - lowTid) / 2;
+      List<CommitListing.Commit> next = CommitListing.fetchPage(server, middleTid, highTid, 1).commits();
+      if (!next.isEmpty() && isAtOrBeforeSince(next.getFirst().time())) {
+        lowTid = next.getFirst().tid();
+      } else {
+        highTid = middleTid;
+      }
+    }
+    if (lowTid == floorTid && sinceTid < floorTid) {
+      throw createExpiredException();
+    }
+    return lowTid;
+  }
+
   /** Returns {@code since} as a TID from 0 to {@code lastTid}. */
-  private long computeStartTid(long lastTid) {
+  private long convertSinceToTid(long lastTid) {
     Instant start = since.toInstant();
     if (start.isBefore(Instant.EPOCH)) {
       return 0;
@@ -66,13 +99,32 @@ public final class ChangesCommand implements Callable<Integer> {
     return start.isAfter(Tids.toInstant(lastTid)) ? lastTid : Tids.fromInstant(start);
   }
 
-  private void printCommit(Change change) {
-    Commit commit =
-        new Commit(change.tid(), Tids.toInstant(change.tid()).toString(), change.oids());
-    output.printResult(
-        commit,
-        () ->
-            "TID %s (%s): OIDs %s"
-                .formatted(commit.tid(), commit.time(), Arrays.toString(commit.oids())));
+  private boolean isAtOrBeforeSince(CommitTime time) {
+    long latestMicros = Math.max(time.micros(), time.alternativeMicros());
+    return time.isKnown() && !Tids.toInstant(latestMicros).isAfter(since.toInstant());
+  }
+
+  private CommandException createExpiredException() {
+    return new CommandException(
+        ExitCode.USAGE,
+        "--since: the change log does not reach back to "
+            + since
+            + ". It covers changes.exact_retention, and nothing before a restore");
+  }
+
+  private void printCommit(CommitListing.Commit listed) {
+    Commit commit = new Commit(listed.tid(), CommitListing.formatTime(listed.time()).orElse(null), listed.oids(),
+            listed.clientName(), listed.label(), listed.metadata(), listed.addedReferences());
+    output.printResult(commit, () -> formatCommit(commit));
+  }
+
+  private static String formatCommit(Commit commit) {
+    return "TID %s (%s): OIDs %s%s%s"
+        .formatted(
+            commit.tid(),
+            Objects.requireNonNullElse(commit.time(), "time unknown"),
+            Arrays.toString(commit.oids()),
+            commit.clientName().isEmpty() ? "" : ", client " + Text.escape(commit.clientName()),
+            commit.label().isEmpty() ? "" : ", label " + Text.escape(commit.label()));
   }
 }

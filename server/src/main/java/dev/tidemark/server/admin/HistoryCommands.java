@@ -32,7 +32,7 @@ public final class HistoryCommands {
   private HistoryCommands() {}
 
   public static void register(
-      AdminCommands commands, Supplier<Replica> replica, InstantSource clock) {
+      AdminCommands commands, Supplier<Replica> replica) {
     commands.register(
         LOCATE,
         Role.READ,

@@ -137,7 +137,7 @@ public final class TidemarkServer implements AutoCloseable {
       replicaHolder = replicaSlot.add(new ReplicaHolder(node));
       memberCommands = new MemberCommands(node, this::getCore);
       memberCommands.register();
-      HistoryCommands.register(node.adminCommands(), this::getReplica, node.clock());
+      HistoryCommands.register(node.adminCommands(), this::getReplica);
       StatusCommands status = new StatusCommands(node, this::getReplica);
       status.register();
       log.start(replicaHolder, replicaHolder.getPosition());

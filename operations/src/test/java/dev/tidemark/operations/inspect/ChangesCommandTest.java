@@ -1,0 +1,44 @@
+package dev.tidemark.operations.inspect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.client.Transaction;
+import dev.tidemark.server.command.Commands;
+import dev.tidemark.testkit.EmbeddedServer;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.time.Duration;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+
+class ChangesCommandTest {
+  @Test
+  void selectsByRecordedTimeWhileTidsAreAheadAndShowsTheRecords() {
+    try (EmbeddedServer server = EmbeddedServer.start()) {
+      server.setClockOffset(Duration.ofDays(1));
+      server.restart();
+      server.setClockOffset(Duration.ZERO);
+      server.restart();
+      try (TidemarkClient client = server.createClientBuilder().connect()) {
+        long earlierTid = commitWithLabel(client, "draft");
+        Instant since = Instant.now();
+        long laterTid = commitWithLabel(client, "publish");
+
+        StringWriter output = new StringWriter();
+        int exitCode = Commands.createCommandLine(new ChangesCommand()).setOut(new PrintWriter(output))
+                .execute("--servers=" + server.getAddress(), "--since=" + since);
+
+        assertThat(exitCode).isZero();
+        assertThat(laterTid).isEqualTo(earlierTid + 1);
+        assertThat(output.toString().lines()).singleElement().asString().contains("TID " + laterTid, "label publish");
+      }
+    }
+  }
+
+  private static long commitWithLabel(TidemarkClient client, String label) {
+    Transaction transaction = client.begin();
+    transaction.setLabel(label);
+    return transaction.store(TidemarkClient.ROOT_OID, new byte[1]).commit();
+  }
+}
