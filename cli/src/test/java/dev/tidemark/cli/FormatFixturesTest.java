@@ -1,6 +1,5 @@
 package dev.tidemark.cli;
 
-import dev.tidemark.protocol.Tids;
 import static dev.tidemark.cli.CommandResult.runCommand;
 import static dev.tidemark.cli.fixtures.FixtureContents.ARTICLE_COUNT;
 import static dev.tidemark.cli.fixtures.FixtureContents.BYTE_OBJECT_COUNT;
@@ -17,6 +16,7 @@ import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.objects.ObjectDatabase;
 import dev.tidemark.objects.ObjectSnapshot;
 import dev.tidemark.objects.ObjectTransaction;
+import dev.tidemark.protocol.Tids;
 import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.testkit.LocalCluster;
 import java.io.IOException;
@@ -106,7 +106,7 @@ class FormatFixturesTest {
 
   @Test
   void theBackupRestoresToATime() throws IOException {
-    String time = Tids.toInstant(Long.parseLong(readFact("baseTid")) + 1).toString();
+    String time = Tids.toInstant(readFact("baseTid") + 1).toString();
     try (LocalCluster cluster = restoreBackup("--to", time);
         TidemarkClient client = connectClient(cluster, "empty-cache")) {
       assertTypedObjects(client, ARTICLE_COUNT / 2, 1_000);

@@ -111,6 +111,12 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
   }
 
   @Override
+  public Transaction setMetadata(byte[] metadata) {
+    snapshot.setMetadata(metadata);
+    return this;
+  }
+
+  @Override
   public Transaction beforeCommit(Runnable hook) {
     snapshot.checkWritable();
     beforeCommitHooks.add(Objects.requireNonNull(hook));

@@ -76,8 +76,11 @@ public interface Transaction extends ReadTransaction {
   /** Sets the isolation; it also covers the reads already made. */
   Transaction setIsolation(Isolation isolation);
 
-  /** Sets a short description that the servers show in diagnostics. */
+  /** Sets a short description that the servers record with the commit and show in diagnostics. */
   Transaction setLabel(String label);
+
+  /** Sets up to 4 KiB of the application's own bytes, which the servers record with the commit. */
+  Transaction setMetadata(byte[] metadata);
 
   /** Runs {@code hook} at the start of {@link #commit} or {@link #vote}. It may read and write. */
   Transaction beforeCommit(Runnable hook);

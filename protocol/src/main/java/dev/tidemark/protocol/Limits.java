@@ -25,6 +25,7 @@ public final class Limits {
   public static final int MAX_REQUEST_OIDS = 4096;
 
   public static final int MAX_LABEL_CHARS = 256;
+  public static final int MAX_METADATA_BYTES = 4096;
 
   private Limits() {}
 }

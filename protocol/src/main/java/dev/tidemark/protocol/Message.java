@@ -67,8 +67,11 @@ public sealed interface Message {
    * Starts the invalidation stream. The client serves only after its first {@link Pong}.
    *
    * @param position where the stream starts; the client's own position for {@code RESUME}
+   * @param maxSnapshotAgeMillis how long the servers honour the pin of an open snapshot
    */
-  record Welcome(Verdict verdict, HistoryPosition position, Identity identity) implements Message {}
+  record Welcome(
+      Verdict verdict, HistoryPosition position, Identity identity, long maxSnapshotAgeMillis)
+      implements Message {}
 
   /** The last message of a connection that the sender closes. */
   record Goodbye(ErrorCode code, String reason) implements Message {}
@@ -160,6 +163,7 @@ public sealed interface Message {
    *     order. It may include references that the objects already had, but omits one only if it is
    *     in the version that the write's {@code readTid} names, or if the vote stores its target
    * @param danglingAllowed whether a target may be absent
+   * @param clientName stored in the {@link CommitRecord}, as are {@code label} and {@code metadata}
    * @param reservationId the reservation that this vote consumes, or 0
    */
   record Vote(
@@ -170,7 +174,9 @@ public sealed interface Message {
       long[] checkedTids,
       long[] addedReferences,
       boolean danglingAllowed,
+      String clientName,
       String label,
+      byte[] metadata,
       long reservationId,
       boolean finish)
       implements PrimaryRequest, Bulk {}

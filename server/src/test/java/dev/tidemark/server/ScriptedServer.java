@@ -171,7 +171,9 @@ final class ScriptedServer {
           new long[checkedOids.length],
           addedReferences,
           false,
+          "test",
           "",
+          new byte[0],
           reservationId,
           finish);
     }

@@ -107,7 +107,9 @@ class MisbehavingClientsTest {
               new long[0],
               new long[0],
               false,
+              "test",
               "",
+              new byte[0],
               0,
               true);
       assertThatThrownBy(() -> client.call(vote, Saved.class)).isInstanceOf(ControlException.class);

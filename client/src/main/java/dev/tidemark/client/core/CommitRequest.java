@@ -29,7 +29,9 @@ record CommitRequest(
     long[] addedReferences,
     boolean danglingAllowed,
     Consumer<CommitId> commitIdObserver,
+    String clientName,
     String label,
+    byte[] metadata,
     long reservationId,
     boolean cacheAdmission) {
 
@@ -97,7 +99,9 @@ record CommitRequest(
         checkedTids,
         addedReferences,
         danglingAllowed,
+        clientName,
         label,
+        metadata,
         reservationId,
         finish);
   }

@@ -375,6 +375,7 @@ final class Session {
       disconnect(link, "it belongs to another cluster");
       return;
     }
+    pins.setMaxAge(welcome.maxSnapshotAgeMillis());
     ClusterIdentity previousCluster = watermark.getGeneration().findCluster();
     HistoryPosition own = watermark.getPosition();
     if (previousCluster != null && !previousCluster.equals(cluster)) {

@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 /** The open snapshots, of which pings report the oldest. Thread-safe. */
 final class SnapshotPins {
   /** The servers honour no older pin, so a transaction that was never closed is forgotten then. */
-  private static final long MAX_AGE_NANOS = TimeUnit.HOURS.toNanos(6);
+  private volatile long maxAgeNanos = Long.MAX_VALUE;
 
   /** Compared by identity. */
   static final class Pin {
@@ -22,6 +22,10 @@ final class SnapshotPins {
 
   private final Set<Pin> pins = ConcurrentHashMap.newKeySet();
 
+  void setMaxAge(long maxAgeMillis) {
+    maxAgeNanos = TimeUnit.MILLISECONDS.toNanos(maxAgeMillis);
+  }
+
   Pin add(SnapshotPoint point, long nowNanos) {
     Pin pin = new Pin(point, nowNanos);
     pins.add(pin);
@@ -35,7 +39,7 @@ final class SnapshotPins {
   /** Returns {@code Long.MAX_VALUE} if no snapshot of {@code generation} is open. */
   long findOldestTid(Generation generation, long nowNanos) {
     pins.removeIf(
-        pin -> pin.point.generation() != generation || nowNanos - pin.openNanos > MAX_AGE_NANOS);
+        pin -> pin.point.generation() != generation || nowNanos - pin.openNanos > maxAgeNanos);
     return pins.stream().mapToLong(pin -> pin.point.tid()).min().orElse(Long.MAX_VALUE);
   }
 }

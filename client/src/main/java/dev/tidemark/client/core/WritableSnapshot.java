@@ -40,6 +40,7 @@ public final class WritableSnapshot extends Snapshot {
   private boolean serializable;
   private boolean danglingAllowed;
   private String label = "";
+  private byte[] metadata = new byte[0];
   private Consumer<CommitId> commitIdObserver = _ -> {};
   private long reservationId;
   private boolean voteStarted;
@@ -115,6 +116,16 @@ public final class WritableSnapshot extends Snapshot {
               + Limits.MAX_LABEL_CHARS);
     }
     label = newLabel;
+  }
+
+  public void setMetadata(byte[] newMetadata) {
+    checkWritable();
+    if (newMetadata.length > Limits.MAX_METADATA_BYTES) {
+      throw new IllegalArgumentException(
+          "The metadata has %s bytes; the limit is %s"
+              .formatted(newMetadata.length, Limits.MAX_METADATA_BYTES));
+    }
+    metadata = newMetadata.clone();
   }
 
   public void setCommitIdObserver(Consumer<CommitId> observer) {
@@ -286,7 +297,9 @@ public final class WritableSnapshot extends Snapshot {
         addedReferences,
         danglingAllowed,
         commitIdObserver,
+        session.options.name(),
         label,
+        metadata,
         reservationId,
         isAdmittedToCache());
   }

@@ -121,6 +121,6 @@ class ClusterBindingTest extends ScriptedSession {
   private void pushWelcome(Identity identity) {
     ClusterIdentity cluster = identity.cluster();
     HistoryPosition position = new HistoryPosition(cluster.databaseId(), cluster.clusterId(), 7);
-    server.push(new Welcome(Verdict.DIVERGED, position, identity));
+    server.push(new Welcome(Verdict.DIVERGED, position, identity, Duration.ofHours(6).toMillis()));
   }
 }

@@ -116,6 +116,19 @@ class LeaseTest extends ScriptedSession {
   }
 
   @Test
+  void pinLastsAsLongAsTheServersLimit() {
+    SnapshotPins pins = new SnapshotPins();
+    pins.setMaxAge(Duration.ofDays(2).toMillis());
+    SnapshotPoint point = core.chooseSnapshot().join();
+    pins.add(point, 0);
+
+    assertThat(pins.findOldestTid(point.generation(), Duration.ofHours(47).toNanos()))
+        .isEqualTo(point.tid());
+    assertThat(pins.findOldestTid(point.generation(), Duration.ofHours(49).toNanos()))
+        .isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
   void pingsReportTheOldestOpenSnapshot() {
     Snapshot old = begin();
     invalidate(20, X);

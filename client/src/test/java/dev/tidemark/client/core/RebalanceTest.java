@@ -114,6 +114,10 @@ class RebalanceTest extends ScriptedSession {
 
   private static void welcomeProbe(ScriptedConnection probe, Identity identity) {
     probe.push(
-        new Welcome(Verdict.RESET, new HistoryPosition(DATABASE, EPOCH, START_TID), identity));
+        new Welcome(
+            Verdict.RESET,
+            new HistoryPosition(DATABASE, EPOCH, START_TID),
+            identity,
+            Duration.ofHours(6).toMillis()));
   }
 }

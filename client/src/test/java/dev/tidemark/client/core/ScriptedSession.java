@@ -139,7 +139,12 @@ abstract class ScriptedSession {
   }
 
   void welcome(Verdict verdict, long tid) {
-    server.push(new Welcome(verdict, new HistoryPosition(DATABASE, EPOCH, tid), IDENTITY));
+    server.push(
+        new Welcome(
+            verdict,
+            new HistoryPosition(DATABASE, EPOCH, tid),
+            IDENTITY,
+            Duration.ofHours(6).toMillis()));
   }
 
   /** Breaks the connection, and returns the next one's hello. */

@@ -1,6 +1,5 @@
 package dev.tidemark.operations.inspect;
 
-import java.time.Instant;
 import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.operations.Cluster;
 import dev.tidemark.protocol.CommitTime;
@@ -13,6 +12,7 @@ import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.OutputOptions;
 import dev.tidemark.server.command.Text;
+import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.Arrays;
 import java.util.List;
@@ -27,12 +27,22 @@ import picocli.CommandLine.Option;
 @Command(name = "changes", description = "List the commits after a time, each with its OIDs.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 public final class ChangesCommand implements Callable<Integer> {
-  record Commit(long tid, @Nullable String time, long[] oids, String clientName, String label, byte[] metadata, long[] addedReferences) {}
+  record Commit(
+      long tid,
+      @Nullable String time,
+      long[] oids,
+      String clientName,
+      String label,
+      byte[] metadata,
+      long[] addedReferences) {}
 
   @Mixin private ConnectionOptions connection;
   @Mixin private OutputOptions output;
 
-  @Option(names = "--since", required = true, paramLabel = "TIME",
+  @Option(
+      names = "--since",
+      required = true,
+      paramLabel = "TIME",
       description = "A time with its zone, such as 2027-01-07T10:00:00Z.")
   private OffsetDateTime since;
 
@@ -77,14 +87,16 @@ public final class ChangesCommand implements Callable<Integer> {
     long lowTid = floorTid;
     for (long highTid = lastTid; lowTid < highTid; ) {
       long middleTid = lowTid + (highTid - lowTid) / 2;
-      List<CommitListing.Commit> next = CommitListing.fetchPage(server, middleTid, highTid, 1).commits();
+      List<CommitListing.Commit> next =
+          CommitListing.fetchPage(server, middleTid, highTid, 1).commits();
       if (!next.isEmpty() && isAtOrBeforeSince(next.getFirst().time())) {
         lowTid = next.getFirst().tid();
       } else {
         highTid = middleTid;
       }
     }
-    if (lowTid == floorTid && sinceTid < floorTid) {
+    // A time between the restored data and the restore maps to one below the floor.
+    if (lowTid == floorTid && sinceTid + 1 < floorTid) {
       throw createExpiredException();
     }
     return lowTid;
@@ -113,8 +125,15 @@ public final class ChangesCommand implements Callable<Integer> {
   }
 
   private void printCommit(CommitListing.Commit listed) {
-    Commit commit = new Commit(listed.tid(), CommitListing.formatTime(listed.time()).orElse(null), listed.oids(),
-            listed.clientName(), listed.label(), listed.metadata(), listed.addedReferences());
+    Commit commit =
+        new Commit(
+            listed.tid(),
+            CommitListing.formatTime(listed.time()).orElse(null),
+            listed.oids(),
+            listed.clientName(),
+            listed.label(),
+            listed.metadata(),
+            listed.addedReferences());
     output.printResult(commit, () -> formatCommit(commit));
   }
 

@@ -30,10 +30,18 @@ class BackupGapTest {
       storeRoot(client);
       Instant time = Instant.now();
       long lastTid = storeRoot(client);
-      await().atMost(Duration.ofMinutes(1)).until(() -> server.getServer().getCore().getState().getHorizonTid() == lastTid);
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> server.getServer().getCore().getState().getHorizonTid() == lastTid);
 
-      assertThat(runBackup(server).gaps()).containsExactly(new BackupCommand.Gap(firstTid, lastTid));
-      assertThat(runCommand(new RestoreCommand(), "--input=" + directory.resolve("backup"), "--directory=" + directory.resolve("restored"), "--to=" + time))
+      assertThat(runBackup(server).gaps())
+          .containsExactly(new BackupCommand.Gap(firstTid, lastTid));
+      assertThat(
+              runCommand(
+                  new RestoreCommand(),
+                  "--input=" + directory.resolve("backup"),
+                  "--directory=" + directory.resolve("restored"),
+                  "--to=" + time))
           .contains("only the two ends");
     }
   }
@@ -43,13 +51,21 @@ class BackupGapTest {
   }
 
   private BackupCommand.Result runBackup(EmbeddedServer server) {
-    String output = runCommand(new BackupCommand(), "--servers=" + server.getAddress(), "--output=" + directory.resolve("backup"), "--format=json");
+    String output =
+        runCommand(
+            new BackupCommand(),
+            "--servers=" + server.getAddress(),
+            "--output=" + directory.resolve("backup"),
+            "--format=json");
     return Json.decode(output.getBytes(StandardCharsets.UTF_8), BackupCommand.Result.class);
   }
 
   private static String runCommand(Object command, String... arguments) {
     StringWriter output = new StringWriter();
-    Commands.createCommandLine(command).setOut(new PrintWriter(output)).setErr(new PrintWriter(output)).execute(arguments);
+    Commands.createCommandLine(command)
+        .setOut(new PrintWriter(output))
+        .setErr(new PrintWriter(output))
+        .execute(arguments);
     return output.toString();
   }
 }

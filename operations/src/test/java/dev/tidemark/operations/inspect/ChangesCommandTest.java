@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.server.command.Commands;
+import dev.tidemark.server.command.Json;
 import dev.tidemark.testkit.EmbeddedServer;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
@@ -20,25 +22,34 @@ class ChangesCommandTest {
       server.restart();
       server.setClockOffset(Duration.ZERO);
       server.restart();
-      try (TidemarkClient client = server.createClientBuilder().connect()) {
+      try (TidemarkClient client = server.createClientBuilder().name("editor").connect()) {
         long earlierTid = commitWithLabel(client, "draft");
         Instant since = Instant.now();
         long laterTid = commitWithLabel(client, "publish");
 
         StringWriter output = new StringWriter();
-        int exitCode = Commands.createCommandLine(new ChangesCommand()).setOut(new PrintWriter(output))
-                .execute("--servers=" + server.getAddress(), "--since=" + since);
+        int exitCode =
+            Commands.createCommandLine(new ChangesCommand())
+                .setOut(new PrintWriter(output))
+                .execute("--servers=" + server.getAddress(), "--since=" + since, "--format=json");
 
         assertThat(exitCode).isZero();
         assertThat(laterTid).isEqualTo(earlierTid + 1);
-        assertThat(output.toString().lines()).singleElement().asString().contains("TID " + laterTid, "label publish");
+        ChangesCommand.Commit listed =
+            Json.decode(
+                output.toString().getBytes(StandardCharsets.UTF_8), ChangesCommand.Commit.class);
+        assertThat(listed.tid()).isEqualTo(laterTid);
+        assertThat(Instant.parse(listed.time())).isBetween(since, Instant.now());
+        assertThat(listed.clientName()).isEqualTo("editor");
+        assertThat(listed.label()).isEqualTo("publish");
+        assertThat(listed.metadata()).containsExactly(1, 2, 3);
       }
     }
   }
 
   private static long commitWithLabel(TidemarkClient client, String label) {
     Transaction transaction = client.begin();
-    transaction.setLabel(label);
+    transaction.setLabel(label).setMetadata(new byte[] {1, 2, 3});
     return transaction.store(TidemarkClient.ROOT_OID, new byte[1]).commit();
   }
 }

@@ -65,6 +65,10 @@ final class FieldReader {
     return length == -1 ? null : readArray(checkCount(length, 1, Integer.MAX_VALUE));
   }
 
+  byte[] getBytes(int maxLength) {
+    return readArray(getCount(1, maxLength));
+  }
+
   String getString() {
     return new String(readArray(getCount(1, MAX_STRING_BYTES)), StandardCharsets.UTF_8);
   }

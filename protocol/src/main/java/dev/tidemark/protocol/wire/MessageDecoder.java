@@ -82,7 +82,9 @@ final class MessageDecoder {
       case CHUNK -> throw new MalformedFrameException("A chunked message contains a chunk");
       case HELLO -> new Hello(in.getString(), in.getBoolean() ? in.getPosition() : null);
       case CONTROL_HELLO -> new ControlHello(in.getString(), in.getNullableUuid());
-      case WELCOME -> new Welcome(in.getEnum(VERDICTS), in.getPosition(), IdentityCodec.decode(in));
+      case WELCOME ->
+          new Welcome(
+              in.getEnum(VERDICTS), in.getPosition(), IdentityCodec.decode(in), in.getLong());
       case IDENTIFY -> new Identify();
       case IDENTITY -> IdentityCodec.decode(in);
       case FIND_TID -> new FindTid(in.getLong());
@@ -165,6 +167,8 @@ final class MessageDecoder {
         in.getLongs(2 * Limits.MAX_ADDED_REFERENCES),
         in.getBoolean(),
         in.getString(),
+        in.getString(),
+        in.getBytes(Limits.MAX_METADATA_BYTES),
         in.getLong(),
         in.getBoolean());
   }

@@ -96,6 +96,7 @@ final class MessageEncoder {
       case Welcome m -> {
         out.putEnum(MessageType.WELCOME).putEnum(m.verdict()).putPosition(m.position());
         IdentityCodec.encode(m.identity(), out);
+        out.putLong(m.maxSnapshotAgeMillis());
       }
       case Identify _ -> out.putEnum(MessageType.IDENTIFY);
       case Identity m -> IdentityCodec.encode(m, out.putEnum(MessageType.IDENTITY));
@@ -191,6 +192,7 @@ final class MessageEncoder {
     }
     out.putLongs(vote.checkedOids()).putLongs(vote.checkedTids());
     out.putLongs(vote.addedReferences()).putBoolean(vote.danglingAllowed());
-    out.putString(vote.label()).putLong(vote.reservationId()).putBoolean(vote.finish());
+    out.putString(vote.clientName()).putString(vote.label()).putBytes(vote.metadata());
+    out.putLong(vote.reservationId()).putBoolean(vote.finish());
   }
 }

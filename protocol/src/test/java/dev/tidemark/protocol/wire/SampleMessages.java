@@ -46,6 +46,7 @@ import dev.tidemark.protocol.Message.Welcome;
 import dev.tidemark.protocol.OidRange;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 
@@ -77,7 +78,7 @@ public final class SampleMessages {
         identity,
         new Message.FindTid(3),
         new Message.FoundTid(4),
-        new Welcome(Verdict.DIVERGED, position, identity),
+        new Welcome(Verdict.DIVERGED, position, identity, Duration.ofHours(6).toMillis()),
         new Goodbye(ErrorCode.OVERLOADED, "reason"),
         batch,
         new ChangeSummary(1, 2, epochId, bytes, true),
@@ -100,7 +101,9 @@ public final class SampleMessages {
             tids,
             oids,
             false,
+            "client",
             "label",
+            bytes,
             4,
             true),
         new Finish(commitId),

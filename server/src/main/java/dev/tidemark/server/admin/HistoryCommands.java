@@ -11,7 +11,6 @@ import dev.tidemark.server.command.Json;
 import dev.tidemark.server.node.AdminCommands;
 import dev.tidemark.server.node.Replica;
 import dev.tidemark.server.state.ReplicatedState;
-import java.time.InstantSource;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +30,7 @@ public final class HistoryCommands {
 
   private HistoryCommands() {}
 
-  public static void register(
-      AdminCommands commands, Supplier<Replica> replica) {
+  public static void register(AdminCommands commands, Supplier<Replica> replica) {
     commands.register(
         LOCATE,
         Role.READ,

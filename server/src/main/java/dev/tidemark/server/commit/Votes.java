@@ -262,7 +262,11 @@ final class Votes {
         proposer.proposeCommit(
             vote.commitId(),
             vote.writes(),
-            CommitRecord.EMPTY.withLabel(vote.label()).withAddedReferences(vote.addedReferences()),
+            CommitRecord.EMPTY
+                .withClientName(vote.clientName())
+                .withLabel(vote.label())
+                .withMetadata(vote.metadata())
+                .withAddedReferences(vote.addedReferences()),
             this);
       }
     }

@@ -223,7 +223,13 @@ final class ClientSession extends Session {
     if (position == null || verdict != Verdict.RESUME) {
       position = state.getHistoryPosition(lastTid);
     }
-    connection.send(0, new Welcome(verdict, position, context.createIdentity()));
+    connection.send(
+        0,
+        new Welcome(
+            verdict,
+            position,
+            context.createIdentity(),
+            context.settings().maxSnapshotAge().toMillis()));
     cursor =
         new InvalidationCursor(
             connection, context, group.catchUpPacer, position.tid(), this::flushStream);

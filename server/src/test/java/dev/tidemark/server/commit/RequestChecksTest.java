@@ -37,6 +37,18 @@ class RequestChecksTest {
     List<Write> writes = List.of(new Write(7, Write.CREATE, envelope));
     long[] none = {};
     return RequestChecks.findError(
-        new Vote(new CommitId(1, 1, 1), 1, writes, none, none, none, false, "", 0, true));
+        new Vote(
+            new CommitId(1, 1, 1),
+            1,
+            writes,
+            none,
+            none,
+            none,
+            false,
+            "test",
+            "",
+            new byte[0],
+            0,
+            true));
   }
 }

@@ -13,6 +13,7 @@ import dev.tidemark.protocol.Message.Welcome;
 import dev.tidemark.protocol.OidRange;
 import dev.tidemark.protocol.transport.Connection;
 import dev.tidemark.protocol.transport.ConnectionHandler;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 
@@ -62,7 +63,8 @@ final class StrayServer {
               new Welcome(
                   hello.position() == null ? Verdict.RESET : Verdict.DIVERGED,
                   new HistoryPosition(cluster.databaseId(), cluster.clusterId(), START_TID),
-                  identity));
+                  identity,
+                  Duration.ofHours(6).toMillis()));
         }
         case Ping ping -> connection.send(0, new Pong(ping.sendNanos()));
         default ->
