@@ -41,6 +41,10 @@ its existence, which deletes take exclusively and added references share. Many c
 a popular target, and the lock table scanned a whole queue for each, so exclusive claims now come first
 and a shared claim never visits another.
 
+Locking every target failed at the limit. On three servers, a commit with 4 million targets took 34 s, and
+its client reconnected five times. A vote with more than 100,000 now takes one lock that all deletes
+share: 4.1 s and no reconnection (one run each, on a busy machine).
+
 The primary remembers the last added reference to each target in two generations of 131,072. A delete from
 below that memory, or from before the term, scans the commit records instead. Refusing it outright
 would be simpler, but a long transaction that deletes anything could then never commit under load.

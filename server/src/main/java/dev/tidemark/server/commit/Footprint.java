@@ -16,6 +16,12 @@ import java.util.Arrays;
  * @param deletedOids in ascending order
  */
 record Footprint(Vote vote, long[] deletedOids) {
+  /** Locking millions of targets one by one would stall the commit scheduler for seconds. */
+  private static final int MAX_LOCKED_TARGETS = 100_000;
+
+  /** Every delete shares this lock, and a vote with more targets takes it exclusively instead. */
+  private static final long ALL_DELETES_LOCK = Long.MIN_VALUE;
+
   static Footprint createFromVote(Vote vote) {
     LongArrayList deletedOids = new LongArrayList(0);
     for (Write write : vote.writes()) {
@@ -32,11 +38,26 @@ record Footprint(Vote vote, long[] deletedOids) {
   }
 
   long[] listExclusiveLocks() {
-    return appendExistenceLocks(RequestChecks.getWrittenOids(vote), deletedOids);
+    long[] locks = appendExistenceLocks(RequestChecks.getWrittenOids(vote), deletedOids);
+    return excludesAllDeletes() ? appendAllDeletesLock(locks) : locks;
   }
 
   long[] listSharedLocks() {
-    return appendExistenceLocks(vote.checkedOids(), vote.addedReferences());
+    if (excludesAllDeletes()) {
+      return vote.checkedOids();
+    }
+    long[] locks = appendExistenceLocks(vote.checkedOids(), vote.addedReferences());
+    return deletedOids.length > 0 ? appendAllDeletesLock(locks) : locks;
+  }
+
+  private boolean excludesAllDeletes() {
+    return vote.addedReferences().length > MAX_LOCKED_TARGETS;
+  }
+
+  private static long[] appendAllDeletesLock(long[] locks) {
+    long[] extended = Arrays.copyOf(locks, locks.length + 1);
+    extended[locks.length] = ALL_DELETES_LOCK;
+    return extended;
   }
 
   private static long[] appendExistenceLocks(long[] versionLocks, long[] oids) {

@@ -17,6 +17,7 @@ import dev.tidemark.protocol.Limits;
 import dev.tidemark.testkit.EmbeddedServer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -151,6 +152,22 @@ class ReferencesTest {
     client.run(tx -> tx.allowDanglingReferences().store(source, DATA, later));
 
     assertThat(loadVersion(source).referencedOids()).containsExactly(later);
+  }
+
+  @Test
+  void voteWithVeryManyTargetsStillOrdersTheirDeletes() {
+    long[] targets = LongStream.range(target, target + 200_000).toArray();
+    try (Transaction linking = client.begin().allowDanglingReferences();
+        Transaction deleting = client.begin().delete(target)) {
+      linking.store(source, DATA, targets).vote();
+      CompletableFuture<Boolean> deleteSent = new CompletableFuture<>();
+      deleting.observeCommitIds(_ -> deleteSent.complete(true));
+      CompletableFuture<Long> delete = CompletableFuture.supplyAsync(deleting::commit);
+      deleteSent.join();
+      linking.finish();
+
+      assertThatThrownBy(delete::join).hasCauseInstanceOf(ConflictException.class);
+    }
   }
 
   @Test
