@@ -2,7 +2,7 @@
 
 ## Problem
 
-Version 0.1 identified a server by its database ID alone, which a restore keeps, and took one server's
+The previous release identified a server by its database ID alone, which a restore keeps, and took one server's
 verdict on a cache as final. Four failures followed:
 
 - A restore drill at a stale listed address attracted the clients of a healthy cluster, through
@@ -57,6 +57,14 @@ because both then take their TIDs from the same clock.
 Only clusters with an ancestor check. The client remembers recent TIDs from its invalidation stream, so
 `beginAtLeast` of a recent commit needs no round trip. `tid - 1` is accepted too, because it is the usual
 way to read the state before a commit.
+
+## Lagging servers
+
+A standby that lags keeps sending invalidations and expired pongs, and both counted as progress. Having
+the server disconnect its clients would impose the default lease on all of them, so each client judges by
+its own: without a valid lease for 2.5 s it tries another server. A client with one address, or one that
+is still catching up, stays. The cost is that a client on a slow link of its own also moves, to no avail;
+its timeout grows until it holds a lease again.
 
 ## Margins
 

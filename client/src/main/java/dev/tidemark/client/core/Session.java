@@ -449,7 +449,10 @@ final class Session {
           heartbeat.countTick(servers.hasAlternative() ? timeoutFactor : MAX_TIMEOUT_FACTOR);
       if (failure != null) {
         timeoutFactor =
-            Math.min(timeoutFactor + (state instanceof Serving ? 0 : 1), MAX_TIMEOUT_FACTOR);
+            Math.min(
+                timeoutFactor
+                    + (state instanceof Serving && findLeasedGeneration() != null ? 0 : 1),
+                MAX_TIMEOUT_FACTOR);
         disconnect(linked.link(), failure);
       } else if (heartbeat.isPingDue(nowNanos)) {
         sendPing(linked.link());

@@ -22,7 +22,8 @@ final class TidCheck {
               if (equivalentTid != tid) {
                 throw new HistoryDivergedException(
                     ("TID %s was not issued by %s. It belongs to a history that a restore or a"
-                            + " forced recovery has abandoned; rebuild what was derived from it")
+                            + " forced recovery has abandoned; rebuild what was derived from it."
+                            + " If it was computed from a time, pass it through findEquivalentTid")
                         .formatted(tid, point.generation().getCluster().formatName()));
               }
               return point;

@@ -35,9 +35,11 @@ public final class ControlClient implements AutoCloseable {
   private final String address;
   private final Duration timeout;
   private final Runnable closeAction;
-  private final Exchange exchange = new Exchange();
+  private final Exchange exchange;
 
-  /** Starts to connect on a thread of its own. {@code timeout} applies to each request. */
+  /**
+   * Connects at the first request, on a thread of its own. {@code timeout} applies to each request.
+   */
   public static ControlClient connect(String address, Duration timeout) {
     return connect(address, null, timeout);
   }
@@ -64,7 +66,7 @@ public final class ControlClient implements AutoCloseable {
         transport::close);
   }
 
-  /** Starts to connect through an existing transport. */
+  /** Connects at the first request, through an existing transport. */
   public static ControlClient connect(
       Connector connector,
       Scheduler scheduler,
@@ -85,7 +87,7 @@ public final class ControlClient implements AutoCloseable {
     this.address = address;
     this.timeout = timeout;
     this.closeAction = closeAction;
-    scheduler.execute(() -> exchange.open(connector, clusterId));
+    this.exchange = new Exchange(connector, clusterId);
   }
 
   /** Runs an administration command and returns the reply's body. */
@@ -136,14 +138,15 @@ public final class ControlClient implements AutoCloseable {
   /** The state that the scheduler owns. */
   private final class Exchange implements ConnectionHandler {
     private final Map<Long, PendingRequest> pendingRequests = new HashMap<>();
+    private final Connector connector;
+    private final @Nullable UUID clusterId;
     private @Nullable Connection connection;
     private @Nullable Refused closure;
     private long lastRequestId;
 
-    void open(Connector connector, @Nullable UUID clusterId) {
-      connection = connector.connect(address, scheduler, this);
-      connection.send(0, new ControlHello(NAME, clusterId));
-      connection.flush();
+    Exchange(Connector connector, @Nullable UUID clusterId) {
+      this.connector = connector;
+      this.clusterId = clusterId;
     }
 
     void send(PendingRequest pending) {
@@ -151,13 +154,23 @@ public final class ControlClient implements AutoCloseable {
         pending.reply().complete(closure);
         return;
       }
+      // The hello and the first request share one write. A second write to a server that has
+      // refused
+      // the hello would fail with a broken pipe before the reason is read.
+      if (connection == null) {
+        connection = connector.connect(address, scheduler, this);
+        connection.send(0, new ControlHello(NAME, clusterId));
+      }
       pendingRequests.put(++lastRequestId, pending);
-      Objects.requireNonNull(connection).send(lastRequestId, pending.request());
+      connection.send(lastRequestId, pending.request());
       connection.flush();
     }
 
     void close() {
-      Objects.requireNonNull(connection).close();
+      failRequests(new Refused(ErrorCode.UNAVAILABLE, "Closed locally"));
+      if (connection != null) {
+        connection.close();
+      }
     }
 
     @Override

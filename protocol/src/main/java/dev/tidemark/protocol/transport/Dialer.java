@@ -13,6 +13,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Establishes one outgoing connection, through each IP address of its host name in turn. */
 final class Dialer {
+  /** Looks up a host name, which may block. */
+  interface HostResolver {
+    HostResolver SYSTEM = host -> List.of(InetAddress.getAllByName(host));
+
+    List<InetAddress> resolveHost(String host) throws UnknownHostException;
+  }
+
   /** For every IP address but the last, so that the next is tried before a client gives up. */
   private static final int FALLBACK_TIMEOUT_MILLIS = 500;
 
@@ -21,20 +28,24 @@ final class Dialer {
   private final Iterator<InetAddress> ipAddresses;
   private final @Nullable SslContext tls;
 
-  private Dialer(NettyConnection connection, @Nullable TlsCredentials credentials)
+  private Dialer(
+      NettyConnection connection, @Nullable TlsCredentials credentials, HostResolver resolver)
       throws UnknownHostException {
     this.connection = connection;
     target = Addresses.parse(connection.getRemoteAddress());
-    ipAddresses = List.of(InetAddress.getAllByName(target.getHostString())).iterator();
+    ipAddresses = resolver.resolveHost(target.getHostString()).iterator();
     tls = credentials == null ? null : credentials.getClientContext();
   }
 
   /** Looks up the host and reads the certificate files, which may block, then starts to connect. */
   static void dial(
-      Channel channel, NettyConnection connection, @Nullable TlsCredentials credentials) {
+      Channel channel,
+      NettyConnection connection,
+      @Nullable TlsCredentials credentials,
+      HostResolver resolver) {
     Scheduler scheduler = connection.getScheduler();
     try {
-      Dialer dialer = new Dialer(connection, credentials);
+      Dialer dialer = new Dialer(connection, credentials, resolver);
       scheduler.execute(() -> dialer.connectNextAddress(channel));
     } catch (UnknownHostException _) {
       scheduler.execute(() -> reportFailure(connection, "unknown host"));

@@ -145,18 +145,20 @@ public final class NettyTransport implements Connector, AutoCloseable {
    * Returns a connector that uses these event loops, with TLS unless {@code credentials} is null.
    */
   public Connector createConnector(@Nullable TlsCredentials credentials) {
-    return (address, scheduler, handler) -> connect(address, credentials, scheduler, handler);
+    return (address, scheduler, handler) ->
+        connect(address, credentials, Dialer.HostResolver.SYSTEM, scheduler, handler);
   }
 
   /** Connects without TLS. */
   @Override
   public Connection connect(String address, Scheduler scheduler, ConnectionHandler handler) {
-    return connect(address, null, scheduler, handler);
+    return connect(address, null, Dialer.HostResolver.SYSTEM, scheduler, handler);
   }
 
-  private Connection connect(
+  Connection connect(
       String address,
       @Nullable TlsCredentials credentials,
+      Dialer.HostResolver resolver,
       Scheduler scheduler,
       ConnectionHandler handler) {
     SocketChannel channel = openChannel(scheduler);
@@ -172,7 +174,7 @@ public final class NettyTransport implements Connector, AutoCloseable {
     connection.createHandler();
     connection.attach();
     // The name lookup and the certificate files can block, so they stay off the event loop.
-    RESOLVER.execute(() -> Dialer.dial(channel, connection, credentials));
+    RESOLVER.execute(() -> Dialer.dial(channel, connection, credentials, resolver));
     return connection;
   }
 

@@ -49,6 +49,40 @@ class NettyTransportTest {
     }
   }
 
+  @Test
+  void connectionFallsBackToTheNextIpAddressOfAHost() throws Exception {
+    CompletableFuture<Message> reply = new CompletableFuture<>();
+    ConnectionHandler handler =
+        new ConnectionHandler() {
+          @Override
+          public void onMessage(long requestId, Message message) {
+            reply.complete(message);
+          }
+
+          @Override
+          public void onReadComplete() {}
+
+          @Override
+          public void onClosed(String reason) {
+            reply.completeExceptionally(new IOException(reason));
+          }
+        };
+    // The listener is bound to 127.0.0.1 only, so the first address refuses.
+    List<InetAddress> ipAddresses =
+        List.of(InetAddress.ofLiteral("127.0.0.2"), InetAddress.ofLiteral("127.0.0.1"));
+    Scheduler scheduler = transport.getNextScheduler();
+    scheduler.execute(
+        () -> {
+          Connection connection =
+              transport.connect(
+                  "host:" + listener.getPort(), null, _ -> ipAddresses, scheduler, handler);
+          connection.send(1, new Message.AdminRequest("echo", new byte[0]));
+          connection.flush();
+        });
+
+    assertThat(reply).succeedsWithin(TIMEOUT).isInstanceOf(Message.AdminReply.class);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "474554202f20485454502f312e31, does not speak the Tidemark protocol",

@@ -284,7 +284,7 @@ public final class SessionGroup {
     private void startControlSession(@Nullable UUID expectedClusterId) {
       ReplicatedState state = context.state().get();
       ClusterIdentity cluster = state.getClusterIdentity();
-      // Members name the configured ID, which differs from the state's after a restore by 0.1.
+      // Members name the configured ID, which a version 1 checkpoint does not record.
       if (expectedClusterId != null
           && !expectedClusterId.equals(context.environment().log().findClusterId())
           && state.findClusterId() != null
