@@ -85,7 +85,7 @@ public final class ObjectDatabase {
           transaction -> {
             attempts.forEach(ObjectTransaction::releaseCounterCells);
             attempts.clear();
-            attempts.add(new ObjectTransaction(this, transaction));
+            attempts.add(wrap(transaction));
             return body.apply(attempts.getFirst());
           });
     } finally {
@@ -118,7 +118,7 @@ public final class ObjectDatabase {
 
   /** Begins a transaction without retries. Closing it aborts it unless it has committed. */
   public ObjectTransaction begin() {
-    return new ObjectTransaction(this, client.begin());
+    return wrap(client.begin());
   }
 
   /** Begins a read-only snapshot at exactly {@code tid}. */
@@ -128,16 +128,9 @@ public final class ObjectDatabase {
 
   /**
    * Gives typed access to a byte-level transaction, such as one from {@link
-   * TidemarkClient#beginLatest}.
-   *
-   * @throws IllegalStateException if {@code transaction} already has a typed transaction, whose
-   *     buffered changes of sorted collections a second one would neither see nor keep
+   * TidemarkClient#beginLatest}. Wrap a transaction at most once.
    */
   public ObjectTransaction wrap(Transaction transaction) {
-    if (!ObjectTransaction.markWrapped(transaction)) {
-      throw new IllegalStateException(
-          "The transaction is already wrapped. Use its ObjectTransaction, and register all types in one ObjectDatabase");
-    }
     return new ObjectTransaction(this, transaction);
   }
 

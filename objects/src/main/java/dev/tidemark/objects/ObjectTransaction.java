@@ -1,7 +1,5 @@
 package dev.tidemark.objects;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.References;
 import dev.tidemark.client.Transaction;
@@ -29,10 +27,6 @@ public final class ObjectTransaction extends ObjectSnapshot {
 
   private static final int MAX_READ_NODES = 1024;
 
-  /** The wrapped transactions that the application can reach, by weak identity. */
-  private static final Cache<Transaction, Boolean> WRAPPED_TRANSACTIONS =
-      Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
-
   private final Transaction transaction;
   private final Long2ObjectOpenHashMap<DirtyNode> dirtyNodes = new Long2ObjectOpenHashMap<>(0);
   private final LongOpenHashSet allocatedOids = new LongOpenHashSet(0);
@@ -52,14 +46,8 @@ public final class ObjectTransaction extends ObjectSnapshot {
     this.transaction = transaction;
   }
 
-  /** Records that {@code transaction} is wrapped, and returns false if that was known. */
-  static boolean markWrapped(Transaction transaction) {
-    return WRAPPED_TRANSACTIONS.asMap().putIfAbsent(transaction, true) == null;
-  }
-
   @Override
   public Transaction unwrap() {
-    markWrapped(transaction);
     return transaction;
   }
 
@@ -193,10 +181,6 @@ public final class ObjectTransaction extends ObjectSnapshot {
     if (decoded.value() instanceof TreeNode && readNodes.size() < MAX_READ_NODES) {
       readNodes.put(version.oid(), decoded);
     }
-  }
-
-  boolean isWritten(long oid) {
-    return transaction.getStartTid(oid) == ObjectVersion.UNCOMMITTED;
   }
 
   void createAt(long oid, Object value) {

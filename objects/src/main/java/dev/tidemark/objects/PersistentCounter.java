@@ -1,5 +1,6 @@
 package dev.tidemark.objects;
 
+import dev.tidemark.client.ObjectVersion;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
@@ -29,7 +30,7 @@ public record PersistentCounter(Ref<Directory> directory) {
   }
 
   public void add(ObjectTransaction transaction, long delta) {
-    if (transaction.isWritten(directory.oid())) {
+    if (transaction.unwrap().getStartTid(directory.oid()) == ObjectVersion.UNCOMMITTED) {
       transaction.update(
           directory, current -> new Directory(current.base() + delta, current.claims()));
       return;

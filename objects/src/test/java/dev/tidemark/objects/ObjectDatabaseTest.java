@@ -170,18 +170,6 @@ class ObjectDatabaseTest {
         .containsExactly(bob.oid());
   }
 
-  @Test
-  void secondWrapOfATransactionIsRefused() {
-    try (ObjectTransaction begun = database.begin();
-        Transaction untyped = database.getClient().begin()) {
-      database.wrap(untyped);
-      for (Transaction transaction : List.of(untyped, begun.unwrap())) {
-        assertThatThrownBy(() -> database.wrap(transaction))
-            .hasMessageContaining("already wrapped");
-      }
-    }
-  }
-
   private Ref<Person> createPerson(String name) {
     return database.run(tx -> tx.create(new Person(name, List.of())));
   }
