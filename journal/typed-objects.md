@@ -33,12 +33,10 @@ A record has no room for fields that it does not declare.
 | An `extras` component in every record | Every copy constructor must pass it on; forgetting loses data silently |
 | Refuse every write to an object with unknown fields | Safe, but old code stops editing as soon as new code has touched an object |
 | Merge the old and new CBOR by path | Attaches a list element's fields to another element after a reorder or removal |
-| **A weak identity map, plus inheritance by position, plus refusal** | Chosen |
+| **A weak identity map, plus inheritance, plus refusal** | Chosen |
 
-Fields follow their instance, and a new instance inherits from the one it replaces. Only one case is
-ambiguous: an element left a list and a new instance of its type appeared. That write is refused.
-Inheritance has a known cost: if old code replaces one author by another in the same component, the
-new author inherits the unknown fields, as it does for a whole object.
+Fields follow their instance. At first a new instance also inherited from whichever record it replaced.
+That gave one author another's email, so [exact values](exact-values.md) narrowed inheritance.
 
 The first plan for renames was aliases alone. It fails with two live versions: new code writes the new
 name, and old code reads its own field as absent. So a rename keeps the stored name, and aliases serve

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.client.ConflictException;
 import dev.tidemark.client.ObjectNotFoundException;
-import dev.tidemark.client.Transaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NoSuchElementException;
