@@ -41,7 +41,8 @@ log's tail scan did the same. The log was safe, since it reads with `O_DIRECT`, 
 | `POSIX_FADV_DONTNEED`, then read | Only advice, and in the scrubber it would evict the working set and the last good copy |
 | Read with `O_DIRECT` | Chosen |
 
-The scrubber uses the same reads. That also gives a standalone server its only repair: a record that is damaged on
+The scrubber uses the same reads: four passes over 8 MiB of cached objects read 34.7 MB from the device, by the
+server's `/proc/<pid>/io`. That also gives a standalone server its only repair: a record that is damaged on
 the device and intact in the page cache is appended again from there.
 
 ## A disk for tests
