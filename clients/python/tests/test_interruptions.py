@@ -14,7 +14,7 @@ from persistent.mapping import PersistentMapping
 from ZODB.Connection import Connection
 from ZODB.POSException import ConflictError
 
-from tidemark_zodb import TidemarkStorage, snapshots
+from tidemark_zodb import TidemarkStorage, UnavailableError, snapshots
 
 
 class RequestTimeout(BaseException):
@@ -153,3 +153,13 @@ def test_timeout_error_from_a_signal_handler_propagates(tmp_path, monkeypatch):
         with pytest.raises(TimeoutError, match="too long"):
             TidemarkStorage("silent.sock").poll_invalidations()
     signal.signal(signal.SIGALRM, previous_handler)
+
+
+def test_silent_agent_times_out(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setattr("tidemark_zodb.transport._REPLY_TIMEOUT_SECONDS", 1)
+    with (
+        socket.create_server("silent.sock", family=socket.AF_UNIX),
+        pytest.raises(UnavailableError, match="did not answer"),
+    ):
+        TidemarkStorage("silent.sock").new_oid()

@@ -168,7 +168,7 @@ class PendingCommit:
         try:
             tid = self._connection.finish()
         except (ConnectionError, UnavailableError):
-            may_be_saved = bool(self._writes) and not self._connection.is_usable()
+            may_be_saved = bool(self._writes) and self._connection.is_broken
             self._release_connection()
             return resolve_commit(self._pool, self._commit_id) if may_be_saved else 0
         except (VoteConflict, DanglingReference):

@@ -51,15 +51,17 @@ class ConnectionPool:
         self, request: Callable[[AgentConnection], _Result], timeout: float | None = None
     ) -> _Result:
         """Run an idempotent ``request``, and repeat it on a new connection if the agent is gone."""
+        try:
+            return self._run_request(request)
+        except ConnectionError:
+            return self.retry_while_disconnected(lambda: self._run_request(request), timeout)
 
-        def run_request() -> _Result:
-            connection = self.take_connection()
-            try:
-                return request(connection)
-            finally:
-                self.return_connection(connection)
-
-        return self.retry_while_disconnected(run_request, timeout)
+    def _run_request(self, request: Callable[[AgentConnection], _Result]) -> _Result:
+        connection = self._pop_connection() or self.endpoint.open_connection()
+        try:
+            return request(connection)
+        finally:
+            self.return_connection(connection)
 
     def retry_while_disconnected(
         self, action: Callable[[], _Result], timeout: float | None = None
@@ -83,7 +85,7 @@ class ConnectionPool:
         return self._pop_connection() or self.endpoint.open_connection()
 
     def return_connection(self, connection: AgentConnection) -> None:
-        if connection.is_usable():
+        if not connection.is_broken:
             self._idle_connections.append(connection)
         else:
             connection.close()

@@ -1,5 +1,6 @@
 """Framed requests and replies on one socket to ``tidemark agent``."""
 
+import _socket
 import contextlib
 import os
 import socket
@@ -29,21 +30,20 @@ class Transport:
         self._process_id = os.getpid()
         # Set from before a request until after its reply. If an exception leaves it set, the
         # stream's position is unknown.
-        self._is_busy = False
+        self.is_broken = False
         self._socket = socket.socket(socket.AF_UNIX)
         _open_transports.add(self)
         try:
             self._socket.settimeout(_REPLY_TIMEOUT_SECONDS)
             _connect_socket(self._socket, socket_path)
+            if isinstance(self._socket, _socket.socket):
+                _move_timeout_to_kernel(self._socket)
         except BaseException:
             self.close()
             raise
 
-    def is_usable(self) -> bool:
-        return not self._is_busy and self._process_id == os.getpid()
-
     def close(self) -> None:
-        self._is_busy = True
+        self.is_broken = True
         if self._process_id == os.getpid():
             # The agent must see the end even if a child process still has the descriptor.
             with contextlib.suppress(OSError):
@@ -53,35 +53,35 @@ class Transport:
     def send_notification(self, request: bytes) -> None:
         """Send a request that has no reply. Its failure only closes the transport."""
         try:
-            self._exchange(request, has_reply=False)
+            self.send_request(request, has_reply=False)
         except (ConnectionError, UnavailableError):
             self.close()
 
-    def send_request(self, request: bytes) -> tuple[int, bytes]:
+    def send_request(self, request: bytes, has_reply: bool = True) -> tuple[int, bytes]:
         """Return the reply's status and body."""
-        return self._exchange(request, has_reply=True)
-
-    def _exchange(self, request: bytes, has_reply: bool) -> tuple[int, bytes]:
-        if not self.is_usable():
+        if self.is_broken or self._process_id != os.getpid():
+            self.is_broken = True
             raise ConnectionError("The connection was closed, interrupted or inherited by fork")
-        self._is_busy = True
+        self.is_broken = True
         try:
             if request:
                 self._socket.sendall(request)
             reply = self._receive_reply() if has_reply else (0, b"")
-        except TimeoutError as error:
-            if error.args != ("timed out",):
+        except (BlockingIOError, TimeoutError) as error:
+            if isinstance(error, TimeoutError) and error.args != ("timed out",):
                 raise  # From the application's signal handler.
             message = f"The agent did not answer within {_REPLY_TIMEOUT_SECONDS} s"
             raise UnavailableError(message) from error
-        self._is_busy = False
+        self.is_broken = False
         return reply
 
     def _receive_reply(self) -> tuple[int, bytes]:
-        first_chunk = self._receive_chunk()
+        first_chunk = self._socket.recv(_RECEIVE_BYTES)
         while len(first_chunk) < _HEADER.size:
             first_chunk += self._receive_chunk()
         length, status = _HEADER.unpack_from(first_chunk)
+        if len(first_chunk) == _HEADER.size + length:
+            return status, first_chunk[_HEADER.size :]
         chunks = [first_chunk[_HEADER.size :]]
         missing_bytes = length - len(chunks[0])
         while missing_bytes > 0:
@@ -113,8 +113,19 @@ def _connect_socket(unconnected: socket.socket, socket_path: str) -> None:
         raise ConnectionError(error.strerror) from error
 
 
+def _move_timeout_to_kernel(connected: socket.socket) -> None:
+    """Save the two ``poll`` calls that Python's timeout adds to each request.
+
+    A cooperative socket is no ``_socket.socket`` and never blocks, so it keeps Python's timeout.
+    """
+    timeout = struct.pack("ll", _REPLY_TIMEOUT_SECONDS, 0)
+    for option in socket.SO_RCVTIMEO, socket.SO_SNDTIMEO:
+        connected.setsockopt(socket.SOL_SOCKET, option, timeout)
+    connected.settimeout(None)
+
+
 def _close_inherited_transports() -> None:
-    """Let a vote or snapshot end with the parent. ``is_usable`` covers forks that skip hooks."""
+    """Let a vote or snapshot end with the parent. ``send_request`` covers forks that skip hooks."""
     for transport in list(_open_transports):
         transport.close()
 
