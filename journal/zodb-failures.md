@@ -82,3 +82,19 @@ The server refuses a reference that is new in its object. Records of the first r
 reference list, and a bucket's split moves references to a new object, so old damage would have made
 a BTree unwritable. After a refusal the storage compares the written objects' old pickles, and votes
 again with the check off if no absent target is new to the commit as a whole.
+
+## Cost
+
+One connection on a 32-core virtual machine, alternating with release 0.1, three runs each. The
+commit changes five objects of 1 KB. Its figure includes every other change to the commit path.
+
+| Version | Load from the cache, µs | Transaction boundary, µs | Commit, ms |
+|---|---|---|---|
+| Release 0.1 | 54, 42, 40 | 85, 61, 71 | 4.4, 2.2, 3.1 |
+| With Python's socket timeout | 61, 57, 61 | 66, 73, 87 | 5.3, 2.8, 5.4 |
+| Release 0.1, second series | 38, 41, 41 | 61, 61, 69 | 2.0, 2.5, 2.1 |
+| With the kernel's timeout | 44, 50, 43 | 71, 82, 81 | 2.3, 2.5, 2.7 |
+
+Python's timeout was chosen first because it is the same for every kind of socket, on the guess that
+its two `poll` calls cost 2 µs. Real sockets now use the kernel's. That change also removed one
+`getpid` and some calls from each request; the three were not measured separately.
