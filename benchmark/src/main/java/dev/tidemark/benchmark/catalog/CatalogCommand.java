@@ -4,7 +4,6 @@ import dev.tidemark.benchmark.command.ClusterOptions;
 import dev.tidemark.benchmark.command.Drivers;
 import dev.tidemark.benchmark.command.LoadOptions;
 import dev.tidemark.benchmark.command.Options;
-import dev.tidemark.benchmark.command.PinningOption;
 import dev.tidemark.benchmark.command.WorkDirectory;
 import dev.tidemark.benchmark.driver.Driver;
 import dev.tidemark.benchmark.load.LoadGenerator;
@@ -39,7 +38,6 @@ public final class CatalogCommand implements Callable<Integer> {
 
   @Mixin private CatalogOptions catalog;
   @Mixin private ClusterOptions clusterOptions;
-  @Mixin private final PinningOption pinning = new PinningOption();
   @Mixin private OutputOptions output;
 
   @Override
@@ -53,14 +51,12 @@ public final class CatalogCommand implements Callable<Integer> {
       Driver driver = Drivers.createForCluster(cluster, work.resolve("caches"));
       CatalogReport report;
       try (CatalogWorkload workload =
-              catalog.createWorkload(
-                  _ -> TidemarkClient.builder().servers(cluster.getServers()),
-                  work.resolve("caches"),
-                  load.getClientCount(),
-                  load.getSeed(),
-                  log);
-          pinning) {
-        pinning.startPinning();
+          catalog.createWorkload(
+              _ -> TidemarkClient.builder().servers(cluster.getServers()),
+              work.resolve("caches"),
+              load.getClientCount(),
+              load.getSeed(),
+              log)) {
         List<StepReport> steps =
             offerLoad(
                 new LoadGenerator(

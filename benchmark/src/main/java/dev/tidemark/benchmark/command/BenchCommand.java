@@ -81,6 +81,9 @@ public final class BenchCommand implements Callable<Integer> {
         !benchmark.isPartial()
             || (servers != null && (directory != null || recordDirectory != null)),
         "--part-count needs --servers, and --directory or --record-directory");
+    Options.require(
+        !cluster.hasDelay() || (servers == null && directory == null),
+        "--round-trip needs a temporary cluster; omit --servers and --directory");
     Consumer<String> log = Options.createLog(spec);
     try (WorkDirectory work = new WorkDirectory(directory)) {
       Path caches = work.resolve("caches");

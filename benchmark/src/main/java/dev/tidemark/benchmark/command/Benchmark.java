@@ -85,8 +85,6 @@ public final class Benchmark {
       description = "Each client's cache. Default: 0.3%% of the database's bytes, at least 4MiB.")
   private @Nullable Long cacheBytes;
 
-  @Mixin private final PinningOption pinning = new PinningOption();
-
   @Option(names = "--populate-only", description = "Populate the database and offer no load.")
   private boolean populateOnly;
 
@@ -191,10 +189,8 @@ public final class Benchmark {
     Workload workload = new VandelWorkload(dataset, load.getSeed(), readSkew, writeSkew);
     List<Measurement> measurements = new ArrayList<>();
     try (Fleet fleet =
-            new Fleet(driver, recorder, dataset, "client", firstIndex, size, capacityBytes);
-        pinning) {
+        new Fleet(driver, recorder, dataset, "client", firstIndex, size, capacityBytes)) {
       fleet.warmCaches(workload, load.getSeed(), log);
-      pinning.startPinning();
       awaitStartTime(log);
       LoadGenerator generator =
           new LoadGenerator(

@@ -1,6 +1,7 @@
 package dev.tidemark.benchmark.command;
 
 import dev.tidemark.testkit.LocalClusterBuilder;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,6 +41,17 @@ public final class ClusterOptions {
   @Option(names = "--tls", description = "Use mutual TLS between all clients and servers.")
   private boolean tls;
 
+  @Option(
+      names = "--round-trip",
+      converter = Options.SecondsConverter.class,
+      paramLabel = "DURATION",
+      description = "Add this round trip, such as 250us, to every link of a temporary cluster.")
+  private Duration roundTrip = Duration.ZERO;
+
+  public boolean hasDelay() {
+    return roundTrip.isPositive();
+  }
+
   public int getServerCount() {
     return serverCount;
   }
@@ -59,6 +71,11 @@ public final class ClusterOptions {
     builder.serverCount(serverCount).tls(tls).jvmOptions(_ -> jvmOptions);
     DEFAULT_SETTINGS.forEach((key, value) -> builder.setting(key, value));
     settings.forEach((key, value) -> builder.setting(key, value));
+    if (hasDelay()) {
+      // The proxies end with the process.
+      builder.advertisedAddresses(
+          (_, _, address) -> new DelayProxy(address, roundTrip).getAddress());
+    }
     if (!cpuLists.isEmpty()) {
       builder.cpuList(index -> cpuLists.get(index % cpuLists.size()));
     }

@@ -37,9 +37,11 @@ final class LoadMeter {
   private final DriverClient.CacheCounts startCacheCounts;
   private final List<Duration> startServerCpuTimes;
   private final Duration startCpuTime = getOwnCpuTime();
+  private final long startStealNanos = StealTime.readNanos();
   private final long startNanos;
   private final CommitGapMeter commitGaps;
   private long intervalStartNanos;
+  private long intervalStartStealNanos = startStealNanos;
   private long intervalStartLoads;
   private long intervalStartCommits;
 
@@ -96,10 +98,11 @@ final class LoadMeter {
     double seconds = (nowNanos - intervalStartNanos) / 1e9;
     long loads = getCounter(Counter.LOADS).sum();
     long commits = getCounter(Counter.COMMITS).sum();
+    long stealNanos = StealTime.readNanos();
     String text =
         String.format(
             Locale.ROOT,
-            "%4.0f s: %,.0f loads/s, %,.0f commits/s, p99 ms: render %.1f, edit %.1f, re-index %.0f, visibility %.1f; %d failed",
+            "%4.0f s: %,.0f loads/s, %,.0f commits/s, p99 ms: render %.1f, edit %.1f, re-index %.0f, visibility %.1f; %d failed; steal %.1f",
             (nowNanos - startNanos) / 1e9,
             (loads - intervalStartLoads) / seconds,
             (commits - intervalStartCommits) / seconds,
@@ -107,8 +110,10 @@ final class LoadMeter {
             drainRecorder(Series.EDIT).getValueAtPercentile(99) / 1e3,
             drainRecorder(Series.REINDEX).getValueAtPercentile(99) / 1e3,
             drainRecorder(Series.VISIBILITY).getValueAtPercentile(99) / 1e3,
-            failures.values().stream().mapToLong(Long::longValue).sum());
+            failures.values().stream().mapToLong(Long::longValue).sum(),
+            (stealNanos - intervalStartStealNanos) / 1e9 / seconds);
     intervalStartNanos = nowNanos;
+    intervalStartStealNanos = stealNanos;
     intervalStartLoads = loads;
     intervalStartCommits = commits;
     return text;
@@ -144,7 +149,8 @@ final class LoadMeter {
         new TreeMap<>(failures),
         commitGaps.takeLongestGapNanos() / 1e6,
         clientCores,
-        serverCores);
+        serverCores,
+        (StealTime.readNanos() - startStealNanos) / cpuPeriodNanos);
   }
 
   private void recordValue(Series series, long value) {

@@ -16,6 +16,7 @@ import org.HdrHistogram.Histogram;
  * @param histograms each an HdrHistogram in its compressed encoding
  * @param failures the number of failed transactions for each cause
  * @param serverCores the mean CPU use of each server, or empty if unknown
+ * @param stealCores the mean CPU time that the hypervisor withheld from the machine
  */
 public record Measurement(
     double scale,
@@ -25,7 +26,8 @@ public record Measurement(
     Map<String, Long> failures,
     double longestCommitGapMillis,
     double clientCores,
-    List<Double> serverCores) {
+    List<Double> serverCores,
+    double stealCores) {
 
   /** Starts the cause of a failure that neither load nor a fault explains. */
   public static final String UNEXPECTED_FAILURE = "unexpected ";
@@ -90,7 +92,8 @@ public record Measurement(
         sumCounts(failures, other.failures),
         Math.min(longestCommitGapMillis, other.longestCommitGapMillis),
         clientCores + other.clientCores,
-        serverCores.isEmpty() ? other.serverCores : serverCores);
+        serverCores.isEmpty() ? other.serverCores : serverCores,
+        Math.max(stealCores, other.stealCores));
   }
 
   static byte[] encodeHistogram(Histogram histogram) {

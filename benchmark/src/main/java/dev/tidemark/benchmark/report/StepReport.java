@@ -28,6 +28,7 @@ public record StepReport(
     double longestCommitGapMillis,
     double clientCores,
     List<Double> serverCores,
+    double stealCores,
     Map<String, Long> failures,
     List<Limit> limits,
     boolean withinLimits) {
@@ -85,6 +86,7 @@ public record StepReport(
         measurement.longestCommitGapMillis(),
         measurement.clientCores(),
         measurement.serverCores(),
+        measurement.stealCores(),
         measurement.failures(),
         limits,
         limits.stream().allMatch(Limit::held));
@@ -115,7 +117,7 @@ public record StepReport(
       for (int index = 0; index < serverCores.size(); index++) {
         out.format(", server-%d %.2f", index, serverCores.get(index));
       }
-      out.format("%n");
+      out.format("; steal time %.2f%n", stealCores);
       if (!failures.isEmpty()) {
         out.format(
             "  %,d failed; the most frequent causes:%n",
