@@ -116,6 +116,11 @@ class BlockingReadTransaction implements ReadTransaction {
   }
 
   @Override
+  public MapReader openMap(MapHandle handle, NodeCache cache) {
+    return new MapReader(handle, new SnapshotNodes(this, snapshot, cache));
+  }
+
+  @Override
   public void setCacheAdmission(boolean enabled) {
     snapshot.setCacheAdmission(enabled);
   }
@@ -165,7 +170,7 @@ class BlockingReadTransaction implements ReadTransaction {
   }
 
   /** Waits for a lease, so that the cache can answer afterwards. Returns whether it waited. */
-  private boolean awaitLease() {
+  final boolean awaitLease() {
     if (snapshot.isServing()) {
       return false;
     }

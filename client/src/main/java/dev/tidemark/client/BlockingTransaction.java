@@ -6,6 +6,7 @@ import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Write;
+import dev.tidemark.tree.NodeLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -78,6 +79,26 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
   public Transaction deleteIfCurrent(long oid, long readTid) {
     snapshot.write(oid, checkReadTid(readTid), null);
     return this;
+  }
+
+  @Override
+  public MapHandle createMap(int maxNodeBytes) {
+    snapshot.checkWritable();
+    NodeLimits.checkNodeBytes(maxNodeBytes);
+    MapHandle handle = new MapHandle(allocateOids(1), maxNodeBytes);
+    snapshot.createMap(handle.rootOid(), maxNodeBytes, Write.CREATE);
+    return handle;
+  }
+
+  @Override
+  public Transaction replaceWithMap(MapHandle handle) {
+    snapshot.createMap(handle.rootOid(), handle.maxNodeBytes(), WritableSnapshot.AS_READ);
+    return this;
+  }
+
+  @Override
+  public MapWriter openMap(MapHandle handle, NodeCache cache) {
+    return new MapWriter(handle, new SnapshotNodes(this, snapshot, cache), this);
   }
 
   @Override

@@ -60,6 +60,9 @@ public interface ReadTransaction extends AutoCloseable {
   /** Starts to load the uncached {@code oids} into the cache, and returns without waiting. */
   void prefetch(long... oids);
 
+  /** Gives access to a map of byte keys. {@code cache} may be {@link NodeCache#NONE}. */
+  MapReader openMap(MapHandle handle, NodeCache cache);
+
   /**
    * Sets whether later misses enter the cache (the default). A scan turns this off so that it
    * evicts nothing; {@link #prefetch} then does nothing.

@@ -59,6 +59,17 @@ public interface Transaction extends ReadTransaction {
   Transaction deleteIfCurrent(long oid, long readTid);
 
   /**
+   * Creates an empty map of byte keys, whose nodes hold at most {@code maxNodeBytes} of entries.
+   */
+  MapHandle createMap(int maxNodeBytes);
+
+  /** Replaces the plain object that {@code handle} names with an empty map. */
+  Transaction replaceWithMap(MapHandle handle);
+
+  @Override
+  MapWriter openMap(MapHandle handle, NodeCache cache);
+
+  /**
    * Makes the commit or vote conflict if the object changed after the snapshot. A {@link #commit}
    * without writes takes effect at its snapshot, where this check always holds.
    */

@@ -2,6 +2,9 @@ package dev.tidemark.objects;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.tidemark.client.NodeCache;
+import dev.tidemark.tree.TreeNode;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * sees, and uses an entry only for exactly that version. Only an object's latest decoded version is
  * kept, so a frequently changed object does not displace others.
  */
-final class DecodedCache {
+final class DecodedCache implements NodeCache {
   // Heap use is estimated as the encoded size plus these overheads.
   private static final int ENTRY_OVERHEAD_BYTES = 400;
   private static final int VALUE_OVERHEAD_BYTES = 64;
@@ -30,11 +33,10 @@ final class DecodedCache {
             .build();
   }
 
+  /** Returns no node, so that a reference to one is decoded and refused. */
   @Nullable Decoded find(long generation, long oid, long startTid) {
-    Entry entry = entries.getIfPresent(oid);
-    return entry != null && entry.startTid() == startTid && entry.generation() == generation
-        ? entry.decoded()
-        : null;
+    Entry entry = findEntry(generation, oid, startTid);
+    return entry == null || entry.decoded().value() instanceof TreeNode ? null : entry.decoded();
   }
 
   void put(long generation, long oid, long startTid, Decoded decoded, int encodedBytes) {
@@ -54,5 +56,34 @@ final class DecodedCache {
                 present.generation() == generation && present.startTid() > startTid
                     ? present
                     : added);
+  }
+
+  @Override
+  public @Nullable TreeNode findNode(long generation, long oid, long startTid) {
+    Entry entry = findEntry(generation, oid, startTid);
+    return entry != null && entry.decoded().value() instanceof TreeNode node ? node : null;
+  }
+
+  @Override
+  public void putNode(long generation, long oid, long startTid, TreeNode node) {
+    int sizeBytes = node.getSizeBytes() + Integer.BYTES * node.getEntryCount();
+    put(generation, oid, startTid, new Decoded(node, List.of(), true, 0), sizeBytes);
+  }
+
+  /** Records that {@code oid} is the root of a map at {@code tid}, and so at every later TID. */
+  void recordMap(long generation, long oid, long tid) {
+    put(generation, ~oid, tid, new Decoded(TreeNode.EMPTY, List.of(), true, 0), 0);
+  }
+
+  boolean isKnownMap(long generation, long oid, long tid) {
+    Entry entry = entries.getIfPresent(~oid);
+    return entry != null && entry.generation() == generation && entry.startTid() <= tid;
+  }
+
+  private @Nullable Entry findEntry(long generation, long oid, long startTid) {
+    Entry entry = entries.getIfPresent(oid);
+    return entry != null && entry.startTid() == startTid && entry.generation() == generation
+        ? entry
+        : null;
   }
 }

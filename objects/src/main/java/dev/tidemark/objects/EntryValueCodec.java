@@ -1,5 +1,6 @@
 package dev.tidemark.objects;
 
+import dev.tidemark.tree.TreeEntry;
 import java.lang.reflect.Type;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -28,11 +29,19 @@ sealed interface EntryValueCodec {
 
   Object decode(TreeEntry entry);
 
+  /** Returns whether a stored value may have fields that its replacement must keep. */
+  boolean needsPreviousEntry();
+
   /** The length of the entry's reference list tells a set's entry from one with a reference. */
   record WithoutBytes(boolean isReference, int keyReferenceCount) implements EntryValueCodec {
     @Override
     public EntryValueCodec withKeyCodec(KeyCodec keyCodec) {
       return new WithoutBytes(isReference, keyCodec.referenceCount());
+    }
+
+    @Override
+    public boolean needsPreviousEntry() {
+      return false;
     }
 
     @Override
@@ -63,9 +72,13 @@ sealed interface EntryValueCodec {
     }
 
     @Override
+    public boolean needsPreviousEntry() {
+      return !(codec instanceof ScalarCodec);
+    }
+
+    @Override
     public Encoded encode(Object value, @Nullable TreeEntry previous) {
-      Decoded replaced =
-          previous == null || codec instanceof ScalarCodec ? null : decodeEntry(previous);
+      Decoded replaced = previous == null || !needsPreviousEntry() ? null : decodeEntry(previous);
       Encoded encoded =
           Encoder.encode(value, replaced, false, encoder -> codec.write(encoder, value));
       return codec.acceptsKind(Cbor.Kind.REFERENCE) && encoded.referencedOids().length == 1

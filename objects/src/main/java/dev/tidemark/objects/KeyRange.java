@@ -1,7 +1,13 @@
 package dev.tidemark.objects;
 
+import dev.tidemark.tree.EntryCursor;
+import dev.tidemark.tree.KeyInterval;
+import dev.tidemark.tree.TreeEntry;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.Spliterator;
+import java.util.Spliterators;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -10,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An immutable selection of a sorted collection's entries in one snapshot. Each bound narrows it.
  * Its streams are lazy and valid while the snapshot is open. The transaction may change the
- * collection meanwhile; a stream sees the changes to leaves that it has not reached.
+ * collection meanwhile; a stream sees the changes to keys that it has not reached.
  *
  * @param <K> the key type
  * @param <E> the element type: a map's entry or a set's key
@@ -19,8 +25,7 @@ public final class KeyRange<K, E> {
   private final Function<TreeEntry, E> elementDecoder;
   private final ObjectSnapshot snapshot;
   private final PersistentSortedMap<K, ?> map;
-  private final byte[] lowKey;
-  private final byte @Nullable [] highKey;
+  private final KeyInterval interval;
   private final boolean descending;
 
   KeyRange(
@@ -30,8 +35,7 @@ public final class KeyRange<K, E> {
     this.snapshot = snapshot;
     this.map = map;
     this.elementDecoder = elementDecoder;
-    lowKey = TreeNode.MIN_KEY;
-    highKey = null;
+    interval = KeyInterval.ALL;
     descending = false;
   }
 
@@ -40,12 +44,7 @@ public final class KeyRange<K, E> {
     snapshot = base.snapshot;
     map = base.map;
     elementDecoder = base.elementDecoder;
-    this.lowKey = Arrays.compareUnsigned(lowKey, base.lowKey) > 0 ? lowKey : base.lowKey;
-    this.highKey =
-        highKey == null
-                || (base.highKey != null && Arrays.compareUnsigned(base.highKey, highKey) < 0)
-            ? base.highKey
-            : highKey;
+    interval = base.interval.intersect(new KeyInterval(lowKey, highKey));
     this.descending = descending;
   }
 
@@ -61,12 +60,12 @@ public final class KeyRange<K, E> {
 
   /** Keeps the keys at or below {@code key}. */
   public KeyRange<K, E> atMost(K key) {
-    return new KeyRange<>(this, lowKey, createSuccessor(key), descending);
+    return new KeyRange<>(this, interval.lowKey(), createSuccessor(key), descending);
   }
 
   /** Keeps the keys below {@code key}. */
   public KeyRange<K, E> lessThan(K key) {
-    return new KeyRange<>(this, lowKey, map.encodeKey(key), descending);
+    return new KeyRange<>(this, interval.lowKey(), map.encodeKey(key), descending);
   }
 
   /** Keeps the record keys whose first components equal {@code components}. */
@@ -78,7 +77,7 @@ public final class KeyRange<K, E> {
 
   /** Selects the order from the highest key to the lowest. */
   public KeyRange<K, E> descending() {
-    return new KeyRange<>(this, lowKey, highKey, true);
+    return new KeyRange<>(this, interval.lowKey(), null, true);
   }
 
   public Stream<E> stream() {
@@ -94,13 +93,36 @@ public final class KeyRange<K, E> {
     return streamEntries().count();
   }
 
+  /** Makes the commit conflict if any key in this range is written after the snapshot. */
+  public void checkCurrent(ObjectTransaction transaction) {
+    transaction.openMap(map.handle).checkCurrent(interval);
+  }
+
   private Stream<TreeEntry> streamEntries() {
+    EntryCursor cursor = snapshot.openMap(map.handle).openCursor(interval, descending);
     return StreamSupport.stream(
-        new TreeCursor(snapshot, map.tree, lowKey, highKey, descending), false);
+        new Spliterators.AbstractSpliterator<TreeEntry>(Long.MAX_VALUE, Spliterator.ORDERED) {
+          @Override
+          public boolean tryAdvance(Consumer<? super TreeEntry> action) {
+            TreeEntry entry = cursor.readNext();
+            if (entry != null) {
+              action.accept(entry);
+            }
+            return entry != null;
+          }
+
+          // A snapshot belongs to one thread, so the stream never runs in parallel.
+
+          @Override
+          public @Nullable Spliterator<TreeEntry> trySplit() {
+            return null;
+          }
+        },
+        false);
   }
 
   private byte[] createSuccessor(K key) {
-    return appendByte(map.encodeKey(key), 0);
+    return KeyInterval.createSuccessor(map.encodeKey(key));
   }
 
   private static byte[] appendByte(byte[] key, int value) {

@@ -22,18 +22,23 @@ final class ObjectCodec {
           return ObjectHeader.createHeader(type);
         }
       };
+
+  /** Reserves the name of nodes, which only their map reads. */
+  @StoredType(name = "tidemark.TreeNode")
+  private record Node() {}
+
   private static final List<Class<?>> BUILT_IN_TYPES =
       List.of(
           ObjectSnapshot.Roots.class,
           PersistentCounter.Directory.class,
           PersistentCounter.Cell.class,
-          TreeNode.class);
+          Node.class);
 
   private final TypeNames names = new TypeNames();
 
   /** Registers {@code types} and the target of every {@code Ref} that is reachable from them. */
   ObjectCodec(Collection<Class<?>> types) {
-    Set<Type> visitedTypes = new HashSet<>(Set.of(TreeNode.class));
+    Set<Type> visitedTypes = new HashSet<>();
     for (Class<?> type : Stream.concat(BUILT_IN_TYPES.stream(), types.stream()).toList()) {
       names.addType(type);
       visitType(type, visitedTypes);
@@ -53,12 +58,8 @@ final class ObjectCodec {
         true,
         encoder -> {
           header.writeHeader(encoder);
-          if (value instanceof TreeNode) {
-            TreeNode.CODEC.write(encoder, value);
-          } else {
-            encoder.generator.writeStartObject();
-            RecordCodec.getInstance(value.getClass()).writeFields(encoder, value, true);
-          }
+          encoder.generator.writeStartObject();
+          RecordCodec.getInstance(value.getClass()).writeFields(encoder, value, true);
           encoder.generator.writeEndArray();
         });
   }
@@ -116,7 +117,10 @@ final class ObjectCodec {
     ObjectHeader header = ObjectHeader.readHeader(decoder);
     decoder.setFormerTypeHashes(header.formerTypeHashes());
     Class<?> type = names.getType(header.typeName());
-    return (type == TreeNode.class ? TreeNode.CODEC : RecordCodec.getInstance(type)).read(decoder);
+    if (type == Node.class) {
+      throw new SchemaException("it is a node of a sorted collection or a counter");
+    }
+    return RecordCodec.getInstance(type).read(decoder);
   }
 
   private static SchemaException createDecodingException(long oid, SchemaException cause) {

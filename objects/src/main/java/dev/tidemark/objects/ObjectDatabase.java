@@ -3,7 +3,6 @@ package dev.tidemark.objects;
 import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +38,7 @@ public final class ObjectDatabase {
 
   final ObjectCodec codec;
   final DecodedCache decodedCache;
-  final CounterCellPool counterCells = new CounterCellPool(this);
+
   private final TidemarkClient client;
 
   private ObjectDatabase(TidemarkClient client, ObjectCodec codec, DecodedCache decodedCache) {
@@ -79,18 +78,7 @@ public final class ObjectDatabase {
    * {@link ObjectTransaction#afterCommit}.
    */
   public <R extends @Nullable Object> R run(Body<ObjectTransaction, R> body) {
-    List<ObjectTransaction> attempts = new ArrayList<>(1);
-    try {
-      return client.run(
-          transaction -> {
-            attempts.forEach(ObjectTransaction::releaseCounterCells);
-            attempts.clear();
-            attempts.add(wrap(transaction));
-            return body.apply(attempts.getFirst());
-          });
-    } finally {
-      attempts.forEach(ObjectTransaction::releaseCounterCells);
-    }
+    return client.run(transaction -> body.apply(wrap(transaction)));
   }
 
   /** Like {@link #run(Body)}, for a block lambda without a result. */
@@ -128,7 +116,7 @@ public final class ObjectDatabase {
 
   /**
    * Gives typed access to a byte-level transaction, such as one from {@link
-   * TidemarkClient#beginLatest}. Wrap a transaction at most once.
+   * TidemarkClient#beginLatest}.
    */
   public ObjectTransaction wrap(Transaction transaction) {
     return new ObjectTransaction(this, transaction);

@@ -1,9 +1,12 @@
 package dev.tidemark.objects;
 
+import dev.tidemark.client.MapHandle;
+import dev.tidemark.client.MapReader;
 import dev.tidemark.client.ObjectNotFoundException;
 import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.TidemarkClient;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -31,6 +34,9 @@ public sealed class ObjectSnapshot implements AutoCloseable permits ObjectTransa
   private final long generation;
   private int readCount;
 
+  /** The maps in use, by their root's OID. */
+  final Long2ObjectOpenHashMap<MapReader> maps = new Long2ObjectOpenHashMap<>(0);
+
   ObjectSnapshot(ObjectDatabase database, ReadTransaction transaction) {
     this.database = database;
     this.transaction = transaction;
@@ -43,7 +49,7 @@ public sealed class ObjectSnapshot implements AutoCloseable permits ObjectTransa
 
   /** Returns the number of object reads so far, tree nodes and repetitions included. */
   public int getReadCount() {
-    return readCount;
+    return readCount + maps.values().stream().mapToInt(MapReader::getReadCount).sum();
   }
 
   /** Returns the byte-level transaction. */
@@ -158,16 +164,16 @@ public sealed class ObjectSnapshot implements AutoCloseable permits ObjectTransa
   @Nullable Decoded findCached(long oid) {
     readCount++;
     long startTid = transaction.findCachedStartTid(oid);
-    return startTid > 0 ? findDecodedVersion(oid, startTid) : null;
+    return startTid > 0 ? database.decodedCache.find(generation, oid, startTid) : null;
   }
 
-  /** Returns the committed version that this snapshot sees, if it is already decoded. */
-  @Nullable Decoded findDecodedVersion(long oid, long startTid) {
-    return database.decodedCache.find(generation, oid, startTid);
-  }
-
-  void keepDecodedVersion(ObjectVersion version, Decoded decoded, int encodedBytes) {
-    database.decodedCache.put(generation, version.oid(), version.startTid(), decoded, encodedBytes);
+  MapReader openMap(MapHandle handle) {
+    MapReader map = maps.get(handle.rootOid());
+    if (map == null) {
+      map = transaction.openMap(handle, database.decodedCache);
+      maps.put(handle.rootOid(), map);
+    }
+    return map;
   }
 
   @Nullable Decoded findDecoded(long oid) {
@@ -182,7 +188,8 @@ public sealed class ObjectSnapshot implements AutoCloseable permits ObjectTransa
     }
     Decoded decoded = database.codec.decodeObject(version.oid(), data);
     if (decoded.immutable() && version.startTid() != ObjectVersion.UNCOMMITTED) {
-      keepDecodedVersion(version, decoded, data.length);
+      database.decodedCache.put(
+          generation, version.oid(), version.startTid(), decoded, data.length);
     }
     return decoded;
   }

@@ -1,13 +1,10 @@
 package dev.tidemark.objects;
 
-import dev.tidemark.client.ObjectVersion;
+import dev.tidemark.client.MapHandle;
+import dev.tidemark.client.MapWriter;
 import dev.tidemark.client.References;
 import dev.tidemark.client.Transaction;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -20,25 +17,12 @@ import org.jspecify.annotations.Nullable;
  * A snapshot plus buffered writes, which its own reads see. One thread uses it at a time.
  *
  * <p>A write encodes its value at once, so a later change to a collection in that value has no
- * effect. Only tree nodes, which many operations rewrite, are encoded once at commit.
+ * effect.
  */
 public final class ObjectTransaction extends ObjectSnapshot {
-  private record DirtyNode(Decoded decoded, boolean created) {}
-
-  private static final int MAX_READ_NODES = 1024;
-
   private final Transaction transaction;
-  private final Long2ObjectOpenHashMap<DirtyNode> dirtyNodes = new Long2ObjectOpenHashMap<>(0);
   private final LongOpenHashSet allocatedOids = new LongOpenHashSet(0);
-
-  /** Nodes as the snapshot has them. The shared cache may decline one that is needed again soon. */
-  private final Long2ObjectOpenHashMap<Decoded> readNodes = new Long2ObjectOpenHashMap<>(0);
-
-  /** The cell that this transaction adds to, by the counter's OID. */
-  private final Long2ObjectOpenHashMap<CounterCellPool.Lease> counterCells =
-      new Long2ObjectOpenHashMap<>(0);
-
-  private boolean flushScheduled;
+  private boolean allocationCheckScheduled;
   private int writeCount;
 
   ObjectTransaction(ObjectDatabase database, Transaction transaction) {
@@ -51,9 +35,10 @@ public final class ObjectTransaction extends ObjectSnapshot {
     return transaction;
   }
 
-  /** Returns the number of object writes so far. A changed tree node counts once. */
+  /** Returns the number of writes of objects and of map entries so far. */
   public int getWriteCount() {
-    return writeCount + dirtyNodes.size();
+    return writeCount
+        + maps.values().stream().mapToInt(map -> ((MapWriter) map).getWriteCount()).sum();
   }
 
   /** Stores a new object. */
@@ -70,7 +55,10 @@ public final class ObjectTransaction extends ObjectSnapshot {
   public <T> Ref<T> allocate() {
     long oid = transaction.allocateOids(1);
     allocatedOids.add(oid);
-    scheduleFlush();
+    if (!allocationCheckScheduled) {
+      allocationCheckScheduled = true;
+      transaction.beforeCommit(this::checkAllocations);
+    }
     return new Ref<>(oid);
   }
 
@@ -148,42 +136,15 @@ public final class ObjectTransaction extends ObjectSnapshot {
 
   /** Saves the writes and returns the commit's TID, as {@link Transaction#commit} does. */
   public long commit() {
-    try {
-      return transaction.commit();
-    } finally {
-      releaseCounterCells();
-    }
+    return transaction.commit();
   }
 
   @Override
-  public void close() {
-    super.close();
-    releaseCounterCells();
+  MapWriter openMap(MapHandle handle) {
+    return (MapWriter) super.openMap(handle);
   }
 
-  @Override
-  @Nullable Decoded findCached(long oid) {
-    // Asking the client first also checks the lease and that the transaction is open.
-    Decoded stored = super.findCached(oid);
-    DirtyNode node = dirtyNodes.get(oid);
-    return node != null ? node.decoded() : stored;
-  }
-
-  @Override
-  @Nullable Decoded findDecodedVersion(long oid, long startTid) {
-    Decoded node = readNodes.get(oid);
-    return node != null ? node : super.findDecodedVersion(oid, startTid);
-  }
-
-  @Override
-  void keepDecodedVersion(ObjectVersion version, Decoded decoded, int encodedBytes) {
-    super.keepDecodedVersion(version, decoded, encodedBytes);
-    if (decoded.value() instanceof TreeNode && readNodes.size() < MAX_READ_NODES) {
-      readNodes.put(version.oid(), decoded);
-    }
-  }
-
-  void createAt(long oid, Object value) {
+  private void createAt(long oid, Object value) {
     Encoded encoded = database.codec.encodeObject(value, null);
     transaction.create(oid, encoded.data(), References.of(encoded.referencedOids()));
     writeCount++;
@@ -193,24 +154,6 @@ public final class ObjectTransaction extends ObjectSnapshot {
     Encoded encoded = database.codec.encodeObject(value, previous);
     transaction.store(oid, encoded.data(), References.of(encoded.referencedOids()));
     writeCount++;
-  }
-
-  long createNode(TreeNode node) {
-    long oid = transaction.allocateOids(1);
-    putDirtyNode(oid, node, true);
-    return oid;
-  }
-
-  void setNode(long oid, TreeNode node) {
-    DirtyNode previous = dirtyNodes.get(oid);
-    putDirtyNode(oid, node, previous != null && previous.created());
-  }
-
-  void deleteNode(long oid) {
-    DirtyNode previous = dirtyNodes.remove(oid);
-    if (previous == null || !previous.created()) {
-      delete(new Ref<>(oid));
-    }
   }
 
   /** Runs a multi-object change, and makes the commit fail if the change throws. */
@@ -223,56 +166,15 @@ public final class ObjectTransaction extends ObjectSnapshot {
     }
   }
 
-  CounterCellPool.@Nullable Lease findCounterCell(long counterOid) {
-    return counterCells.get(counterOid);
-  }
-
-  CounterCellPool.Lease acquireCounterCell(long counterOid) {
-    CounterCellPool.Lease lease = counterCells.get(counterOid);
-    if (lease == null) {
-      lease = database.counterCells.acquire(counterOid, getSnapshotTid());
-      counterCells.put(counterOid, lease);
-    }
-    return lease;
-  }
-
-  void releaseCounterCells() {
-    if (!counterCells.isEmpty()) {
-      counterCells.values().forEach(database.counterCells::release);
-      counterCells.clear();
-    }
-  }
-
   private void storeRoots(Map<String, Ref<?>> roots) {
     storeAt(ROOTS.oid(), new Roots(roots), findDecoded(ROOTS.oid()));
   }
 
-  private void putDirtyNode(long oid, TreeNode node, boolean created) {
-    dirtyNodes.put(oid, new DirtyNode(new Decoded(node, List.of(), true, 0), created));
-    scheduleFlush();
-  }
-
-  private void scheduleFlush() {
-    if (!flushScheduled) {
-      flushScheduled = true;
-      transaction.beforeCommit(this::flush);
-    }
-  }
-
-  private void flush() {
-    flushScheduled = false;
+  private void checkAllocations() {
+    allocationCheckScheduled = false;
     if (!allocatedOids.isEmpty()) {
       throw new IllegalStateException(
           "Allocated references " + allocatedOids + " have no value; call set before the commit");
     }
-    for (Long2ObjectMap.Entry<DirtyNode> entry : Long2ObjectMaps.fastIterable(dirtyNodes)) {
-      Object node = entry.getValue().decoded().value();
-      if (entry.getValue().created()) {
-        createAt(entry.getLongKey(), node);
-      } else {
-        storeAt(entry.getLongKey(), node, null);
-      }
-    }
-    dirtyNodes.clear();
   }
 }

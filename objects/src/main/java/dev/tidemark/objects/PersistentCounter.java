@@ -1,63 +1,94 @@
 package dev.tidemark.objects;
 
-import dev.tidemark.client.ObjectVersion;
+import dev.tidemark.client.MapHandle;
+import dev.tidemark.client.MapWriter;
+import dev.tidemark.tree.NodeLimits;
+import dev.tidemark.tree.TreeEntry;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.LongStream;
 
 /**
  * A sum that concurrent transactions add to without conflicting. Store it in a record's field.
  *
- * <p>The value is spread over cells, and each running transaction adds to a cell of its own (see
- * {@link CounterCellPool}). Reading loads every cell, so it costs as much as the peak number of
- * concurrent writers. The sum wraps around like a {@code long}.
+ * <p>It is a map with one entry, to which the servers apply each addition. The sum wraps around
+ * like a {@code long}.
  *
- * @param directory the list of cells; only this class reads it
+ * @param directory the root of that map; only this class reads it
  */
 public record PersistentCounter(Ref<Directory> directory) {
-  /** The cells of a counter. A cell that does not exist yet counts as 0. */
+  private static final byte[] KEY = {};
+
+  /** A counter as version 0.1 stored it. Its first addition replaces it with a map. */
   @StoredType(name = "tidemark.Counter")
   record Directory(long base, List<Claim> claims) {}
 
-  /** A cell, and the TID at which a client last claimed it. */
+  /** A cell that was never created counts as 0. */
   record Claim(Ref<Cell> cell, long claimedTid) {}
 
   @StoredType(name = "tidemark.CounterCell")
   record Cell(long value) {}
 
   public static PersistentCounter create(ObjectTransaction transaction) {
-    return new PersistentCounter(transaction.create(new Directory(0, List.of())));
+    return new PersistentCounter(
+        new Ref<>(transaction.unwrap().createMap(NodeLimits.MIN_NODE_BYTES).rootOid()));
   }
 
   public void add(ObjectTransaction transaction, long delta) {
-    if (transaction.unwrap().getStartTid(directory.oid()) == ObjectVersion.UNCOMMITTED) {
-      transaction.update(
-          directory, current -> new Directory(current.base() + delta, current.claims()));
-      return;
-    }
-    Ref<Cell> cell = new Ref<>(transaction.acquireCounterCell(directory.oid()).cellOid());
-    Optional<Cell> current = transaction.find(cell);
-    if (current.isPresent()) {
-      transaction.set(cell, new Cell(current.get().value() + delta));
-    } else {
-      transaction.createAt(cell.oid(), new Cell(delta));
-    }
+    prepareMap(transaction).add(KEY, delta);
   }
 
   public long get(ObjectSnapshot snapshot) {
-    Directory current = snapshot.get(directory);
-    LongStream cellOids = current.claims().stream().mapToLong(claim -> claim.cell().oid());
-    if (snapshot instanceof ObjectTransaction transaction) {
-      // The transaction's own cell may have been claimed after its snapshot.
-      CounterCellPool.Lease lease = transaction.findCounterCell(directory.oid());
-      if (lease != null) {
-        cellOids = LongStream.concat(cellOids, LongStream.of(lease.cellOid())).distinct();
-      }
+    if (isMap(snapshot)) {
+      return TreeEntry.getCount(snapshot.openMap(getHandle()).findEntry(KEY));
     }
-    long sum = current.base();
-    for (Decoded cell : snapshot.findAllDecoded(cellOids.toArray())) {
+    Directory stored = snapshot.get(directory);
+    long sum = stored.base();
+    long[] cellOids = stored.claims().stream().mapToLong(claim -> claim.cell().oid()).toArray();
+    for (Decoded cell : snapshot.findAllDecoded(cellOids)) {
       sum += cell == null ? 0 : ((Cell) cell.value()).value();
     }
     return sum;
+  }
+
+  /** Deletes the counter, which is unusable afterwards. */
+  public void delete(ObjectTransaction transaction) {
+    prepareMap(transaction).delete();
+  }
+
+  private MapWriter prepareMap(ObjectTransaction transaction) {
+    MapWriter map = transaction.openMap(getHandle());
+    if (!isMap(transaction)) {
+      transaction.runOrDoom(
+          () -> {
+            long sum = get(transaction);
+            for (Claim claim : transaction.get(directory).claims()) {
+              Optional<Cell> cell = transaction.find(claim.cell());
+              cell.ifPresent(_ -> transaction.delete(claim.cell()));
+            }
+            transaction.unwrap().replaceWithMap(getHandle());
+            map.add(KEY, sum);
+            return true;
+          });
+    }
+    return map;
+  }
+
+  /** Remembers a yes, so that an addition need not load the root that each addition changes. */
+  private boolean isMap(ObjectSnapshot snapshot) {
+    DecodedCache cache = snapshot.database.decodedCache;
+    long generation = snapshot.unwrap().getCacheGeneration();
+    if (cache.isKnownMap(generation, directory.oid(), snapshot.getSnapshotTid())
+        || snapshot.openMap(getHandle()).isCreatedHere()) {
+      return true;
+    }
+    boolean isMap = snapshot.openMap(getHandle()).isStored();
+    if (isMap) {
+      cache.recordMap(generation, directory.oid(), snapshot.getSnapshotTid());
+    }
+    return isMap;
+  }
+
+  private MapHandle getHandle() {
+    return new MapHandle(directory.oid(), NodeLimits.MIN_NODE_BYTES);
   }
 }

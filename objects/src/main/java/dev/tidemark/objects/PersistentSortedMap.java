@@ -1,9 +1,20 @@
 package dev.tidemark.objects;
 
+import dev.tidemark.client.MapHandle;
+import dev.tidemark.client.MapReader;
+import dev.tidemark.client.MapWriter;
+import dev.tidemark.tree.EntryCursor;
+import dev.tidemark.tree.KeyInterval;
+import dev.tidemark.tree.NodeLimits;
+import dev.tidemark.tree.TreeEntry;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.IntSummaryStatistics;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -15,16 +26,17 @@ import org.jspecify.annotations.Nullable;
  * sort by name. Keys and values are never null. With the default {@code maxNodeBytes} of 4096, a
  * key has at most 512 bytes and an entry 1024.
  *
- * <p>Transactions conflict if they change the same leaf. A change that throws makes its
- * transaction's commit fail, so a half-changed tree is never saved.
+ * <p>A transaction sends its writes as operations on keys, which the servers apply. Transactions
+ * conflict only if they write the same key. A change that throws makes its transaction's commit
+ * fail, so a part of it is never saved.
  */
 public final class PersistentSortedMap<K, V> {
-  final Tree tree;
+  final MapHandle handle;
   final KeyCodec keyCodec;
   private final EntryValueCodec valueCodec;
 
-  PersistentSortedMap(Tree tree, KeyCodec keyCodec, EntryValueCodec valueCodec) {
-    this.tree = tree;
+  PersistentSortedMap(MapHandle handle, KeyCodec keyCodec, EntryValueCodec valueCodec) {
+    this.handle = handle;
     this.keyCodec = keyCodec;
     this.valueCodec = valueCodec.withKeyCodec(keyCodec);
   }
@@ -32,7 +44,7 @@ public final class PersistentSortedMap<K, V> {
   /** Creates an empty map whose values are stored inside its leaves. */
   public static <K, V> PersistentSortedMap<K, V> create(
       ObjectTransaction transaction, Class<K> keyType, Class<V> valueType) {
-    return create(transaction, keyType, valueType, Tree.DEFAULT_NODE_BYTES);
+    return create(transaction, keyType, valueType, NodeLimits.DEFAULT_NODE_BYTES);
   }
 
   /** Also limits the entries of a node to {@code maxNodeBytes}, from 256 to 65,536. */
@@ -44,7 +56,7 @@ public final class PersistentSortedMap<K, V> {
   /** Creates an empty map whose values are references. */
   public static <K, T> PersistentSortedMap<K, Ref<T>> createIndex(
       ObjectTransaction transaction, Class<K> keyType) {
-    return createIndex(transaction, keyType, Tree.DEFAULT_NODE_BYTES);
+    return createIndex(transaction, keyType, NodeLimits.DEFAULT_NODE_BYTES);
   }
 
   /** Also limits the entries of a node to {@code maxNodeBytes}, from 256 to 65,536. */
@@ -59,15 +71,16 @@ public final class PersistentSortedMap<K, V> {
       EntryValueCodec valueCodec,
       int maxNodeBytes) {
     KeyCodec keyCodec = KeyCodec.create(keyType);
-    return new PersistentSortedMap<>(Tree.create(transaction, maxNodeBytes), keyCodec, valueCodec);
+    return new PersistentSortedMap<>(
+        transaction.unwrap().createMap(maxNodeBytes), keyCodec, valueCodec);
   }
 
   public Optional<V> get(ObjectSnapshot snapshot, K key) {
-    return decodeOptionalValue(tree.findEntry(snapshot, encodeKey(key)));
+    return decodeOptionalValue(snapshot.openMap(handle).findEntry(encodeKey(key)));
   }
 
   public boolean containsKey(ObjectSnapshot snapshot, K key) {
-    return tree.findEntry(snapshot, encodeKey(key)) != null;
+    return snapshot.openMap(handle).findEntry(encodeKey(key)) != null;
   }
 
   /** Selects all entries in ascending order, to narrow and then stream. */
@@ -77,87 +90,106 @@ public final class PersistentSortedMap<K, V> {
 
   /** Loads the nodes of all {@code keys} with one round trip per tree level. */
   public void preload(ObjectSnapshot snapshot, Collection<? extends K> keys) {
-    tree.loadPaths(snapshot, keys.stream().map(this::encodeKey).toList());
+    snapshot.openMap(handle).loadPaths(keys.stream().map(this::encodeKey).toList());
   }
 
   /** Sets the value of {@code key}, and returns the previous one. */
   public Optional<V> put(ObjectTransaction transaction, K key, V value) {
     return transaction.runOrDoom(
         () -> {
+          MapWriter map = transaction.openMap(handle);
           Encoded encodedKey = keyCodec.encode(key);
-          return decodeOptionalValue(
-              tree.replaceEntry(
-                  transaction,
-                  encodedKey.data(),
-                  previous -> createEntry(encodedKey, value, previous)));
+          TreeEntry previous = map.findEntry(encodedKey.data());
+          map.put(createEntry(encodedKey, value, previous));
+          return decodeOptionalValue(previous);
         });
   }
 
-  /** Puts all {@code entries}, after loading their nodes with one round trip per tree level. */
+  /**
+   * Puts all {@code entries}. If the values are scalars or references, it loads nothing. Otherwise
+   * it loads the replaced entries, whose unknown fields survive, with one round trip per tree
+   * level.
+   */
   public void putAll(ObjectTransaction transaction, Map<? extends K, ? extends V> entries) {
-    runOrDoom(
-        transaction,
-        () -> {
-          preload(transaction, entries.keySet());
-          entries.forEach((key, value) -> put(transaction, key, value));
-        });
+    putEach(
+        transaction, entries.keySet(), key -> Objects.requireNonNull(entries.get(key), "value"));
   }
 
-  /** Removes {@code key}, and returns its value. */
+  /** Removes {@code key}, and returns its value. It counts as a write even if the key is absent. */
   public Optional<V> remove(ObjectTransaction transaction, K key) {
     return transaction.runOrDoom(
-        () -> decodeOptionalValue(tree.replaceEntry(transaction, encodeKey(key), _ -> null)));
+        () -> {
+          MapWriter map = transaction.openMap(handle);
+          byte[] encodedKey = encodeKey(key);
+          TreeEntry previous = map.findEntry(encodedKey);
+          map.remove(encodedKey);
+          return decodeOptionalValue(previous);
+        });
   }
 
-  /** Fills an empty map from entries with strictly ascending keys, and writes each node once. */
+  /** Removes all {@code keys}, and loads nothing. */
+  public void removeAll(ObjectTransaction transaction, Collection<? extends K> keys) {
+    MapWriter map = transaction.openMap(handle);
+    runOrDoom(transaction, () -> keys.forEach(key -> map.remove(encodeKey(key))));
+  }
+
+  /** Makes the commit conflict if {@code key}, present or absent, is written after the snapshot. */
+  public void checkCurrent(ObjectTransaction transaction, K key) {
+    transaction.openMap(handle).checkCurrent(KeyInterval.ofKey(encodeKey(key)));
+  }
+
+  /**
+   * Fills an empty map from entries with strictly ascending keys. It conflicts with every
+   * concurrent write of the map.
+   */
   public void buildFromSorted(
       ObjectTransaction transaction, Stream<? extends Map.Entry<K, V>> entries) {
-    runOrDoom(
-        transaction,
-        () ->
-            TreeBuilder.build(
-                transaction,
-                tree,
-                entries
-                    .map(
-                        entry ->
-                            createEntry(keyCodec.encode(entry.getKey()), entry.getValue(), null))
-                    .iterator()));
+    runOrDoom(transaction, () -> fillMap(transaction.openMap(handle), entries.iterator()));
   }
 
   /** Removes all entries, without deleting the objects that they refer to. */
   public void clear(ObjectTransaction transaction) {
-    runOrDoom(transaction, () -> tree.clear(transaction));
+    runOrDoom(transaction, () -> transaction.openMap(handle).clear());
   }
 
   /** Deletes all nodes. The map is unusable afterwards. */
   public void delete(ObjectTransaction transaction) {
-    runOrDoom(transaction, () -> tree.delete(transaction));
+    runOrDoom(transaction, () -> transaction.openMap(handle).delete());
   }
 
   /**
-   * Reads every node and checks the tree's invariants.
+   * Reads every stored node and checks the tree's invariants. The entries that it counts include
+   * the transaction's own writes, which have no nodes yet.
    *
    * @throws TidemarkException naming the first invalid node
    */
   public TreeStatistics checkStructure(ObjectSnapshot snapshot) {
-    return TreeChecker.checkTree(snapshot, tree);
+    MapReader map = snapshot.openMap(handle);
+    IntSummaryStatistics levels = new IntSummaryStatistics();
+    map.checkStructure((_, node) -> levels.accept(node.level()));
+    IntSummaryStatistics entrySizes = new IntSummaryStatistics();
+    EntryCursor cursor = map.openCursor(KeyInterval.ALL, false);
+    for (TreeEntry entry = cursor.readNext(); entry != null; entry = cursor.readNext()) {
+      entrySizes.accept(entry.getSizeBytes());
+    }
+    return new TreeStatistics(
+        entrySizes.getCount(), levels.getCount(), levels.getMax() + 1, entrySizes.getSum());
   }
 
   /** Returns whether {@code other} is a handle of the same stored map. */
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof PersistentSortedMap<?, ?> map && tree.equals(map.tree);
+    return other instanceof PersistentSortedMap<?, ?> map && handle.equals(map.handle);
   }
 
   @Override
   public int hashCode() {
-    return tree.hashCode();
+    return handle.hashCode();
   }
 
   @Override
   public String toString() {
-    return "PersistentSortedMap(" + tree.rootOid() + ")";
+    return "PersistentSortedMap(" + handle.rootOid() + ")";
   }
 
   byte[] encodeKey(K key) {
@@ -178,8 +210,51 @@ public final class PersistentSortedMap<K, V> {
     return entry == null ? Optional.empty() : Optional.of(decodeValue(entry));
   }
 
+  void putEach(ObjectTransaction transaction, Collection<? extends K> keys, Function<K, V> values) {
+    runOrDoom(
+        transaction,
+        () -> {
+          MapWriter map = transaction.openMap(handle);
+          boolean needsPrevious = valueCodec.needsPreviousEntry();
+          if (needsPrevious) {
+            preload(transaction, keys);
+          }
+          for (K key : keys) {
+            Encoded encodedKey = keyCodec.encode(key);
+            TreeEntry previous = needsPrevious ? map.findEntry(encodedKey.data()) : null;
+            map.put(createEntry(encodedKey, values.apply(key), previous));
+          }
+        });
+  }
+
+  private void fillMap(MapWriter map, Iterator<? extends Map.Entry<K, V>> entries) {
+    if (map.openCursor(KeyInterval.ALL, false).readNext() != null) {
+      throw new IllegalStateException("A bulk build requires an empty collection");
+    }
+    map.clear();
+    byte[] previousKey = null;
+    for (long index = 0; entries.hasNext(); index++) {
+      Map.Entry<K, V> next = entries.next();
+      TreeEntry entry = createEntry(keyCodec.encode(next.getKey()), next.getValue(), null);
+      if (previousKey != null && Arrays.compareUnsigned(previousKey, entry.key()) >= 0) {
+        throw new IllegalArgumentException(
+            "Keys must be strictly ascending, but the key at index "
+                + index
+                + " is not above its predecessor");
+      }
+      previousKey = entry.key();
+      map.put(entry);
+    }
+  }
+
+  /** The entry lists the references in the value, and then those in the key. */
   private TreeEntry createEntry(Encoded key, V value, @Nullable TreeEntry previous) {
-    return TreeEntry.of(key, valueCodec.encode(Objects.requireNonNull(value, "value"), previous));
+    Encoded encoded = valueCodec.encode(Objects.requireNonNull(value, "value"), previous);
+    long[] valueOids = encoded.referencedOids();
+    long[] keyOids = key.referencedOids();
+    long[] oids = Arrays.copyOf(valueOids, valueOids.length + keyOids.length);
+    System.arraycopy(keyOids, 0, oids, valueOids.length, keyOids.length);
+    return new TreeEntry(key.data(), encoded.data(), oids);
   }
 
   private static void runOrDoom(ObjectTransaction transaction, Runnable change) {

@@ -1,5 +1,6 @@
 package dev.tidemark.objects;
 
+import dev.tidemark.tree.NodeLimits;
 import java.util.Collection;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -14,7 +15,7 @@ public final class PersistentSortedSet<K> {
   }
 
   public static <K> PersistentSortedSet<K> create(ObjectTransaction transaction, Class<K> keyType) {
-    return create(transaction, keyType, Tree.DEFAULT_NODE_BYTES);
+    return create(transaction, keyType, NodeLimits.DEFAULT_NODE_BYTES);
   }
 
   /** Also limits the entries of a node to {@code maxNodeBytes}, from 256 to 65,536. */
@@ -54,6 +55,21 @@ public final class PersistentSortedSet<K> {
     return map.remove(transaction, key).isPresent();
   }
 
+  /** Adds all {@code keys}, and loads nothing. */
+  public void addAll(ObjectTransaction transaction, Collection<? extends K> keys) {
+    map.putEach(transaction, keys, _ -> true);
+  }
+
+  /** Removes all {@code keys}, and loads nothing. */
+  public void removeAll(ObjectTransaction transaction, Collection<? extends K> keys) {
+    map.removeAll(transaction, keys);
+  }
+
+  /** Makes the commit conflict if {@code key} is added or removed after the snapshot. */
+  public void checkCurrent(ObjectTransaction transaction, K key) {
+    map.checkCurrent(transaction, key);
+  }
+
   /** Fills an empty set from strictly ascending keys, and writes each node once. */
   public void buildFromSorted(ObjectTransaction transaction, Stream<K> keys) {
     map.buildFromSorted(transaction, keys.map(key -> Map.entry(key, true)));
@@ -86,6 +102,6 @@ public final class PersistentSortedSet<K> {
 
   @Override
   public String toString() {
-    return "PersistentSortedSet(" + map.tree.rootOid() + ")";
+    return "PersistentSortedSet(" + map.handle.rootOid() + ")";
   }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.objects;
 
+import dev.tidemark.client.MapHandle;
 import java.lang.reflect.Type;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonToken;
@@ -32,8 +33,8 @@ final class TreeHandleCodec implements ValueCodec {
     }
     encoder.generator.writeStartObject();
     encoder.generator.writeName("root");
-    encoder.writeReference(map.tree.rootOid());
-    encoder.generator.writeNumberProperty("maxNodeBytes", map.tree.maxNodeBytes());
+    encoder.writeReference(map.handle.rootOid());
+    encoder.generator.writeNumberProperty("maxNodeBytes", map.handle.maxNodeBytes());
     encoder.generator.writeStringProperty("key", keyCodec.layout());
     encoder.generator.writeName("keyType");
     writeKeyType(encoder, keyCodec);
@@ -46,7 +47,7 @@ final class TreeHandleCodec implements ValueCodec {
     decoder.advanceToField("root");
     long rootOid = decoder.readReference();
     decoder.advanceToField("maxNodeBytes");
-    Tree tree = new Tree(rootOid, decoder.parser.getIntValue());
+    MapHandle handle = new MapHandle(rootOid, decoder.parser.getIntValue());
     decoder.advanceToField("key");
     String layout = decoder.readString();
     if (!layout.equals(keyCodec.layout())) {
@@ -60,8 +61,8 @@ final class TreeHandleCodec implements ValueCodec {
     }
     decoder.expectToken(JsonToken.END_OBJECT);
     return isSet
-        ? new PersistentSortedSet<>(new PersistentSortedMap<>(tree, keyCodec, valueCodec))
-        : new PersistentSortedMap<>(tree, keyCodec, valueCodec);
+        ? new PersistentSortedSet<>(new PersistentSortedMap<>(handle, keyCodec, valueCodec))
+        : new PersistentSortedMap<>(handle, keyCodec, valueCodec);
   }
 
   /**

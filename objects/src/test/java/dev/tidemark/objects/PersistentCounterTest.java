@@ -1,7 +1,11 @@
 package dev.tidemark.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.client.ConflictException;
+import dev.tidemark.client.Isolation;
+import dev.tidemark.client.ObjectNotFoundException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -37,7 +41,7 @@ class PersistentCounterTest {
   }
 
   @Test
-  void transactionDoesNotGetACellWrittenAfterItsSnapshot() {
+  void transactionSeesItsOwnAdditionsOverItsSnapshot() {
     try (ObjectTransaction earlier = database.begin()) {
       addWithoutRetry(database, 5);
       counter.add(earlier, 1);
@@ -49,7 +53,7 @@ class PersistentCounterTest {
   }
 
   @Test
-  void sequentialTransactionsReuseOneCellAndAbortsAddNothing() {
+  void abortsAddNothing() {
     for (int round = 0; round < 5; round++) {
       database.run(
           tx -> {
@@ -60,35 +64,53 @@ class PersistentCounterTest {
       }
     }
     assertThat(getValue()).isEqualTo(-5);
-    assertThat(getDirectory().claims()).hasSize(1);
   }
 
   @Test
-  void unknownOutcomeOfAClaimIsNotReportedAsTheCallers() {
-    SERVER.getServer().injectUnknownOutcome(true);
-    database.run(
-        tx -> {
-          counter.add(tx, 1);
-        });
-    assertThat(getValue()).isOne();
+  void serializableReadConflictsWithAnAddition() {
+    try (ObjectTransaction reader = database.begin()) {
+      reader.unwrap().setIsolation(Isolation.SERIALIZABLE);
+      counter.add(reader, 1 - counter.get(reader));
+      addWithoutRetry(database, 5);
+      assertThatThrownBy(reader::commit).isInstanceOf(ConflictException.class);
+    }
   }
 
   @Test
-  void expiredCellIsClaimedAgain() {
-    addWithoutRetry(database, 5);
-    PersistentCounter.Claim claim = getDirectory().claims().getFirst();
-    long expiredTid = claim.claimedTid() - 3 * CounterCellPool.CLAIM_MICROS;
-    database.run(
-        tx ->
-            tx.update(
-                counter.directory(),
-                _ ->
-                    new PersistentCounter.Directory(
-                        0, List.of(new PersistentCounter.Claim(claim.cell(), expiredTid)))));
-    addWithoutRetry(SERVER.openDatabase(), 1);
-    TestDatabase.catchUp(database);
-    assertThat(getValue()).isEqualTo(6);
-    assertThat(getDirectory().claims()).hasSize(1);
+  void counterOfCellsKeepsItsValueAndLosesItsCells() {
+    Ref<PersistentCounter.Cell> cell = database.run(tx -> tx.create(new PersistentCounter.Cell(5)));
+    PersistentCounter stored =
+        database.run(
+            tx -> {
+              tx.unwrap().allowDanglingReferences();
+              Ref<PersistentCounter.Cell> unused = new Ref<>(tx.unwrap().allocateOids(1));
+              return new PersistentCounter(
+                  tx.create(
+                      new PersistentCounter.Directory(
+                          100,
+                          List.of(
+                              new PersistentCounter.Claim(cell, 1),
+                              new PersistentCounter.Claim(unused, 1)))));
+            });
+    try (ObjectTransaction concurrent = database.begin()) {
+      database.run(
+          tx -> {
+            stored.add(tx, 1);
+            stored.add(tx, 1);
+            assertThat(stored.get(tx)).isEqualTo(107);
+          });
+      assertThat(database.<Long>read(stored::get)).isEqualTo(107);
+      assertThat(stored.get(concurrent)).isEqualTo(105);
+      stored.add(concurrent, 1);
+      assertThatThrownBy(concurrent::commit).isInstanceOf(ConflictException.class);
+    }
+    assertThat(database.<Boolean>read(tx -> tx.find(cell).isPresent())).isFalse();
+  }
+
+  @Test
+  void deletedCounterIsUnusable() {
+    database.run(counter::delete);
+    assertThatThrownBy(this::getValue).isInstanceOf(ObjectNotFoundException.class);
   }
 
   @Test
@@ -112,9 +134,5 @@ class PersistentCounterTest {
 
   private long getValue() {
     return database.<Long>read(counter::get);
-  }
-
-  private PersistentCounter.Directory getDirectory() {
-    return database.read(tx -> tx.get(counter.directory()));
   }
 }

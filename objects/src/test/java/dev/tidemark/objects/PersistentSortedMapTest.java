@@ -3,6 +3,9 @@ package dev.tidemark.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.client.ReadTransaction;
+import dev.tidemark.tree.NodeCodec;
+import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +16,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -145,20 +149,6 @@ class PersistentSortedMapTest {
   }
 
   @Test
-  void structureCheckNamesANodeWithTheWrongRange() {
-    try (ObjectTransaction tx = database.begin()) {
-      IntStream.range(0, 50).forEach(index -> map.put(tx, new Key("a", index), "v"));
-      long leafOid = Tree.getNode(tx, map.tree.rootOid()).getChildOid(0);
-      TreeNode leaf = Tree.getNode(tx, leafOid);
-      tx.setNode(leafOid, TreeNode.of(0, leaf.lowKey(), null, leaf.data()));
-      assertThatThrownBy(() -> map.checkStructure(tx))
-          .hasMessageContainingAll("Node " + leafOid, "range differs");
-      tx.deleteNode(leafOid);
-      assertThatThrownBy(() -> map.checkStructure(tx)).hasMessageContaining("absent");
-    }
-  }
-
-  @Test
   void handlesAreStoredInRecordsAndValuesKeepNewerFields() {
     Key key = new Key("a", 1);
     Ref<Shop> shop =
@@ -189,7 +179,7 @@ class PersistentSortedMapTest {
               assertThat(tx.get(shop).prices().get(tx, key)).contains(new Price(6, "EUR"));
               PersistentSortedSet<Ref<Shop>> partners = tx.get(shop).partners();
               assertThat(partners.select(tx).stream()).containsExactly(shop);
-              assertThat(tx.unwrap().loadVersion(partners.map.tree.rootOid()).referencedOids())
+              assertThat(tx.unwrap().loadVersion(partners.map.handle.rootOid()).referencedOids())
                   .containsExactly(shop.oid());
             });
     assertThatThrownBy(() -> SERVER.openDatabase(RekeyedShop.class).read(tx -> tx.get(shop)))
@@ -197,13 +187,14 @@ class PersistentSortedMapTest {
   }
 
   private long countStoredNodes() {
-    long count = 0;
-    try (ObjectScan<TreeNode> scan = database.openScan(database.planScan(), TreeNode.class)) {
-      while (!scan.getPosition().isFinished()) {
-        count += scan.readBatch().size();
-      }
+    long[] oids = LongStream.range(0, database.getClient().claimOids(0)).toArray();
+    try (ReadTransaction tx = database.getClient().beginRead()) {
+      return tx.loadVersions(oids).stream()
+          .filter(
+              version ->
+                  version.data() != null && NodeCodec.isNode(ByteBuffer.wrap(version.data())))
+          .count();
     }
-    return count;
   }
 
   private TreeStatistics checkContents(Map<Key, String> expected) {

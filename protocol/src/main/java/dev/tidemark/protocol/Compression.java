@@ -38,7 +38,10 @@ public final class Compression {
       return plain;
     }
     ByteBuffer compressed = ByteBuffer.wrap(Arrays.copyOf(buffer, length));
-    compressed.putInt(0).put(Envelope.FORMAT_LZ4).putInt(plain.length);
+    compressed
+        .putInt(0)
+        .put(Envelope.encodeType(Envelope.getKind(plain), Envelope.FORMAT_LZ4))
+        .putInt(plain.length);
     return compressed.putInt(0, Envelope.computeChecksum(compressed.array())).array();
   }
 
@@ -65,14 +68,15 @@ public final class Compression {
 
   /** Returns at least the length of {@link #expand(byte[])}'s result, without expanding. */
   public static int getExpandedBytes(byte[] envelope) {
-    return envelope[Integer.BYTES] != Envelope.FORMAT_LZ4 || envelope.length < HEADER_BYTES
+    return Envelope.getFormat(envelope[Integer.BYTES]) != Envelope.FORMAT_LZ4
+            || envelope.length < HEADER_BYTES
         ? envelope.length
         : Math.max(envelope.length, ByteBuffer.wrap(envelope).getInt(Envelope.HEADER_BYTES));
   }
 
   /** Like {@link #expand(byte[])}, for the envelope that fills {@code envelope} from index 0. */
   public static ByteBuffer expand(ByteBuffer envelope) {
-    if (envelope.get(Integer.BYTES) != Envelope.FORMAT_LZ4) {
+    if (Envelope.getFormat(envelope.get(Integer.BYTES)) != Envelope.FORMAT_LZ4) {
       return envelope;
     }
     byte[] compressed = new byte[envelope.limit()];
@@ -85,7 +89,8 @@ public final class Compression {
    * it is, so that only reading that object fails.
    */
   public static byte[] expand(byte[] envelope) {
-    if (envelope[Integer.BYTES] != Envelope.FORMAT_LZ4 || envelope.length < HEADER_BYTES) {
+    if (Envelope.getFormat(envelope[Integer.BYTES]) != Envelope.FORMAT_LZ4
+        || envelope.length < HEADER_BYTES) {
       return envelope;
     }
     int plainLength = ByteBuffer.wrap(envelope).getInt(Envelope.HEADER_BYTES);

@@ -10,7 +10,7 @@ import java.util.zip.CRC32C;
  * data and references are read after expanding it.
  *
  * <pre>
- * crc32c:4 (of all that follows)  format:1  referenceCount:varint  oid:varint ...  data
+ * crc32c:4 (of all that follows)  kind:4 bits  format:4 bits  referenceCount:varint  oid:varint ...  data
  * </pre>
  *
  * <p>A list with at least one OID is complete. An empty list is complete in format 3; in format 1
@@ -20,6 +20,7 @@ public final class Envelope {
   private static final byte FORMAT_PLAIN = 1;
   static final byte FORMAT_LZ4 = 2;
   private static final byte FORMAT_NO_REFERENCES = 3;
+  private static final int FORMAT_BITS = 4;
   static final int HEADER_BYTES = Integer.BYTES + 1;
 
   private Envelope() {}
@@ -31,6 +32,11 @@ public final class Envelope {
 
   /** With {@code complete}, an empty {@code referencedOids} states that there is no reference. */
   public static byte[] encode(byte[] data, long[] referencedOids, boolean complete) {
+    return encode(ObjectKind.PLAIN, data, referencedOids, complete);
+  }
+
+  public static byte[] encode(
+      ObjectKind kind, byte[] data, long[] referencedOids, boolean complete) {
     ByteBuffer references = ByteBuffer.allocate(Varints.MAX_BYTES * (referencedOids.length + 1));
     Varints.put(references, referencedOids.length);
     for (long oid : referencedOids) {
@@ -38,13 +44,13 @@ public final class Envelope {
     }
     ByteBuffer envelope = ByteBuffer.allocate(HEADER_BYTES + references.position() + data.length);
     byte format = complete && referencedOids.length == 0 ? FORMAT_NO_REFERENCES : FORMAT_PLAIN;
-    envelope.putInt(0).put(format).put(references.flip()).put(data);
+    envelope.putInt(0).put(encodeType(kind, format)).put(references.flip()).put(data);
     return envelope.putInt(0, computeChecksum(envelope.array())).array();
   }
 
   public static boolean isIntact(byte[] envelope) {
     return envelope.length > HEADER_BYTES
-        && isKnownFormat(envelope[Integer.BYTES])
+        && isKnownType(envelope[Integer.BYTES])
         && getChecksum(envelope) == computeChecksum(envelope);
   }
 
@@ -52,7 +58,7 @@ public final class Envelope {
    * Verifies the envelope that fills {@code envelope} from index 0, without moving its position.
    */
   public static boolean isIntact(ByteBuffer envelope) {
-    if (envelope.limit() <= HEADER_BYTES || !isKnownFormat(envelope.get(Integer.BYTES))) {
+    if (envelope.limit() <= HEADER_BYTES || !isKnownType(envelope.get(Integer.BYTES))) {
       return false;
     }
     CRC32C crc = new CRC32C();
@@ -102,20 +108,38 @@ public final class Envelope {
 
   /** Returns whether an expanded envelope lists every object that its data refers to. */
   public static boolean hasCompleteReferences(byte[] envelope) {
-    return envelope[Integer.BYTES] == FORMAT_NO_REFERENCES
+    return getFormat(envelope[Integer.BYTES]) == FORMAT_NO_REFERENCES
         || Varints.get(skipHeader(ByteBuffer.wrap(envelope))) != 0;
   }
 
   private static ByteBuffer skipHeader(ByteBuffer envelope) {
-    byte format = envelope.get(envelope.position() + Integer.BYTES);
+    int format = getFormat(envelope.get(envelope.position() + Integer.BYTES));
     if (format != FORMAT_PLAIN && format != FORMAT_NO_REFERENCES) {
       throw new IllegalArgumentException("The object's compressed envelope is malformed");
     }
     return envelope.position(envelope.position() + HEADER_BYTES);
   }
 
-  private static boolean isKnownFormat(byte format) {
-    return format >= FORMAT_PLAIN && format <= FORMAT_NO_REFERENCES;
+  /** Returns the kind of an envelope, compressed or not. Any other bytes count as plain. */
+  public static ObjectKind getKind(byte[] envelope) {
+    int code = envelope.length > Integer.BYTES ? envelope[Integer.BYTES] >> FORMAT_BITS : -1;
+    return ObjectKind.isKnownCode(code) ? ObjectKind.fromCode(code) : ObjectKind.PLAIN;
+  }
+
+  static byte encodeType(ObjectKind kind, byte format) {
+    return (byte) (kind.getCode() << FORMAT_BITS | format);
+  }
+
+  /** Returns the format in the byte that follows the checksum. */
+  static int getFormat(byte type) {
+    return type & ((1 << FORMAT_BITS) - 1);
+  }
+
+  private static boolean isKnownType(byte type) {
+    int format = getFormat(type);
+    return format >= FORMAT_PLAIN
+        && format <= FORMAT_NO_REFERENCES
+        && ObjectKind.isKnownCode(type >> FORMAT_BITS);
   }
 
   static int computeChecksum(byte[] envelope) {

@@ -21,6 +21,9 @@ public final class Limits {
 
   public static final long MAX_OID = (1L << 40) - 1;
 
+  /** Clients get OIDs below this one. The rest are left for the nodes of commits in flight. */
+  public static final long END_CLIENT_OID = MAX_OID + 1 - (1L << 30);
+
   /** The most OIDs in one load, audit or reservation request. */
   public static final int MAX_REQUEST_OIDS = 4096;
 

@@ -23,4 +23,9 @@ public record Write(long oid, long readTid, byte @Nullable [] envelope) {
   public static long toExplicit(long startTid) {
     return CREATE - startTid;
   }
+
+  /** Returns whether the intact envelope holds operations on the map whose root is {@code oid}. */
+  public boolean isMapWrite() {
+    return envelope != null && Envelope.getKind(envelope) == ObjectKind.MAP_WRITE;
+  }
 }

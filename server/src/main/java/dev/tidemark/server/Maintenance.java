@@ -73,8 +73,17 @@ final class Maintenance {
       environment.store().sync();
       environment.checkpointWriter().accept(state);
       checkpoint = state;
+      // Only now is no replay left that reads the versions below this horizon.
+      environment.store().setHorizon(state.getHorizonTid());
       environment.log().onCheckpoint(state.getPosition());
     }
+    return state;
+  }
+
+  /** No later checkpoint raises the store's horizon until {@code export} returns. */
+  synchronized ReplicatedState exportCheckpoint(Runnable export) {
+    ReplicatedState state = takeCheckpoint();
+    export.run();
     return state;
   }
 

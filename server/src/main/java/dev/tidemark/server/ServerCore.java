@@ -1,6 +1,5 @@
 package dev.tidemark.server;
 
-import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Message.Barrier;
 import dev.tidemark.protocol.transport.Connection;
 import dev.tidemark.protocol.transport.ConnectionHandler;
@@ -19,14 +18,13 @@ import dev.tidemark.server.session.ReplyMemory;
 import dev.tidemark.server.session.SessionContext;
 import dev.tidemark.server.session.SessionGroup;
 import dev.tidemark.server.state.Command;
-import dev.tidemark.server.state.CommitEvaluator;
 import dev.tidemark.server.state.Entry;
+import dev.tidemark.server.state.MapEvaluator;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.server.state.StateMachine;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
@@ -76,7 +74,7 @@ public final class ServerCore {
             checkpoint,
             environment.store(),
             environment.changeLog(),
-            CommitEvaluator.PLAIN_WRITES,
+            new MapEvaluator(environment.store()),
             settings.changeTailBytes(),
             counters,
             this::onEntryApplied);
@@ -144,6 +142,13 @@ public final class ServerCore {
   /** Takes a checkpoint now, and returns its state. Blocks. */
   public ReplicatedState takeCheckpoint() {
     return maintenance.takeCheckpoint();
+  }
+
+  /**
+   * Takes a checkpoint, and runs {@code export} while the store has all that replay from it reads.
+   */
+  public ReplicatedState exportCheckpoint(Runnable export) {
+    return maintenance.exportCheckpoint(export);
   }
 
   /** While set, clients are sent to other servers. Replication and forwarding continue. */
@@ -217,8 +222,8 @@ public final class ServerCore {
         });
   }
 
-  private void onEntryApplied(Entry entry, Set<CommitId> rejectedCommits) {
-    router.onEntryApplied(entry, rejectedCommits);
+  private void onEntryApplied(Entry entry, long[] results) {
+    router.onEntryApplied(entry, results);
     boolean confirmed = false;
     for (Command command : entry.commands()) {
       if (command instanceof Command.Confirm(int memberId, long nonce)

@@ -1,5 +1,6 @@
 package dev.tidemark.storage;
 
+import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
 import java.nio.file.Path;
@@ -37,6 +38,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   @Override
   public long getCurrentTid(long oid) {
     return store.getCurrentTid(oid);
+  }
+
+  @Override
+  public ObjectKind getCurrentKind(long oid) {
+    return store.getCurrentKind(oid);
   }
 
   @Override

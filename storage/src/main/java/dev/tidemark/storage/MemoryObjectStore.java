@@ -1,6 +1,8 @@
 package dev.tidemark.storage;
 
+import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Invariant;
+import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
 import java.nio.file.Path;
@@ -68,6 +70,13 @@ public final class MemoryObjectStore implements ObjectStore {
       return 0;
     }
     return current.getValue().envelope() == null ? -current.getKey() : current.getKey();
+  }
+
+  @Override
+  public synchronized ObjectKind getCurrentKind(long oid) {
+    Map.Entry<Long, Write> current = findVersions(oid).lastEntry();
+    byte[] envelope = current == null ? null : current.getValue().envelope();
+    return envelope == null ? ObjectKind.PLAIN : Envelope.getKind(envelope);
   }
 
   @Override

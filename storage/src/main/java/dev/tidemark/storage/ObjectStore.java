@@ -1,5 +1,6 @@
 package dev.tidemark.storage;
 
+import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
 import java.nio.file.Path;
@@ -46,6 +47,9 @@ public interface ObjectStore extends AutoCloseable {
    * never existed. The TID of a delete is kept forever.
    */
   long getCurrentTid(long oid);
+
+  /** Returns the kind of the current version without reading it; plain if there is none. */
+  ObjectKind getCurrentKind(long oid);
 
   /**
    * Returns the lowest {@code maxCount} OIDs in {@code [firstOid, endOid)} that were ever written,

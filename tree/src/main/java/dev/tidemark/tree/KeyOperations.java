@@ -1,5 +1,6 @@
 package dev.tidemark.tree;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.function.LongConsumer;
@@ -98,6 +99,40 @@ public record KeyOperations(byte[] data, int[] offsets) {
       index++;
     }
     return index;
+  }
+
+  public boolean hasKeyIn(KeyInterval interval) {
+    byte[] lowKey = interval.lowKey();
+    int low = 0;
+    int high = getCount();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (TreeEntry.compareKey(data, offsets[middle] + 1, lowKey, 0, lowKey.length) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low < getCount() && interval.contains(getKey(low));
+  }
+
+  /**
+   * Returns a hash of a key and its map, which is above every OID. Locks and the memory of recent
+   * writes use it instead of the key, so a collision costs a wait or a retry and nothing else.
+   */
+  public long computeKeyId(long rootOid, int index) {
+    int start = getKeyOffset(index);
+    int end = start + getKeyLength(index);
+    long hash = HashCommon.murmurHash3(rootOid << Short.SIZE | (end - start));
+    long word = 0;
+    for (int offset = start; offset < end; offset++) {
+      word = word << Byte.SIZE | Byte.toUnsignedLong(data[offset]);
+      if ((end - offset) % Long.BYTES == 1) {
+        hash = HashCommon.murmurHash3(hash ^ word);
+        word = 0;
+      }
+    }
+    return hash >>> 2 | 1L << 62;
   }
 
   /** Visits the OIDs in all entries, with repetitions. */

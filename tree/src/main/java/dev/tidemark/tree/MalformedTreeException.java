@@ -8,7 +8,7 @@ public final class MalformedTreeException extends RuntimeException {
     super(message);
   }
 
-  MalformedTreeException(String message, Throwable cause) {
+  public MalformedTreeException(String message, Throwable cause) {
     super(message, cause);
   }
 }

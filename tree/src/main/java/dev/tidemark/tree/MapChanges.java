@@ -4,6 +4,7 @@ import dev.tidemark.tree.KeyOperations.Kind;
 import dev.tidemark.tree.KeyOperations.Operation;
 import dev.tidemark.tree.MapWrite.Action;
 import dev.tidemark.tree.MapWrite.KeyRead;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -51,6 +52,10 @@ public final class MapChanges {
 
   public boolean hasWrites() {
     return action != Action.UPDATE || !operations.isEmpty();
+  }
+
+  public boolean hasChecks() {
+    return !checks.isEmpty();
   }
 
   /** Returns whether the stored entries are part of what the transaction sees. */
@@ -149,6 +154,25 @@ public final class MapChanges {
             KeyOperations.of(operations.values()),
             merged,
             List.copyOf(reads.values()));
+  }
+
+  /** Adds the OIDs in the entries that it puts, except those that the replaced entry had. */
+  public void collectAddedReferences(LongSet targets) {
+    NavigableMap<byte[], TreeEntry> replaced = new TreeMap<>(Arrays::compareUnsigned);
+    for (StoredRead read : showsStoredEntries() ? storedReads : List.<StoredRead>of()) {
+      if (read.entry() != null && operations.containsKey(read.key())) {
+        replaced.putIfAbsent(read.key(), read.entry());
+      }
+    }
+    for (Operation operation : operations.values()) {
+      TreeEntry previous = replaced.isEmpty() ? null : replaced.get(operation.entry().key());
+      for (long oid : operation.entry().referencedOids()) {
+        if (previous == null
+            || Arrays.stream(previous.referencedOids()).noneMatch(old -> old == oid)) {
+          targets.add(oid);
+        }
+      }
+    }
   }
 
   private void addOperation(Operation operation) {

@@ -34,14 +34,13 @@ public record MapWrite(
     UPDATE,
     /** Makes the object the root of an empty map. */
     CREATE,
-    /** Like {@link #CREATE}, for a map whose nodes never reach a client. */
-    CREATE_UNCACHED,
+
     CLEAR,
     /** Deletes every node, the root included. */
     DELETE;
 
     public boolean isCreate() {
-      return this == CREATE || this == CREATE_UNCACHED;
+      return this == CREATE;
     }
   }
 

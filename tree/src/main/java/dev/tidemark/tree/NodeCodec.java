@@ -32,10 +32,10 @@ public final class NodeCodec {
 
   private NodeCodec() {}
 
-  /** Returns whether an object's bytes claim to be a node. */
-  public static boolean isNode(byte[] data) {
-    return data.length >= PREFIX.length
-        && Arrays.equals(data, 0, PREFIX.length, PREFIX, 0, PREFIX.length);
+  /** Returns whether the remaining bytes of {@code data} claim to be a node. */
+  public static boolean isNode(ByteBuffer data) {
+    return data.remaining() >= PREFIX.length
+        && data.slice(data.position(), PREFIX.length).equals(ByteBuffer.wrap(PREFIX));
   }
 
   public static byte[] encode(TreeNode node) {

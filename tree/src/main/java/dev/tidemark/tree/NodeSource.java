@@ -2,6 +2,7 @@ package dev.tidemark.tree;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes of one snapshot. */
@@ -26,6 +27,23 @@ public interface NodeSource {
       }
     }
     return oid;
+  }
+
+  /** Visits the OID of each leaf whose range overlaps {@code interval}, without reading it. */
+  default void visitLeafOids(long rootOid, KeyInterval interval, LongConsumer visitor) {
+    TreeNode node = getNode(rootOid);
+    if (node.isLeaf()) {
+      visitor.accept(rootOid);
+      return;
+    }
+    int start = Math.max(0, node.findChildIndex(interval.lowKey()));
+    for (long childOid : node.getChildOids(start, node.countBelow(interval.highKey()))) {
+      if (node.level() == 1) {
+        visitor.accept(childOid);
+      } else {
+        visitLeafOids(childOid, interval, visitor);
+      }
+    }
   }
 
   default @Nullable TreeEntry findEntry(long rootOid, byte[] key) {

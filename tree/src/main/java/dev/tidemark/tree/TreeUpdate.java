@@ -31,7 +31,7 @@ public final class TreeUpdate {
     TreeUpdate update = new TreeUpdate(store, write);
     switch (write.action()) {
       case UPDATE -> {}
-      case CREATE, CREATE_UNCACHED -> store.setNode(rootOid, TreeNode.EMPTY);
+      case CREATE -> store.setNode(rootOid, TreeNode.EMPTY);
       case CLEAR -> {
         update.deleteDescendants(store.getNode(rootOid));
         store.setNode(rootOid, TreeNode.EMPTY);

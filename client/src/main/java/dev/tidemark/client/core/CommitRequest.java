@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a transaction asks the primary to validate and save.
  *
- * @param writes as they enter the cache
- * @param compressedWrites as they are sent
+ * @param writes of objects, as they enter the cache
+ * @param compressedWrites of objects and maps, as they are sent
  * @param commitIdObserver learns each commit ID before it is sent
  * @param cacheAdmission whether the written versions enter the cache
  */
@@ -66,7 +66,7 @@ record CommitRequest(
 
   /** Returns whether the primary would have nothing to validate. */
   boolean isEmpty() {
-    return writes.isEmpty() && checkedOids.length == 0;
+    return compressedWrites.isEmpty() && checkedOids.length == 0;
   }
 
   private boolean isLarge() {

@@ -30,6 +30,7 @@ public sealed class Snapshot permits WritableSnapshot {
   final SnapshotPoint point;
   private final SnapshotPins.Pin pin;
   private boolean cacheAdmission = true;
+  private boolean recordingReads = true;
   private boolean closed;
 
   Snapshot(Session session, SnapshotPoint point) {
@@ -52,6 +53,11 @@ public sealed class Snapshot permits WritableSnapshot {
 
   public final void setCacheAdmission(boolean enabled) {
     cacheAdmission = enabled;
+  }
+
+  /** Sets whether later loads count as reads, which a serializable transaction checks. */
+  public final void setReadRecording(boolean enabled) {
+    recordingReads = enabled;
   }
 
   /** Returns whether the cache may be read now. Throws if this snapshot never can be again. */
@@ -151,9 +157,10 @@ public sealed class Snapshot permits WritableSnapshot {
           : session.submit(new SnapshotChoice(session, 0)).thenApply(_ -> versions);
     }
     session.counters.misses.add(missCount);
-    return recordReads(
+    CompletableFuture<Version[]> loaded =
         session.submit(
-            new LoadOperation(session, point, oids, versions, cacheAdmission).limitBytes(limit)));
+            new LoadOperation(session, point, oids, versions, cacheAdmission).limitBytes(limit));
+    return recordingReads ? recordReads(loaded) : loaded;
   }
 
   /** Starts to load the uncached {@code oids} into the cache. */
@@ -228,6 +235,8 @@ public sealed class Snapshot permits WritableSnapshot {
   private void recordHit(long oid, long startTid) {
     point.generation().checkCurrent();
     session.counters.hits.increment();
-    recordRead(oid, startTid);
+    if (recordingReads) {
+      recordRead(oid, startTid);
+    }
   }
 }

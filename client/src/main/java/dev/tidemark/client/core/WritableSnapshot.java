@@ -9,6 +9,7 @@ import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
+import dev.tidemark.tree.MapChanges;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,7 @@ public final class WritableSnapshot extends Snapshot {
   private final Long2LongOpenHashMap readTids = new Long2LongOpenHashMap();
   private final Long2ObjectOpenHashMap<Write> writes = new Long2ObjectOpenHashMap<>(4);
   private final Long2LongOpenHashMap checkedTids = new Long2LongOpenHashMap(0);
+  private final MapWrites maps = new MapWrites();
   private long writtenBytes;
   private boolean serializable;
   private boolean danglingAllowed;
@@ -68,14 +71,7 @@ public final class WritableSnapshot extends Snapshot {
     long condition = previous == null ? readTid : mergeConditions(oid, previous.readTid(), readTid);
     long newBytes =
         writtenBytes + getSize(envelope) - (previous == null ? 0 : getSize(previous.envelope()));
-    if (newBytes > Limits.MAX_COMMIT_BYTES) {
-      throw new IllegalArgumentException(
-          "The commit would have "
-              + newBytes
-              + " bytes; the limit is "
-              + Limits.MAX_COMMIT_BYTES
-              + " (256 MiB)");
-    }
+    checkCommitBytes(newBytes);
     if (previous == null) {
       checkObjectCount(writes.size() + 1L);
     }
@@ -85,6 +81,27 @@ public final class WritableSnapshot extends Snapshot {
     } else {
       writes.put(oid, new Write(oid, condition, envelope));
     }
+  }
+
+  /** Returns the operations on the map whose root is {@code rootOid}. */
+  public MapChanges getMapChanges(long rootOid, int maxNodeBytes) {
+    return maps.getChanges(checkOid(rootOid), maxNodeBytes);
+  }
+
+  /** Throws unless {@code changes} may get another operation. */
+  public void checkMapWritable(MapChanges changes) {
+    checkWritable();
+    checkCommitBytes(writtenBytes + changes.getSizeBytes());
+  }
+
+  /**
+   * Makes an object the root of an empty map.
+   *
+   * @param readTid {@link Write#CREATE}, or {@link #AS_READ} to replace a plain object
+   */
+  public void createMap(long rootOid, int maxNodeBytes, long readTid) {
+    checkWritable();
+    maps.createMap(checkOid(rootOid), maxNodeBytes, resolveCondition(rootOid, readTid));
   }
 
   /** Adds a read check against {@code readTid}, which may be {@link #AS_READ}. */
@@ -140,7 +157,7 @@ public final class WritableSnapshot extends Snapshot {
 
   /** Returns whether a vote with writes has been submitted. */
   public boolean hasSubmittedVote() {
-    return voteStarted && !writes.isEmpty();
+    return voteStarted && hasWrites();
   }
 
   /** Returns the existing objects that this transaction writes or checks explicitly. */
@@ -164,7 +181,7 @@ public final class WritableSnapshot extends Snapshot {
     // The snapshot itself satisfies every check except one against an explicit TID.
     CommitRequest request =
         startVote(
-            writes.isEmpty() && checkedTids.values().longStream().anyMatch(tid -> tid != AS_READ));
+            !hasWrites() && checkedTids.values().longStream().anyMatch(tid -> tid != AS_READ));
     return closeAfter(
         request.isEmpty()
             ? confirmServing()
@@ -173,7 +190,7 @@ public final class WritableSnapshot extends Snapshot {
 
   /** Votes. A failure ends the transaction. */
   public CompletableFuture<?> vote() {
-    CommitRequest request = startVote(!checkedTids.isEmpty());
+    CommitRequest request = startVote(!checkedTids.isEmpty() || maps.hasChecks());
     CompletableFuture<?> voted = request.isEmpty() ? confirmServing() : submitVote(request);
     return voted.whenComplete(
         (_, failure) -> {
@@ -268,7 +285,9 @@ public final class WritableSnapshot extends Snapshot {
   private CommitRequest startVote(boolean checksRequired) {
     checkWritable();
     long[] addedReferences =
-        AddedReferences.computeTargets(writes.values(), this::findPreviousReferences);
+        maps.mergeAddedReferences(
+            AddedReferences.computeTargets(writes.values(), this::findPreviousReferences),
+            this::storesObject);
     if (addedReferences.length > Limits.MAX_ADDED_REFERENCES) {
       throw new IllegalArgumentException(
           "The commit adds references to %s objects; the limit is %s. Use several commits"
@@ -281,7 +300,9 @@ public final class WritableSnapshot extends Snapshot {
           new Write(write.oid(), resolveCondition(write.oid(), condition), write.envelope()));
     }
     sortedWrites.sort(Comparator.comparingLong(Write::oid));
-    long[] checkedOids = writes.isEmpty() && !checksRequired ? new long[0] : collectCheckedOids();
+    boolean sendsChecks = checksRequired || hasWrites();
+    List<Write> mapWrites = sendsChecks ? maps.createWrites(serializable) : List.of();
+    long[] checkedOids = sendsChecks ? collectCheckedOids(mapWrites) : new long[0];
     checkObjectCount((long) writes.size() + checkedOids.length);
     long[] resolvedTids = new long[checkedOids.length];
     Arrays.setAll(
@@ -291,7 +312,7 @@ public final class WritableSnapshot extends Snapshot {
     return new CommitRequest(
         point,
         sortedWrites,
-        sortedWrites.stream().map(WritableSnapshot::compress).toList(),
+        mergeWrites(sortedWrites, mapWrites),
         checkedOids,
         resolvedTids,
         addedReferences,
@@ -333,7 +354,33 @@ public final class WritableSnapshot extends Snapshot {
         : new Write(write.oid(), write.readTid(), Compression.compress(envelope));
   }
 
-  private long[] collectCheckedOids() {
+  private boolean hasWrites() {
+    return !writes.isEmpty() || maps.hasWrites();
+  }
+
+  private boolean storesObject(long oid) {
+    Write write = writes.get(oid);
+    return write != null && write.envelope() != null;
+  }
+
+  /** Returns all writes as they are sent. */
+  private List<Write> mergeWrites(List<Write> objectWrites, List<Write> mapWrites) {
+    long sizeBytes = writtenBytes;
+    for (Write write : mapWrites) {
+      sizeBytes += getSize(write.envelope());
+      if (writes.containsKey(write.oid())) {
+        throw new IllegalArgumentException(
+            "Object " + write.oid() + " is written both as an object and as a map");
+      }
+    }
+    checkCommitBytes(sizeBytes);
+    return Stream.concat(objectWrites.stream(), mapWrites.stream())
+        .sorted(Comparator.comparingLong(Write::oid))
+        .map(WritableSnapshot::compress)
+        .toList();
+  }
+
+  private long[] collectCheckedOids(List<Write> mapWrites) {
     if (checkedTids.isEmpty() && !serializable) {
       return new long[0];
     }
@@ -341,6 +388,7 @@ public final class WritableSnapshot extends Snapshot {
     if (serializable) {
       oids.addAll(readTids.keySet());
     }
+    mapWrites.forEach(write -> oids.remove(write.oid()));
     return oids.longStream().filter(oid -> !writes.containsKey(oid)).sorted().toArray();
   }
 
@@ -366,8 +414,7 @@ public final class WritableSnapshot extends Snapshot {
   }
 
   private CompletableFuture<Long> closeAfter(CompletableFuture<Long> tid) {
-    return (writes.isEmpty() ? tid.thenApply(_ -> point.tid()) : tid)
-        .whenComplete((_, _) -> close());
+    return (!hasWrites() ? tid.thenApply(_ -> point.tid()) : tid).whenComplete((_, _) -> close());
   }
 
   private static long mergeConditions(long oid, long first, long second) {
@@ -390,5 +437,16 @@ public final class WritableSnapshot extends Snapshot {
 
   private static int getSize(byte @Nullable [] envelope) {
     return envelope == null ? 0 : Envelope.viewData(ByteBuffer.wrap(envelope)).remaining();
+  }
+
+  private static void checkCommitBytes(long sizeBytes) {
+    if (sizeBytes > Limits.MAX_COMMIT_BYTES) {
+      throw new IllegalArgumentException(
+          "The commit would have "
+              + sizeBytes
+              + " bytes; the limit is "
+              + Limits.MAX_COMMIT_BYTES
+              + " (256 MiB)");
+    }
   }
 }

@@ -97,6 +97,7 @@ final class CommitDownload {
         item.oid(),
         Envelope.getData(envelope),
         Envelope.getReferencedOids(envelope),
-        Envelope.hasCompleteReferences(envelope));
+        Envelope.hasCompleteReferences(envelope),
+        Envelope.getKind(envelope).getCode());
   }
 }

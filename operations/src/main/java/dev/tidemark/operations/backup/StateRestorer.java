@@ -8,6 +8,7 @@ import dev.tidemark.operations.backup.BackupManifest.ArchivedCommit;
 import dev.tidemark.operations.backup.BackupManifest.Increment;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Tids;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.protocol.io.DurableFiles;
@@ -112,7 +113,11 @@ final class StateRestorer {
           data == null
               ? null
               : Compression.compress(
-                  Envelope.encode(data, object.references(), object.referencesComplete()));
+                  Envelope.encode(
+                      ObjectKind.fromCode(object.kind()),
+                      data,
+                      object.references(),
+                      object.referencesComplete()));
       writes.add(new Write(object.oid(), Write.BLIND, envelope));
     }
     store.apply(commit.tid(), writes);

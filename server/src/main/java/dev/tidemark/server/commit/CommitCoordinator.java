@@ -26,10 +26,10 @@ import dev.tidemark.server.state.Entry;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.server.state.Timeline;
 import dev.tidemark.storage.DamagedRecordException;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -49,7 +49,6 @@ final class CommitCoordinator implements PrimaryEndpoint {
   private final Votes votes;
   private final HorizonPolicy horizonPolicy;
   private boolean ready;
-  private long nextOid;
   private long lastTickNanos;
 
   CommitCoordinator(long term, CommitContext context, Runnable onReady) {
@@ -96,8 +95,8 @@ final class CommitCoordinator implements PrimaryEndpoint {
     }
   }
 
-  void onEntryApplied(Entry entry, Set<CommitId> rejectedCommits) {
-    proposer.onEntryApplied(entry, rejectedCommits);
+  void onEntryApplied(Entry entry, long[] results) {
+    proposer.onEntryApplied(entry, results);
   }
 
   @Override
@@ -111,7 +110,7 @@ final class CommitCoordinator implements PrimaryEndpoint {
     ReplicatedState state = context.state().get();
     proposer.continueAfter(state.getLastTid());
     votes.startAfter(state.getLastTid());
-    nextOid = state.getNextOid();
+
     diskBudget.recordReport(
         context.environment().memberId(), context.getAvailableBytes(), scheduler.getNanos());
     ready = true;
@@ -146,14 +145,16 @@ final class CommitCoordinator implements PrimaryEndpoint {
   }
 
   private void allocateOids(AllocateOids allocation, Consumer<PrimaryReply> reply) {
-    OidBlock block = new OidBlock(Math.max(nextOid, allocation.minimumOid()), allocation.count());
-    long endOid = block.firstOid() + block.count();
-    if (endOid > Limits.MAX_OID + 1) {
-      reply.accept(new Refused(ErrorCode.INVALID_REQUEST, "OIDs end at " + Limits.MAX_OID));
-      return;
-    }
-    nextOid = endOid;
-    proposer.propose(new Command.IssueOids(endOid), whenApplied(() -> reply.accept(block), reply));
+    LongConsumer answer =
+        firstOid ->
+            reply.accept(
+                firstOid > 0
+                    ? new OidBlock(firstOid, allocation.count())
+                    : new Refused(
+                        ErrorCode.INVALID_REQUEST, "OIDs end at " + (Limits.END_CLIENT_OID - 1)));
+    proposer.propose(
+        new Command.AllocateOids(allocation.count(), allocation.minimumOid()),
+        whenApplied(answer, reply));
   }
 
   private void logBarrier(Barrier barrier) {
@@ -190,10 +191,15 @@ final class CommitCoordinator implements PrimaryEndpoint {
 
   /** For commands that are safe to repeat, so that the end of the term is a plain refusal. */
   static Proposer.Completion whenApplied(Runnable action, Consumer<PrimaryReply> reply) {
+    return whenApplied(_ -> action.run(), reply);
+  }
+
+  private static Proposer.Completion whenApplied(
+      LongConsumer action, Consumer<PrimaryReply> reply) {
     return new Proposer.Completion() {
       @Override
-      public void onApplied(long tid) {
-        action.run();
+      public void onApplied(long result) {
+        action.accept(result);
       }
 
       @Override

@@ -23,21 +23,28 @@ import org.jspecify.annotations.Nullable;
  * vote keeps its locks (journal/reference-checks.md).
  */
 final class ConflictIndex {
+  /** The memory of keys, in change log tails. It should outlast nearly every transaction. */
+  private static final int KEY_MEMORY_RATIO = 8;
+
   private final LockTable lockTable = new LockTable();
   private final CommitContext context;
   private final ObjectStore store;
   private final RecentCommits recentCommits;
+  private final RecentKeys recentKeys;
 
   ConflictIndex(CommitContext context) {
     this.context = context;
     this.store = context.environment().store();
     // Both hold the end of the change log, so one setting sizes them.
     this.recentCommits = new RecentCommits(context.settings().changeTailBytes());
+    this.recentKeys =
+        new RecentKeys((long) KEY_MEMORY_RATIO * context.settings().changeTailBytes());
   }
 
   /** Starts to record. The commits up to {@code epochTid} were validated in other terms. */
   void startAfter(long epochTid) {
     recentCommits.raiseFloor(epochTid);
+    recentKeys.raiseFloor(epochTid);
   }
 
   /** Returns the table in which votes and reservations take their locks. */
@@ -47,7 +54,8 @@ final class ConflictIndex {
 
   /** Returns a rejection that is final with or without the locks, or null. It reads no disk. */
   @Nullable PrimaryReply findEarlyRejection(Footprint footprint) {
-    return VoteValidation.findRejection(footprint, store, recentCommits, context.state().get());
+    return VoteValidation.findRejection(
+        footprint, store, recentCommits, recentKeys, context.state().get());
   }
 
   /**
@@ -64,11 +72,16 @@ final class ConflictIndex {
     long floorTid = recentCommits.getFloorTid();
     boolean belowFloor =
         footprint.deletedOids().length > 0 && footprint.vote().snapshotTid() < floorTid;
-    if (absentTargets.isEmpty() && !belowFloor) {
+    boolean belowKeyFloor = footprint.vote().snapshotTid() < recentKeys.getFloorTid();
+    if (absentTargets.isEmpty()
+        && !belowFloor
+        && footprint.maps().stream()
+            .noneMatch(map -> StoredMapValidation.isRequired(map, belowKeyFloor))) {
       verdict.accept(Optional.empty());
       return;
     }
-    DiskValidation validation = new DiskValidation(context, footprint, absentTargets, floorTid);
+    DiskValidation validation =
+        new DiskValidation(context, footprint, absentTargets, floorTid, belowKeyFloor);
     Executor executor =
         belowFloor ? context.catchUpExecutor() : context.environment().loadExecutor();
     CompletableFuture<Optional<PrimaryReply>> result =
@@ -82,6 +95,12 @@ final class ConflictIndex {
   /** Records an applied commit, which still holds its locks. */
   void recordCommit(Footprint footprint, long tid) {
     recentCommits.recordReferences(tid, footprint.vote().addedReferences());
+    footprint.maps().forEach(map -> recentKeys.recordWrite(tid, map));
+  }
+
+  /** Records that clients wrote the nodes of a map directly, at {@code newestTid} or before. */
+  void recordHandover(long rootOid, long newestTid) {
+    recentKeys.recordEveryKey(newestTid, rootOid);
   }
 
   /** Returns the declared targets that would not exist after the commit. */

@@ -9,6 +9,8 @@ import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.tree.MalformedTreeException;
+import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,14 +29,22 @@ final class DiskValidation {
   private final Vote vote;
   private final LongSet absentTargets;
   private final long floorTid;
+  private final boolean belowKeyFloor;
 
   /**
    * Prepares the checks.
    *
    * @param absentTargets the declared targets of added references that do not exist
    * @param floorTid the commits up to which the validation in memory has not covered
+   * @param belowKeyFloor whether the memory of written keys does not reach the snapshot
    */
-  DiskValidation(CommitContext context, Footprint footprint, LongSet absentTargets, long floorTid) {
+  DiskValidation(
+      CommitContext context,
+      Footprint footprint,
+      LongSet absentTargets,
+      long floorTid,
+      boolean belowKeyFloor) {
+    this.belowKeyFloor = belowKeyFloor;
     this.context = context;
     this.store = context.environment().store();
     this.footprint = footprint;
@@ -47,9 +57,14 @@ final class DiskValidation {
     PrimaryReply rejection;
     try {
       rejection = findReferenceToDeletedObject();
+      for (int index = 0; rejection == null && index < footprint.maps().size(); index++) {
+        rejection = createMapValidation(footprint.maps().get(index)).findRejection(belowKeyFloor);
+      }
       if (rejection == null) {
         rejection = findDanglingReference();
       }
+    } catch (MalformedTreeException e) {
+      rejection = new Refused(ErrorCode.DAMAGED_RECORD, e.toString());
     } catch (DamagedRecordException e) {
       context.counters().damagedRecords.increment();
       rejection = new Refused(ErrorCode.DAMAGED_RECORD, e.toString());
@@ -100,8 +115,14 @@ final class DiskValidation {
     }
     long lastTid = context.state().get().getLastTid();
     Refused refusal = null;
-    for (long oid :
-        AddedReferences.computeTargets(vote.writes(), write -> loadReferences(write, lastTid))) {
+    LongSet addedTargets =
+        new LongRBTreeSet(
+            AddedReferences.computeTargets(
+                footprint.objectWrites(), write -> loadReferences(write, lastTid)));
+    for (MapFootprint map : footprint.maps()) {
+      createMapValidation(map).collectAddedTargets(absentTargets, addedTargets);
+    }
+    for (long oid : addedTargets) {
       if (!absentTargets.contains(oid)) {
         continue;
       }
@@ -112,6 +133,11 @@ final class DiskValidation {
       refusal = refusal == null ? createDanglingRefusal(oid, deleteTid) : refusal;
     }
     return refusal;
+  }
+
+  private StoredMapValidation createMapValidation(MapFootprint map) {
+    return new StoredMapValidation(
+        store, context.state().get().getLastTid(), map, vote.snapshotTid());
   }
 
   private long[] loadReferences(Write write, long tid) {

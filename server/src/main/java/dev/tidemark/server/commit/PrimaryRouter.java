@@ -1,6 +1,5 @@
 package dev.tidemark.server.commit;
 
-import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message.Barrier;
 import dev.tidemark.protocol.Message.BarrierProposed;
@@ -15,7 +14,6 @@ import dev.tidemark.server.state.Entry;
 import dev.tidemark.server.state.EntryCodec;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
@@ -102,14 +100,14 @@ public final class PrimaryRouter {
     scheduler.execute(() -> switchEndpoint(newTerm, leader));
   }
 
-  public void onEntryApplied(Entry entry, Set<CommitId> rejectedCommits) {
+  public void onEntryApplied(Entry entry, long[] results) {
     if (!isPrimary()) {
       return;
     }
     scheduler.execute(
         () -> {
           if (endpoint instanceof CommitCoordinator primary && primary.getTerm() == entry.term()) {
-            primary.onEntryApplied(entry, rejectedCommits);
+            primary.onEntryApplied(entry, results);
           }
         });
   }

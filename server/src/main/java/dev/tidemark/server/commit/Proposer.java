@@ -15,7 +15,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +33,8 @@ final class Proposer {
 
   /** The party that waits for a command. Exactly one method is called, once. */
   interface Completion {
-    /** {@code tid} is the command's TID; it is 0 if it has none, or if its commit was fenced. */
-    void onApplied(long tid);
+    /** Gets a saved commit's TID, an allocation's first OID, or else 0. */
+    void onApplied(long result);
 
     /** The term ended. If {@code appended}, the command may have taken effect. */
     void onAbandoned(boolean appended);
@@ -100,7 +99,7 @@ final class Proposer {
   }
 
   /** Completes the oldest entry in flight; the state machine accepts them only in sequence. */
-  void onEntryApplied(Entry entry, Set<CommitId> rejectedCommits) {
+  void onEntryApplied(Entry entry, long[] results) {
     long expectedSequence = nextSequence - entriesInFlight.size();
     Invariant.check(
         entry.sequence() == expectedSequence,
@@ -113,7 +112,7 @@ final class Proposer {
     for (int index = 0; index < completions.size(); index++) {
       Completion completion = completions.get(index);
       if (completion != null) {
-        completion.onApplied(getAppliedTid(entry.commands().get(index), rejectedCommits));
+        completion.onApplied(results[index]);
       }
     }
     flush();
@@ -133,15 +132,6 @@ final class Proposer {
     if (completion != null) {
       completion.onAbandoned(appended);
     }
-  }
-
-  private static long getAppliedTid(Command command, Set<CommitId> rejectedCommits) {
-    return switch (command) {
-      case Command.Commit commit when !rejectedCommits.contains(commit.commitId()) -> commit.tid();
-      case Command.CommitStaged commit when !rejectedCommits.contains(commit.commitId()) ->
-          commit.tid();
-      default -> 0;
-    };
   }
 
   private long assignTid() {

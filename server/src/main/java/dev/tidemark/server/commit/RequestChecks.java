@@ -7,7 +7,11 @@ import dev.tidemark.protocol.Message.AllocateOids;
 import dev.tidemark.protocol.Message.PrimaryRequest;
 import dev.tidemark.protocol.Message.Reserve;
 import dev.tidemark.protocol.Message.Vote;
+import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Write;
+import dev.tidemark.tree.MalformedTreeException;
+import dev.tidemark.tree.MapWrite;
+import java.nio.BufferUnderflowException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +66,14 @@ final class RequestChecks {
       if (!Envelope.isIntact(envelope)) {
         return "Object " + write.oid() + " fails its checksum";
       }
-      if (Compression.getExpandedBytes(envelope) > Limits.MAX_ENVELOPE_BYTES) {
+      if (write.isMapWrite()) {
+        String error = findMapWriteError(write);
+        if (error != null) {
+          return "The operations on map " + write.oid() + " are malformed: " + error;
+        }
+      } else if (Envelope.getKind(envelope) != ObjectKind.PLAIN) {
+        return "Object " + write.oid() + " is sent as a node, which only servers write";
+      } else if (Compression.getExpandedBytes(envelope) > Limits.MAX_ENVELOPE_BYTES) {
         return "Object %s exceeds %s bytes, or %s with its reference list"
             .formatted(write.oid(), Limits.MAX_OBJECT_BYTES, Limits.MAX_ENVELOPE_BYTES);
       }
@@ -78,7 +89,16 @@ final class RequestChecks {
     return null;
   }
 
-  static long[] getWrittenOids(Vote vote) {
+  private static @Nullable String findMapWriteError(Write write) {
+    try {
+      MapWrite.decodeChecked(MapFootprint.viewMapWrite(write));
+      return null;
+    } catch (MalformedTreeException | IllegalArgumentException | BufferUnderflowException e) {
+      return String.valueOf(e.getMessage());
+    }
+  }
+
+  private static long[] getWrittenOids(Vote vote) {
     long[] oids = new long[vote.writes().size()];
     Arrays.setAll(oids, index -> vote.writes().get(index).oid());
     return oids;

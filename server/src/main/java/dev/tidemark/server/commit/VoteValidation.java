@@ -6,6 +6,7 @@ import dev.tidemark.protocol.Message.Conflict;
 import dev.tidemark.protocol.Message.PrimaryReply;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.Vote;
+import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.server.state.ImportGuard;
 import dev.tidemark.server.state.ReplicatedState;
@@ -19,23 +20,32 @@ import org.jspecify.annotations.Nullable;
  * stale object written back (P4).
  */
 final class VoteValidation {
+  private final Footprint footprint;
   private final Vote vote;
   private final ObjectStore store;
   private final RecentCommits recentCommits;
+  private final RecentKeys recentKeys;
   private final LongArrayList conflictOids = new LongArrayList();
   private final LongArrayList conflictTids = new LongArrayList();
   private long winnerTid;
   private boolean cacheFault;
 
-  private VoteValidation(Vote vote, ObjectStore store, RecentCommits recentCommits) {
+  private VoteValidation(
+      Footprint footprint, ObjectStore store, RecentCommits recentCommits, RecentKeys recentKeys) {
+    this.recentKeys = recentKeys;
+    this.footprint = footprint;
     this.recentCommits = recentCommits;
-    this.vote = vote;
+    this.vote = footprint.vote();
     this.store = store;
   }
 
   /** Returns the {@link Conflict} or {@link Refused} that rejects {@code vote}, or null. */
   static @Nullable PrimaryReply findRejection(
-      Footprint footprint, ObjectStore store, RecentCommits recentCommits, ReplicatedState state) {
+      Footprint footprint,
+      ObjectStore store,
+      RecentCommits recentCommits,
+      RecentKeys recentKeys,
+      ReplicatedState state) {
     Vote vote = footprint.vote();
     // This primary is deposed, or for a moment behind the standby that served the client.
     if (vote.snapshotTid() > state.getLastTid()) {
@@ -45,12 +55,12 @@ final class VoteValidation {
     Refused refusal = tooOld != null ? tooOld : ImportGuard.findRefusal(vote, store, state);
     return refusal != null
         ? refusal
-        : new VoteValidation(vote, store, recentCommits).validate(state);
+        : new VoteValidation(footprint, store, recentCommits, recentKeys).validate(state);
   }
 
   private @Nullable PrimaryReply validate(ReplicatedState state) {
     Refused refusal = null;
-    for (Write write : vote.writes()) {
+    for (Write write : footprint.objectWrites()) {
       long oid = write.oid();
       boolean marker = ImportGuard.isMarker(oid, state);
       if (!state.isOidIssued(oid) && !marker) {
@@ -69,6 +79,19 @@ final class VoteValidation {
                 ErrorCode.OBJECT_DELETED, "Object " + oid + " was deleted at TID " + -currentTid);
       }
     }
+    for (Write write : footprint.objectWrites()) {
+      if (store.getCurrentKind(write.oid()) != ObjectKind.PLAIN) {
+        refusal =
+            new Refused(
+                ErrorCode.INVALID_REQUEST,
+                "Object %s is a node of a map or a counter. Change or delete it through that map or counter"
+                    .formatted(write.oid()));
+      }
+    }
+    for (MapFootprint map : footprint.maps()) {
+      Refused mapRefusal = validateMap(map, state);
+      refusal = mapRefusal == null ? refusal : mapRefusal;
+    }
     for (int index = 0; index < vote.checkedOids().length; index++) {
       long oid = vote.checkedOids()[index];
       compareRead(oid, vote.checkedTids()[index], Math.abs(store.getCurrentTid(oid)));
@@ -78,6 +101,33 @@ final class VoteValidation {
         ? refusal
         : new Conflict(
             conflictOids.toLongArray(), conflictTids.toLongArray(), cacheFault, winnerTid);
+  }
+
+  /** Adds the conflicts of a map write (M1), and returns its refusal or null. */
+  private @Nullable Refused validateMap(MapFootprint map, ReplicatedState state) {
+    long rootOid = map.rootOid();
+    // The commits in flight cannot use up the other half of the OIDs that are left for nodes.
+    if (state.getNextOid() > (Limits.END_CLIENT_OID + Limits.MAX_OID) / 2) {
+      return new Refused(ErrorCode.INVALID_REQUEST, "No OIDs are left for the nodes of maps");
+    }
+    if (map.write().action().isCreate()) {
+      return null;
+    }
+    long rootTid = store.getCurrentTid(rootOid);
+    long conflictTid = Math.max(-rootTid, recentKeys.findConflictTid(map, vote.snapshotTid()));
+    if (footprint.deletesObject(rootOid)) {
+      conflictTid = Math.max(conflictTid, recentCommits.findReferenceTid(rootOid));
+    }
+    if (conflictTid > vote.snapshotTid()) {
+      addConflict(rootOid, conflictTid);
+    }
+    if (rootTid < 0) {
+      return new Refused(
+          ErrorCode.OBJECT_DELETED, "Map " + rootOid + " was deleted at TID " + -rootTid);
+    }
+    return store.getCurrentKind(rootOid) == ObjectKind.ROOT
+        ? null
+        : new Refused(ErrorCode.INVALID_REQUEST, "Object " + rootOid + " is not the root of a map");
   }
 
   /** Returns whether the read is current, and otherwise adds a conflict. */

@@ -36,6 +36,8 @@ final class Votes {
   private final Map<CommitId, PendingCommit> commits = new LinkedHashMap<>();
   private final ConflictIndex conflictIndex;
   private final LockTable lockTable;
+  private final RangeLocks rangeLocks = new RangeLocks();
+  private final MapHandovers handovers;
   private final Reservations reservations;
   private final CommitContext context;
   private final Proposer proposer;
@@ -48,6 +50,7 @@ final class Votes {
     this.proposer = proposer;
     this.conflictIndex = new ConflictIndex(context);
     this.lockTable = conflictIndex.getLockTable();
+    this.handovers = new MapHandovers(context, conflictIndex, this::vote);
     this.reservations =
         new Reservations(
             lockTable,
@@ -79,7 +82,11 @@ final class Votes {
     long ticket = reserved == null ? lockTable.issueTicket() : reserved.getTicket();
     PendingCommit commit = new PendingCommit(vote, ticket, reserved != null, reply);
     commits.put(vote.commitId(), commit);
-    if (reserved == null) {
+    if (commit.awaitHandover()) {
+      if (reserved != null) {
+        lockTable.release(reserved);
+      }
+    } else if (reserved == null) {
       lockTable.acquire(commit.locks);
     } else {
       lockTable.replace(reserved, commit.locks);
@@ -117,6 +124,7 @@ final class Votes {
   /** Refuses the waiting requests. The proposer answers the finishing commits. */
   void close(Refused refusal) {
     reservations.close(refusal);
+    handovers.close();
     for (PendingCommit commit : commits.values()) {
       if (commit.stage == Stage.WAITING) {
         commit.reply.accept(refusal);
@@ -136,6 +144,7 @@ final class Votes {
     final Footprint footprint;
     final int sizeBytes;
     final LockTable.Request locks;
+    final RangeLocks.Request ranges;
     final long arrivalNanos = context.scheduler().getNanos();
     Consumer<PrimaryReply> reply;
     Stage stage = Stage.WAITING;
@@ -153,8 +162,27 @@ final class Votes {
               reserved,
               footprint.listExclusiveLocks(),
               footprint.listSharedLocks(),
-              this::onGranted,
+              this::acquireRanges,
               this::onBlocked);
+      this.ranges = new RangeLocks.Request(footprint.maps(), this::onGranted);
+    }
+
+    /** Returns whether the vote waits, without locks, until the servers own one of its maps. */
+    boolean awaitHandover() {
+      return handovers.deferVote(
+          footprint,
+          refusal -> {
+            if (refusal.isPresent()) {
+              commits.remove(vote.commitId());
+              reply.accept(refusal.get());
+            } else if (!awaitHandover()) {
+              lockTable.acquire(locks);
+            }
+          });
+    }
+
+    private void acquireRanges() {
+      rangeLocks.acquire(ranges);
     }
 
     private void onGranted() {
@@ -174,7 +202,7 @@ final class Votes {
       // Granted votes count too, because a finish is never refused for lack of space.
       Refused diskFull =
           diskBudget.findRefusal(grantedBytes + sizeBytes, context.scheduler().getNanos());
-      if (diskFull != null && !vote.writes().isEmpty()) {
+      if (diskFull != null && !footprint.loggedWrites().isEmpty()) {
         end(diskFull);
       } else if (vote.finish()) {
         finish();
@@ -255,13 +283,13 @@ final class Votes {
     void finish() {
       stage = Stage.FINISHING;
       diskBudget.recordAdmitted(sizeBytes);
-      if (vote.writes().isEmpty()) {
+      if (footprint.loggedWrites().isEmpty()) {
         // Read checks alone change nothing, but they hold only if this is still the primary.
         proposer.propose(Command.Confirm.TERM_ONLY, this);
       } else {
         proposer.proposeCommit(
             vote.commitId(),
-            vote.writes(),
+            footprint.loggedWrites(),
             CommitRecord.EMPTY
                 .withClientName(vote.clientName())
                 .withLabel(vote.label())
@@ -274,7 +302,7 @@ final class Votes {
     @Override
     public void onApplied(long tid) {
       diskBudget.recordApplied(sizeBytes);
-      if (vote.writes().isEmpty()) {
+      if (footprint.loggedWrites().isEmpty()) {
         end(new Saved(context.state().get().getLastTid()));
       } else if (tid == 0) {
         end(new Refused(ErrorCode.NOT_SAVED, "The commit ID was fenced or had expired"));
@@ -297,6 +325,10 @@ final class Votes {
 
     void release() {
       commits.remove(vote.commitId());
+      // Granted in a task of its own, since each may end at once and unblock the next.
+      for (RangeLocks.Request unblocked : rangeLocks.release(ranges)) {
+        context.scheduler().execute(unblocked::grant);
+      }
       lockTable.release(locks);
     }
   }

@@ -247,8 +247,10 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
     public LogPosition exportState(Path directory) {
       Replica current = replica;
       StateDirectory export = new StateDirectory(directory);
-      ReplicatedState checkpoint = current.getCore().takeCheckpoint();
-      current.getStore().exportTo(export.getObjectsDirectory());
+      ReplicatedState checkpoint =
+          current
+              .getCore()
+              .exportCheckpoint(() -> current.getStore().exportTo(export.getObjectsDirectory()));
       current.getChangeLog().exportTo(export.getChangesDirectory());
       export.writeCheckpoint(checkpoint);
       return checkpoint.getPosition();

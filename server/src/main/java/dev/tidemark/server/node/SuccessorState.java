@@ -9,8 +9,8 @@ import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
-import dev.tidemark.server.state.CommitEvaluator;
 import dev.tidemark.server.state.DataEnd;
+import dev.tidemark.server.state.MapEvaluator;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.server.state.StateMachine;
 import dev.tidemark.storage.ChangeLog;
@@ -93,7 +93,7 @@ public final class SuccessorState {
               checkpoint,
               store,
               changeLog,
-              CommitEvaluator.PLAIN_WRITES,
+              new MapEvaluator(store),
               config.createServerSettings().changeTailBytes(),
               new ServerCounters(),
               (_, _) -> {});

@@ -30,7 +30,14 @@ public sealed interface Command {
   /** Prevents {@code commitId} from committing later. */
   record Fence(CommitId commitId) implements Command {}
 
+  /** Marks the OIDs below {@code nextOid} as issued. Only logs of version 0.1 have it. */
   record IssueOids(long nextOid) implements Command {}
+
+  /**
+   * Issues the lowest {@code count} unissued OIDs from {@code minimumOid} on. Only apply can choose
+   * them, because it also issues the OIDs of new nodes.
+   */
+  record AllocateOids(int count, long minimumOid) implements Command {}
 
   /** Changes nothing; tells the server that chose {@code nonce} that it is current. */
   record Confirm(int memberId, long nonce) implements Command {

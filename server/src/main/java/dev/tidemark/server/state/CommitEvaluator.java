@@ -3,6 +3,7 @@ package dev.tidemark.server.state;
 import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.Write;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * Computes what an accepted commit stores. The {@link StateMachine} calls it on the apply thread,
@@ -13,8 +14,6 @@ import java.util.List;
  * previousTid}.
  */
 public interface CommitEvaluator {
-  /** Stores the logged writes and the logged record unchanged. */
-  CommitEvaluator PLAIN_WRITES = (commit, _) -> new Result(commit.writes(), commit.record());
 
   /**
    * The input of the store and the change log.
@@ -23,5 +22,6 @@ public interface CommitEvaluator {
    */
   record Result(List<Write> versions, CommitRecord record) {}
 
-  Result evaluateCommit(Command.Commit commit, long previousTid);
+  /** {@code oidAllocator} issues the OIDs of the objects that the evaluation itself creates. */
+  Result evaluateCommit(Command.Commit commit, long previousTid, LongSupplier oidAllocator);
 }

@@ -36,6 +36,7 @@ public final class EntryCodec {
   private static final byte ISSUE_OIDS = 6;
   private static final byte CONFIRM = 7;
   private static final byte TICK = 8;
+  private static final byte ALLOCATE_OIDS = 9;
 
   private EntryCodec() {}
 
@@ -77,7 +78,7 @@ public final class EntryCodec {
               Long.BYTES + COMMIT_ID_BYTES + getSize(commit.record());
           case Command.Fence _ -> COMMIT_ID_BYTES;
           case Command.IssueOids _ -> Long.BYTES;
-          case Command.Confirm _ -> Integer.BYTES + Long.BYTES;
+          case Command.Confirm _, Command.AllocateOids _ -> Integer.BYTES + Long.BYTES;
         };
   }
 
@@ -112,6 +113,8 @@ public final class EntryCodec {
       }
       case Command.Fence(CommitId commitId) -> putCommitId(out.put(FENCE), commitId);
       case Command.IssueOids(long nextOid) -> out.put(ISSUE_OIDS).putLong(nextOid);
+      case Command.AllocateOids(int count, long minimumOid) ->
+          out.put(ALLOCATE_OIDS).putInt(count).putLong(minimumOid);
       case Command.Confirm(int memberId, long nonce) ->
           out.put(CONFIRM).putInt(memberId).putLong(nonce);
       case Command.Tick(long elapsedMillis, long horizonTid, long commitFloorTid) ->
@@ -130,6 +133,7 @@ public final class EntryCodec {
           new Command.CommitStaged(in.getLong(), getCommitId(in), getRecord(in, version));
       case FENCE -> new Command.Fence(getCommitId(in));
       case ISSUE_OIDS -> new Command.IssueOids(in.getLong());
+      case ALLOCATE_OIDS -> new Command.AllocateOids(in.getInt(), in.getLong());
       case CONFIRM -> new Command.Confirm(in.getInt(), in.getLong());
       case TICK -> new Command.Tick(in.getLong(), in.getLong(), in.getLong());
       default -> throw new IllegalStateException("Unknown log command type " + type);

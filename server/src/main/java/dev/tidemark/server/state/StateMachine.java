@@ -4,6 +4,7 @@ import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.InvalidationRecords;
 import dev.tidemark.protocol.Invariant;
+import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.server.ServerCounters;
@@ -23,14 +24,18 @@ import org.jspecify.annotations.Nullable;
  * Applies log entries to the store, the change log and the {@link ReplicatedState}, then publishes
  * them. The log's apply thread owns it; any thread may read the published state.
  *
- * <p>Every decision depends on the replicated state alone, never on the store or the change log.
- * Those two may therefore be ahead of the checkpoint after a crash: replay skips what they hold.
+ * <p>Every decision depends on the replicated state and on the store at the previous TID. The store
+ * and the change log may therefore be ahead of the checkpoint after a crash: replay skips what they
+ * hold. For that, the store's horizon is never above a durable checkpoint's.
  */
 public final class StateMachine {
   /** Learns of each accepted entry after its commits are published. Must not block. */
   public interface Listener {
-    /** Reports an entry and which of its commits were fenced, and so not saved. */
-    void onEntryApplied(Entry entry, Set<CommitId> rejectedCommits);
+    /**
+     * Reports an entry, with one result for each command: a saved commit's TID, an allocation's
+     * first OID, or else 0.
+     */
+    void onEntryApplied(Entry entry, long[] results);
   }
 
   private record Change(long tid, byte[] invalidation) {}
@@ -114,16 +119,14 @@ public final class StateMachine {
     next.term = entry.term();
     next.nextSequence = expectedSequence + 1;
     entryWriteCount = 0;
-    Set<CommitId> rejectedCommits = new HashSet<>();
-    for (Command command : entry.commands()) {
-      applyCommand(next, command, rejectedCommits);
-    }
+    long[] results = new long[entry.commands().size()];
+    Arrays.setAll(results, index -> applyCommand(next, entry.commands().get(index)));
     publish(next);
-    listener.onEntryApplied(entry, rejectedCommits);
+    listener.onEntryApplied(entry, results);
     return entryWriteCount;
   }
 
-  private void applyCommand(ReplicatedState next, Command command, Set<CommitId> rejectedCommits) {
+  private long applyCommand(ReplicatedState next, Command command) {
     switch (command) {
       case Command.StartEpoch(long minimumTid, UUID epochId, long restoredTid) -> {
         Invariant.check(
@@ -144,20 +147,27 @@ public final class StateMachine {
       }
       case Command.Commit commit -> {
         CommitId commitId = commit.commitId();
-        if (commitId.baseTid() < next.commitFloorTid || next.fences.contains(commitId)) {
-          rejectedCommits.add(commitId);
-        } else {
+        if (commitId.baseTid() >= next.commitFloorTid && !next.fences.contains(commitId)) {
           applyCommit(next, commit);
+          return commit.tid();
         }
       }
       case Command.Stage(byte[] part) -> {
         stagedWrites = Objects.requireNonNullElseGet(stagedWrites, WritesDecoder::new);
         stagedWrites.addPart(part);
       }
-      case Command.CommitStaged staged ->
-          applyCommand(next, takeStagedCommit(staged), rejectedCommits);
+      case Command.CommitStaged staged -> {
+        return applyCommand(next, takeStagedCommit(staged));
+      }
       case Command.Fence(CommitId commitId) -> getMutableFences(next).add(commitId);
       case Command.IssueOids(long nextOid) -> next.nextOid = Math.max(next.nextOid, nextOid);
+      case Command.AllocateOids(int count, long minimumOid) -> {
+        long firstOid = Math.max(next.nextOid, minimumOid);
+        if (firstOid + count <= Math.max(Limits.END_CLIENT_OID, next.nextOid)) {
+          next.nextOid = firstOid + count;
+          return firstOid;
+        }
+      }
       case Command.Confirm _ -> {}
       case Command.Tick(long elapsedMillis, long horizonTid, long commitFloorTid) -> {
         next.timeline = next.timeline.advance(elapsedMillis, next.lastTid);
@@ -166,6 +176,7 @@ public final class StateMachine {
         getMutableFences(next).removeIf(fence -> fence.baseTid() < next.commitFloorTid);
       }
     }
+    return 0;
   }
 
   private Set<CommitId> getMutableFences(ReplicatedState next) {
@@ -189,7 +200,8 @@ public final class StateMachine {
 
   private void applyCommit(ReplicatedState next, Command.Commit commit) {
     long tid = commit.tid();
-    CommitEvaluator.Result result = evaluator.evaluateCommit(commit, next.lastTid);
+    CommitEvaluator.Result result =
+        evaluator.evaluateCommit(commit, next.lastTid, () -> next.nextOid++);
     List<Write> writes = result.versions();
     if (isMissing(tid, store.getLastTid(), next.lastCommitTid)) {
       store.apply(tid, writes);
@@ -229,14 +241,12 @@ public final class StateMachine {
 
   /** The state goes first: loads check its horizon after reading, and cursors read its epochs. */
   private void publish(ReplicatedState next) {
-    boolean horizonMoved = next.horizonTid != state.horizonTid;
+
     state = next;
     if (stagedWrites == null) {
       checkpointableState = next;
     }
-    if (horizonMoved) {
-      store.setHorizon(next.horizonTid);
-    }
+
     unpublishedChanges.forEach(change -> tail.append(change.tid(), change.invalidation()));
     unpublishedChanges.clear();
   }

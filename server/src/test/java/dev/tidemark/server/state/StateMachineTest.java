@@ -29,7 +29,7 @@ class StateMachineTest {
 
   private final MemoryObjectStore store = new MemoryObjectStore();
   private final MemoryChangeLog changeLog = new MemoryChangeLog(0);
-  private CommitEvaluator evaluator = CommitEvaluator.PLAIN_WRITES;
+  private CommitEvaluator evaluator = new MapEvaluator(store);
   private StateMachine machine = open(EMPTY);
   private long lastIndex;
 
@@ -152,7 +152,7 @@ class StateMachineTest {
   void storesTheEvaluatorsResultAndEvaluatesNoFencedCommit() {
     List<Long> previousTids = new ArrayList<>();
     evaluator =
-        (commit, previousTid) -> {
+        (commit, previousTid, _) -> {
           previousTids.add(previousTid);
           return new CommitEvaluator.Result(
               List.of(new Write(9, Write.BLIND, null)),

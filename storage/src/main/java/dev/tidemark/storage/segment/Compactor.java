@@ -167,7 +167,7 @@ final class Compactor {
           long oid = batch.get(index).header().oid();
           long oldAddress = batch.get(index).address();
           if (store.index.getAddress(oid) == oldAddress) {
-            store.replaceEntry(oid, store.index.getTid(oid), oldAddress, newAddresses[index]);
+            store.replaceEntry(oid, store.index.getTidWord(oid), oldAddress, newAddresses[index]);
           }
         }
       } finally {

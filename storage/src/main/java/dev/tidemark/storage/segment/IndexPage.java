@@ -1,6 +1,7 @@
 package dev.tidemark.storage.segment;
 
 import dev.tidemark.protocol.Invariant;
+import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.storage.segment.IndexChunk.Pointer;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.foreign.Arena;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The index entries of 131,072 consecutive OIDs, in 2 MiB off the heap that are loaded at first
  * use. An entry is the TID of the last write, negated for a delete, and the address of its record.
+ * Above a positive TID are the bits of the version's {@link ObjectKind}.
  *
  * <p>Reads take no lock. The store's write lock guards changes, and the monitor guards loading
  * against a checkpoint that replaces the stored chain.
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class IndexPage {
   static final int SLOT_BITS = 17;
   static final int SLOT_COUNT = 1 << SLOT_BITS;
+  static final int TID_BITS = 59;
   static final int ENTRY_BYTES = 16;
   static final int PAGE_BYTES = SLOT_COUNT * ENTRY_BYTES;
   static final ValueLayout.OfLong WORD = ValueLayout.JAVA_LONG.withOrder(ByteOrder.LITTLE_ENDIAN);
@@ -89,6 +92,16 @@ final class IndexPage {
   }
 
   long getTid(long oid) {
+    long word = getTidWord(oid);
+    return word > 0 ? word & ((1L << TID_BITS) - 1) : word;
+  }
+
+  ObjectKind getKind(long oid) {
+    return ObjectKind.fromCode((int) (Math.max(0, getTidWord(oid)) >>> TID_BITS));
+  }
+
+  /** Returns the TID with its sign and kind, as {@link #putEntry} takes it. */
+  long getTidWord(long oid) {
     return (long) WORDS.getAcquire(getEntries(), getEntryOffset(oid));
   }
 

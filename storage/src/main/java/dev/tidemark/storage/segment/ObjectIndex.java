@@ -1,5 +1,6 @@
 package dev.tidemark.storage.segment;
 
+import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.storage.segment.IndexChunk.Pointer;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.foreign.Arena;
@@ -38,6 +39,16 @@ final class ObjectIndex {
   long getTid(long oid) {
     IndexPage page = findPage(oid);
     return page == null ? 0 : page.getTid(oid);
+  }
+
+  long getTidWord(long oid) {
+    IndexPage page = findPage(oid);
+    return page == null ? 0 : page.getTidWord(oid);
+  }
+
+  ObjectKind getKind(long oid) {
+    IndexPage page = findPage(oid);
+    return page == null ? ObjectKind.PLAIN : page.getKind(oid);
   }
 
   long getAddress(long oid) {

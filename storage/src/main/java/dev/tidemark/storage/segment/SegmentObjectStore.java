@@ -2,8 +2,10 @@ package dev.tidemark.storage.segment;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Invariant;
 import dev.tidemark.protocol.Limits;
+import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.storage.CommitScanner;
@@ -130,8 +132,11 @@ public final class SegmentObjectStore implements ObjectStore {
     if (payload != null) {
       writer.appendBytes(MemorySegment.ofArray(payload));
     }
-    long signedTid = header.isDelete() ? -header.tid() : header.tid();
-    store.replaceEntry(header.oid(), signedTid, store.index.getAddress(header.oid()), address);
+    long tidWord =
+        payload == null
+            ? -header.tid()
+            : header.tid() | (long) Envelope.getKind(payload).getCode() << IndexPage.TID_BITS;
+    store.replaceEntry(header.oid(), tidWord, store.index.getAddress(header.oid()), address);
   }
 
   @Override
@@ -156,6 +161,11 @@ public final class SegmentObjectStore implements ObjectStore {
   @Override
   public long getCurrentTid(long oid) {
     return store.index.getTid(oid);
+  }
+
+  @Override
+  public ObjectKind getCurrentKind(long oid) {
+    return store.index.getKind(oid);
   }
 
   @Override

@@ -51,11 +51,11 @@ final class StoreState implements AutoCloseable {
 
   /** Points the index at another record, and moves the live bytes. Requires the write lock. */
   @SuppressWarnings("NonAtomicVolatileUpdate") // The write lock admits one writer.
-  void replaceEntry(long oid, long signedTid, long oldAddress, long newAddress) {
+  void replaceEntry(long oid, long tidWord, long oldAddress, long newAddress) {
     if (newAddress != RecordAddress.NONE) {
       segments.getSegment(newAddress).liveBytes += RecordAddress.getRoundedBytes(newAddress);
     }
-    index.putEntry(oid, signedTid, newAddress);
+    index.putEntry(oid, tidWord, newAddress);
     if (oldAddress != RecordAddress.NONE) {
       segments.getSegment(oldAddress).liveBytes -= RecordAddress.getRoundedBytes(oldAddress);
     }

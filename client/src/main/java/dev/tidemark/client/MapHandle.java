@@ -1,0 +1,18 @@
+package dev.tidemark.client;
+
+import dev.tidemark.client.core.Snapshot;
+import dev.tidemark.tree.NodeLimits;
+
+/**
+ * Names a map of byte keys, whose operations the servers apply. It never changes. An object that
+ * stores it lists {@code rootOid} among its references.
+ *
+ * @param maxNodeBytes the limit on the total size of a node's entries, from 256 to 65,536. A key
+ *     can have an eighth of that, and an entry a quarter
+ */
+public record MapHandle(long rootOid, int maxNodeBytes) {
+  public MapHandle {
+    Snapshot.checkOid(rootOid);
+    NodeLimits.checkNodeBytes(maxNodeBytes);
+  }
+}

@@ -1,0 +1,112 @@
+package dev.tidemark.client;
+
+import dev.tidemark.tree.EntryCursor;
+import dev.tidemark.tree.KeyInterval;
+import dev.tidemark.tree.MapChanges;
+import dev.tidemark.tree.MapWrite.Action;
+import dev.tidemark.tree.TreeChecker;
+import dev.tidemark.tree.TreeEntry;
+import dev.tidemark.tree.TreeNode;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One map in a writing transaction. A write loads nothing: it buffers an operation that the servers
+ * apply, and that this transaction's reads see. Two transactions conflict if they write the same
+ * key, unless both only add to it.
+ */
+public final class MapWriter extends MapReader {
+  private final BlockingTransaction transaction;
+  private final MapChanges changes;
+
+  MapWriter(MapHandle handle, SnapshotNodes nodes, BlockingTransaction transaction) {
+    super(handle, nodes);
+    this.transaction = transaction;
+    this.changes = transaction.snapshot.getMapChanges(handle.rootOid(), handle.maxNodeBytes());
+  }
+
+  @Override
+  public @Nullable TreeEntry findEntry(byte[] key) {
+    return prepareRead().findEntry(key, super::findEntry);
+  }
+
+  /** The cursor also sees later writes of the keys that it has not reached. */
+  @Override
+  public EntryCursor openCursor(KeyInterval interval, boolean descending) {
+    return prepareRead()
+        .overlayCursor(super.openCursor(interval, descending), interval, descending);
+  }
+
+  @Override
+  public void loadPaths(List<byte[]> keys) {
+    if (prepareRead().showsStoredEntries()) {
+      super.loadPaths(keys);
+    }
+  }
+
+  /** The stored tree has none of this transaction's puts, and is empty after its clear. */
+  @Override
+  public void checkStructure(TreeChecker.Visitor visitor) {
+    if (prepareRead().showsStoredEntries()) {
+      super.checkStructure(visitor);
+    } else {
+      visitor.visitNode(handle.rootOid(), TreeNode.EMPTY);
+    }
+  }
+
+  @Override
+  public boolean isCreatedHere() {
+    return changes.getAction().isCreate();
+  }
+
+  public void put(TreeEntry entry) {
+    prepareWrite().put(entry);
+  }
+
+  /** Counts as a write of {@code key} even if it is absent. */
+  public void remove(byte[] key) {
+    prepareWrite().remove(key);
+  }
+
+  /** Adds to the {@linkplain TreeEntry#getCount count} of {@code key}. */
+  public void add(byte[] key, long delta) {
+    prepareWrite().add(key, delta);
+  }
+
+  /** Removes every entry, and conflicts with every concurrent write of the map. */
+  public void clear() {
+    prepareWrite().reset(Action.CLEAR);
+  }
+
+  /** Like {@link #clear}, but the map is unusable afterwards. */
+  public void delete() {
+    prepareWrite().reset(Action.DELETE);
+  }
+
+  /** Makes the commit conflict if a key of {@code interval} is written after the snapshot. */
+  public void checkCurrent(KeyInterval interval) {
+    prepareWrite().checkCurrent(interval);
+  }
+
+  /** Returns the number of keys that this transaction writes. */
+  public int getWriteCount() {
+    return changes.getOperationCount();
+  }
+
+  private MapChanges prepareRead() {
+    transaction.awaitLease();
+    return getExistingMap();
+  }
+
+  private MapChanges prepareWrite() {
+    transaction.snapshot.checkMapWritable(changes);
+    return getExistingMap();
+  }
+
+  private MapChanges getExistingMap() {
+    if (changes.getAction() == Action.DELETE) {
+      throw new ObjectNotFoundException(handle.rootOid(), transaction.getSnapshotTid());
+    }
+    return changes;
+  }
+}

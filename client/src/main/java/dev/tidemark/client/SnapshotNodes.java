@@ -1,0 +1,122 @@
+package dev.tidemark.client;
+
+import dev.tidemark.client.core.Snapshot;
+import dev.tidemark.tree.MalformedTreeException;
+import dev.tidemark.tree.NodeCodec;
+import dev.tidemark.tree.NodeSource;
+import dev.tidemark.tree.TreeNode;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored nodes of one transaction's snapshot. Its loads never become read checks, because a
+ * transaction depends on keys and not on the nodes that hold them (M3).
+ */
+final class SnapshotNodes implements NodeSource {
+  private static final int MAX_KEPT_NODES = 1024;
+
+  private final BlockingReadTransaction transaction;
+  private final Snapshot snapshot;
+  private final NodeCache cache;
+
+  /** What this transaction decoded. The shared cache may decline a node that is needed again. */
+  private final Long2ObjectOpenHashMap<TreeNode> keptNodes = new Long2ObjectOpenHashMap<>(0);
+
+  private int readCount;
+
+  SnapshotNodes(BlockingReadTransaction transaction, Snapshot snapshot, NodeCache cache) {
+    this.transaction = transaction;
+    this.snapshot = snapshot;
+    this.cache = cache;
+  }
+
+  int getReadCount() {
+    return readCount;
+  }
+
+  boolean isNode(long oid) {
+    snapshot.setReadRecording(false);
+    try {
+      return transaction.read(oid, (_, data) -> NodeCodec.isNode(data));
+    } finally {
+      snapshot.setReadRecording(true);
+    }
+  }
+
+  @Override
+  public TreeNode getNode(long oid) {
+    snapshot.setReadRecording(false);
+    try {
+      TreeNode node = findDecodedNode(oid);
+      return node != null
+          ? node
+          : transaction.read(oid, (startTid, data) -> decodeNode(oid, startTid, data));
+    } finally {
+      snapshot.setReadRecording(true);
+    }
+  }
+
+  @Override
+  public List<TreeNode> getNodes(long[] oids) {
+    snapshot.setReadRecording(false);
+    try {
+      Long2ObjectOpenHashMap<TreeNode> nodes = new Long2ObjectOpenHashMap<>();
+      LongArrayList missedOids = new LongArrayList();
+      for (long oid : Arrays.stream(oids).distinct().toArray()) {
+        TreeNode node = findDecodedNode(oid);
+        if (node == null) {
+          missedOids.add(oid);
+        } else {
+          nodes.put(oid, node);
+        }
+      }
+      for (ObjectVersion version : transaction.loadVersions(missedOids.toLongArray())) {
+        byte[] data = version.data();
+        if (data == null) {
+          throw new ObjectNotFoundException(version.oid(), snapshot.getTid());
+        }
+        nodes.put(
+            version.oid(), decodeNode(version.oid(), version.startTid(), ByteBuffer.wrap(data)));
+      }
+      return Arrays.stream(oids).mapToObj(oid -> Objects.requireNonNull(nodes.get(oid))).toList();
+    } finally {
+      snapshot.setReadRecording(true);
+    }
+  }
+
+  @Override
+  public void prefetchNodes(long[] oids) {
+    transaction.prefetch(oids);
+  }
+
+  private @Nullable TreeNode findDecodedNode(long oid) {
+    readCount++;
+    // Asking the client first also checks the lease and that the transaction is open.
+    long startTid = transaction.findCachedStartTid(oid);
+    TreeNode node = keptNodes.isEmpty() ? null : keptNodes.get(oid);
+    return node != null || startTid <= 0
+        ? node
+        : cache.findNode(snapshot.getCacheGeneration(), oid, startTid);
+  }
+
+  private TreeNode decodeNode(long oid, long startTid, ByteBuffer data) {
+    TreeNode node;
+    try {
+      node = NodeCodec.decode(data);
+    } catch (MalformedTreeException e) {
+      throw new TidemarkException("Cannot read node " + oid + ": " + e.getMessage(), e);
+    }
+    if (startTid != ObjectVersion.UNCOMMITTED) {
+      cache.putNode(snapshot.getCacheGeneration(), oid, startTid, node);
+      if (keptNodes.size() < MAX_KEPT_NODES) {
+        keptNodes.put(oid, node);
+      }
+    }
+    return node;
+  }
+}

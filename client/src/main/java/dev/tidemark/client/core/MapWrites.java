@@ -1,0 +1,85 @@
+package dev.tidemark.client.core;
+
+import dev.tidemark.protocol.AddedReferences;
+import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.ObjectKind;
+import dev.tidemark.protocol.Write;
+import dev.tidemark.tree.MapChanges;
+import dev.tidemark.tree.MapWrite;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongPredicate;
+
+/** One transaction's operations on all its maps. They are sent as writes of the maps' roots. */
+final class MapWrites {
+  private final Long2ObjectOpenHashMap<MapChanges> changesByRoot = new Long2ObjectOpenHashMap<>(0);
+
+  /** For each map that the transaction creates, the {@code readTid} of the object it replaces. */
+  private final Long2LongOpenHashMap createdRoots = new Long2LongOpenHashMap(0);
+
+  MapChanges getChanges(long rootOid, int maxNodeBytes) {
+    return changesByRoot.computeIfAbsent(rootOid, _ -> new MapChanges(maxNodeBytes));
+  }
+
+  void createMap(long rootOid, int maxNodeBytes, long readTid) {
+    getChanges(rootOid, maxNodeBytes).reset(MapWrite.Action.CREATE);
+    createdRoots.put(rootOid, readTid);
+  }
+
+  boolean hasWrites() {
+    return !changesByRoot.isEmpty()
+        && changesByRoot.values().stream().anyMatch(MapChanges::hasWrites);
+  }
+
+  boolean hasChecks() {
+    return changesByRoot.values().stream().anyMatch(MapChanges::hasChecks);
+  }
+
+  /** Returns one write for each map that has an operation or a check, in no order. */
+  List<Write> createWrites(boolean serializable) {
+    List<Write> writes = new ArrayList<>(changesByRoot.size());
+    for (Long2ObjectMap.Entry<MapChanges> entry : changesByRoot.long2ObjectEntrySet()) {
+      long rootOid = entry.getLongKey();
+      MapWrite write = entry.getValue().createWrite(serializable);
+      long readTid = createdRoots.getOrDefault(rootOid, Write.BLIND);
+      if (write == null) {
+        continue;
+      }
+      if (write.action() != MapWrite.Action.DELETE || !createdRoots.containsKey(rootOid)) {
+        byte[] envelope =
+            Envelope.encode(ObjectKind.MAP_WRITE, write.encode(), AddedReferences.NONE, true);
+        writes.add(new Write(rootOid, readTid, envelope));
+      } else if (readTid != Write.CREATE) {
+        writes.add(new Write(rootOid, readTid, null));
+      }
+    }
+    return writes;
+  }
+
+  /**
+   * Returns {@code objectTargets} and the targets that the entries add, in ascending order and
+   * without the objects and maps that the commit itself stores.
+   */
+  long[] mergeAddedReferences(long[] objectTargets, LongPredicate isStoredObject) {
+    if (changesByRoot.isEmpty()) {
+      return objectTargets;
+    }
+    LongSet targets = new LongOpenHashSet(objectTargets);
+    changesByRoot.values().forEach(changes -> changes.collectAddedReferences(targets));
+    targets.removeIf((long oid) -> isStoredObject.test(oid) || isCreatedMap(oid));
+    long[] sorted = targets.toLongArray();
+    Arrays.sort(sorted);
+    return sorted;
+  }
+
+  private boolean isCreatedMap(long oid) {
+    MapChanges changes = changesByRoot.get(oid);
+    return changes != null && changes.getAction().isCreate();
+  }
+}

@@ -1,0 +1,106 @@
+package dev.tidemark.server.commit;
+
+import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.ObjectKind;
+import dev.tidemark.protocol.Version;
+import dev.tidemark.protocol.Write;
+import dev.tidemark.server.state.NodeEnvelopes;
+import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.tree.MalformedTreeException;
+import dev.tidemark.tree.TreeChecker;
+import dev.tidemark.tree.TreeNode;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Plans the commits that hand one map to the servers (M0): a map that version 0.1 or an import
+ * wrote as plain objects. It may wait for the disk. One thread uses it at a time.
+ *
+ * <p>It verifies the current version of every node, and then rewrites exactly those versions with a
+ * node's kind, in batches and the root last. No client can write a node from then on, so when the
+ * root's commit is saved the whole tree is the one that was verified. A handover that was
+ * interrupted continues with the nodes that are still plain.
+ */
+final class MapHandover {
+  private static final long CURRENT = Version.OPEN - 1;
+
+  private final ObjectStore store;
+  private final long rootOid;
+  private final int maxNodeBytes;
+
+  /** The OID and TID of each plain node, children before parents. */
+  private final LongArrayList plainVersions = new LongArrayList();
+
+  private int nextIndex;
+  private long newestTid;
+
+  MapHandover(ObjectStore store, long rootOid, int maxNodeBytes) {
+    this.store = store;
+    this.rootOid = rootOid;
+    this.maxNodeBytes = maxNodeBytes;
+  }
+
+  /** Reads every node, and throws a {@link MalformedTreeException} unless they form a tree. */
+  void verifyTree() {
+    Long2LongOpenHashMap plainTids = new Long2LongOpenHashMap();
+    TreeChecker.checkTree(
+        oid -> loadNode(oid, plainTids),
+        rootOid,
+        maxNodeBytes,
+        (oid, _) -> {
+          if (plainTids.containsKey(oid)) {
+            plainVersions.add(oid);
+            plainVersions.add(plainTids.remove(oid));
+          }
+        });
+  }
+
+  /** Returns a TID after which no client wrote a key of the verified tree. */
+  long getNewestTid() {
+    return newestTid;
+  }
+
+  boolean isComplete() {
+    return nextIndex == plainVersions.size();
+  }
+
+  /**
+   * Returns the writes of the next commit, of about {@code maxBytes}. They conflict unless the
+   * verified versions are still current.
+   */
+  List<Write> createNextWrites(int maxBytes) {
+    List<Write> writes = new ArrayList<>();
+    for (long sizeBytes = 0; sizeBytes < maxBytes && !isComplete(); ) {
+      long oid = plainVersions.getLong(nextIndex++);
+      long tid = plainVersions.getLong(nextIndex++);
+      Version version = store.load(oid, CURRENT);
+      TreeNode node =
+          version.startTid() == tid
+              ? NodeEnvelopes.decodeNode(oid, version.envelope())
+              : TreeNode.EMPTY; // Never stored, since this write conflicts.
+      byte[] envelope = NodeEnvelopes.encodeNode(oid, node, rootOid);
+      writes.add(new Write(oid, Write.toExplicit(tid), envelope));
+      sizeBytes += envelope.length;
+    }
+    writes.sort(Comparator.comparingLong(Write::oid));
+    return writes;
+  }
+
+  private TreeNode loadNode(long oid, Long2LongOpenHashMap plainTids) {
+    Version version = store.load(oid, CURRENT);
+    TreeNode node = NodeEnvelopes.decodeNode(oid, version.envelope());
+    byte[] envelope = Objects.requireNonNull(version.envelope());
+    ObjectKind kind = Envelope.getKind(envelope);
+    if (kind == ObjectKind.PLAIN) {
+      plainTids.put(oid, version.startTid());
+    } else if (kind != ObjectKind.NODE || NodeEnvelopes.getRootOid(envelope) != rootOid) {
+      throw new MalformedTreeException("node " + oid + " belongs to another map");
+    }
+    newestTid = Math.max(newestTid, version.startTid());
+    return node;
+  }
+}

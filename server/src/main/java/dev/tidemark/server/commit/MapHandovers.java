@@ -1,0 +1,149 @@
+package dev.tidemark.server.commit;
+
+import dev.tidemark.protocol.AddedReferences;
+import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.Message.Conflict;
+import dev.tidemark.protocol.Message.PrimaryReply;
+import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.Message.Saved;
+import dev.tidemark.protocol.Message.Vote;
+import dev.tidemark.protocol.ObjectKind;
+import dev.tidemark.protocol.Write;
+import dev.tidemark.storage.DamagedRecordException;
+import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.tree.MalformedTreeException;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * Runs a {@link MapHandover} when a vote first names a map that the servers do not own, while such
+ * votes wait without locks. The commit scheduler owns it.
+ */
+final class MapHandovers {
+  private static final String LABEL = "map handover";
+
+  private final CommitContext context;
+  private final ObjectStore store;
+  private final ConflictIndex conflictIndex;
+  private final BiConsumer<Vote, Consumer<PrimaryReply>> voter;
+  private final Long2ObjectOpenHashMap<List<Consumer<Optional<Refused>>>> waitersByRoot =
+      new Long2ObjectOpenHashMap<>();
+  private boolean closed;
+
+  MapHandovers(
+      CommitContext context,
+      ConflictIndex conflictIndex,
+      BiConsumer<Vote, Consumer<PrimaryReply>> voter) {
+    this.context = context;
+    this.store = context.environment().store();
+    this.conflictIndex = conflictIndex;
+    this.voter = voter;
+  }
+
+  /**
+   * Returns whether a vote must wait for the handover of one of its maps. Then {@code waiter} gets
+   * the refusal of the vote, or nothing once it should ask again.
+   */
+  boolean deferVote(Footprint footprint, Consumer<Optional<Refused>> waiter) {
+    for (MapFootprint map : footprint.maps()) {
+      long rootOid = map.rootOid();
+      if (!waitersByRoot.containsKey(rootOid)) {
+        if (map.write().action().isCreate()
+            || store.getCurrentTid(rootOid) <= 0
+            || store.getCurrentKind(rootOid) != ObjectKind.PLAIN) {
+          continue;
+        }
+        waitersByRoot.put(rootOid, new ArrayList<>());
+        prepareCommit(rootOid, new MapHandover(store, rootOid, map.write().maxNodeBytes()), true);
+      }
+      Objects.requireNonNull(waitersByRoot.get(rootOid)).add(waiter);
+      return true;
+    }
+    return false;
+  }
+
+  /** Stops without answering the waiters. */
+  void close() {
+    closed = true;
+  }
+
+  private void prepareCommit(long rootOid, MapHandover handover, boolean first) {
+    context
+        .catchUpExecutor()
+        .execute(
+            () -> {
+              Runnable next;
+              try {
+                if (first) {
+                  handover.verifyTree();
+                }
+                List<Write> writes =
+                    handover.createNextWrites(context.settings().maxInlineCommitBytes());
+                next = () -> submitCommit(rootOid, handover, writes);
+              } catch (MalformedTreeException e) {
+                next = refuseWaiters(rootOid, ErrorCode.INVALID_REQUEST, e);
+              } catch (DamagedRecordException e) {
+                context.counters().damagedRecords.increment();
+                next = refuseWaiters(rootOid, ErrorCode.DAMAGED_RECORD, e);
+              }
+              context.scheduler().execute(next);
+            });
+  }
+
+  private Runnable refuseWaiters(long rootOid, ErrorCode code, RuntimeException cause) {
+
+    Refused refusal =
+        new Refused(
+            code,
+            "Object %s is not the root of a valid map: %s".formatted(rootOid, cause.getMessage()));
+    return () -> answerWaiters(rootOid, Optional.of(refusal));
+  }
+
+  private void submitCommit(long rootOid, MapHandover handover, List<Write> writes) {
+    if (closed) {
+      return;
+    }
+    long lastTid = context.state().get().getLastTid();
+    Vote vote =
+        new Vote(
+            new CommitId(lastTid, context.environment().random().nextLong(), 0),
+            lastTid,
+            writes,
+            new long[0],
+            new long[0],
+            AddedReferences.NONE,
+            false,
+            "",
+            LABEL,
+            new byte[0],
+            0,
+            true);
+    voter.accept(vote, reply -> onReply(rootOid, handover, reply));
+  }
+
+  private void onReply(long rootOid, MapHandover handover, PrimaryReply reply) {
+    if (reply instanceof Saved && !handover.isComplete()) {
+      prepareCommit(rootOid, handover, false);
+    } else if (reply instanceof Saved || reply instanceof Conflict) {
+      // After a conflict with a plain write, the first waiter starts the handover again.
+      conflictIndex.recordHandover(rootOid, handover.getNewestTid());
+      context.scheduler().execute(() -> answerWaiters(rootOid, Optional.empty()));
+    } else {
+      Refused refusal = reply instanceof Refused refused ? refused : CommitCoordinator.DEPOSED;
+      context.scheduler().execute(() -> answerWaiters(rootOid, Optional.of(refusal)));
+    }
+  }
+
+  private void answerWaiters(long rootOid, Optional<Refused> refusal) {
+    if (!closed) {
+      Objects.requireNonNull(waitersByRoot.remove(rootOid))
+          .forEach(waiter -> waiter.accept(refusal));
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package dev.tidemark.server.state;
+
+import dev.tidemark.protocol.Compression;
+import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.ObjectKind;
+import dev.tidemark.tree.MalformedTreeException;
+import dev.tidemark.tree.NodeCodec;
+import dev.tidemark.tree.TreeNode;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Converts between the nodes of maps and their stored versions. */
+public final class NodeEnvelopes {
+  private NodeEnvelopes() {}
+
+  /** Encodes the node {@code oid} of a map that the servers own. */
+  public static byte[] encodeNode(long oid, TreeNode node, long rootOid) {
+    long[] references = node.collectReferencedOids();
+    if (oid != rootOid) {
+      references = Arrays.copyOf(references, references.length + 1);
+      references[references.length - 1] = rootOid;
+    }
+    ObjectKind kind = oid == rootOid ? ObjectKind.ROOT : ObjectKind.NODE;
+    return Envelope.encode(kind, NodeCodec.encode(node), references, true);
+  }
+
+  /** Decodes an intact envelope, or throws a {@link MalformedTreeException}. */
+  public static TreeNode decodeNode(long oid, byte @Nullable [] envelope) {
+    if (envelope == null) {
+      throw new MalformedTreeException("node " + oid + " is absent");
+    }
+    try {
+      return NodeCodec.decode(Envelope.viewData(ByteBuffer.wrap(Compression.expand(envelope))));
+    } catch (MalformedTreeException | IllegalArgumentException | BufferUnderflowException e) {
+      throw new MalformedTreeException("node " + oid + " is invalid: " + e.getMessage(), e);
+    }
+  }
+
+  /** Returns the root of the map that owns a version of the kind {@link ObjectKind#NODE}. */
+  public static long getRootOid(byte[] envelope) {
+    long[] references = Envelope.getReferencedOids(Compression.expand(envelope));
+    return references[references.length - 1];
+  }
+}
