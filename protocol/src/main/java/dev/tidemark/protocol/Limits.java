@@ -27,6 +27,9 @@ public final class Limits {
   /** The most OIDs in one load, audit or reservation request. */
   public static final int MAX_REQUEST_OIDS = 4096;
 
+  /** How many references in a row one request follows. */
+  public static final int MAX_REFERENCE_DEPTH = 4;
+
   public static final int MAX_LABEL_CHARS = 256;
   public static final int MAX_METADATA_BYTES = 4096;
 

@@ -123,6 +123,32 @@ public sealed interface Message {
    */
   record Loaded(List<Version> versions) implements Bulk {}
 
+  /**
+   * Reads ahead at {@code snapshotTid}, which is at most the client's watermark (M6, M8).
+   *
+   * @param oids the objects to read; with a {@code query}, only the root of its map
+   * @param query an encoded query of the map, or null
+   * @param maxNodeLevel the highest level of the nodes to send, of those that the query reads; or
+   *     {@link #PAGE} for the query's entries instead
+   * @param referenceDepth how many references in a row to follow from the objects or entries
+   */
+  record Fetch(
+      long snapshotTid, long[] oids, byte @Nullable [] query, int maxNodeLevel, int referenceDepth)
+      implements Message {
+    public static final int PAGE = -1;
+  }
+
+  /**
+   * Answers {@link Fetch}.
+   *
+   * @param publishedTid the server's last published TID before it read any of {@code versions} (I7)
+   * @param versions at the request's snapshot. The server may omit any, to bound the reply
+   * @param page the envelope of the query's entries; null if they were not requested, or if the
+   *     objects do not form a tree
+   */
+  record Fetched(long publishedTid, List<Version> versions, byte @Nullable [] page)
+      implements Bulk {}
+
   /** A sample of cached versions, each with its envelope's checksum, or 0 for an absence. */
   record Audit(long snapshotTid, long[] oids, long[] startTids, int[] checksums)
       implements Message {}

@@ -9,9 +9,32 @@ public enum ObjectKind {
   /** The root of a map that the servers own. Only a {@link #MAP_WRITE} changes it. */
   ROOT,
   /** Operations on the map whose root the write names. Only votes and the log hold them. */
-  MAP_WRITE;
+  MAP_WRITE,
+  /** A {@link #NODE} of an uncached map (M8). No invalidation names its changes. */
+  UNCACHED_NODE,
+  UNCACHED_ROOT,
+  UNCACHED_MAP_WRITE;
 
   private static final ObjectKind[] KINDS = values();
+
+  public static ObjectKind getNodeKind(boolean root, boolean uncached) {
+    if (uncached) {
+      return root ? UNCACHED_ROOT : UNCACHED_NODE;
+    }
+    return root ? ROOT : NODE;
+  }
+
+  public boolean isRoot() {
+    return this == ROOT || this == UNCACHED_ROOT;
+  }
+
+  public boolean isMapWrite() {
+    return this == MAP_WRITE || this == UNCACHED_MAP_WRITE;
+  }
+
+  public boolean isUncached() {
+    return this == UNCACHED_NODE || this == UNCACHED_ROOT || this == UNCACHED_MAP_WRITE;
+  }
 
   public static boolean isKnownCode(int code) {
     return code >= 0 && code < KINDS.length;

@@ -11,4 +11,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record Version(long oid, long startTid, long endTid, byte @Nullable [] envelope) {
   public static final long OPEN = Long.MAX_VALUE;
+
+  /** Returns false for a node of an uncached map, whose range no invalidation would close (M8). */
+  public boolean isCacheable() {
+    return envelope == null || !Envelope.getKind(envelope).isUncached();
+  }
 }

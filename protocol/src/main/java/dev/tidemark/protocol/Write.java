@@ -26,6 +26,10 @@ public record Write(long oid, long readTid, byte @Nullable [] envelope) {
 
   /** Returns whether the intact envelope holds operations on the map whose root is {@code oid}. */
   public boolean isMapWrite() {
-    return envelope != null && Envelope.getKind(envelope) == ObjectKind.MAP_WRITE;
+    return envelope != null && Envelope.getKind(envelope).isMapWrite();
+  }
+
+  public boolean isUncachedMapWrite() {
+    return envelope != null && Envelope.getKind(envelope) == ObjectKind.UNCACHED_MAP_WRITE;
   }
 }

@@ -17,6 +17,8 @@ import dev.tidemark.protocol.Message.Changes;
 import dev.tidemark.protocol.Message.Conflict;
 import dev.tidemark.protocol.Message.ControlHello;
 import dev.tidemark.protocol.Message.Done;
+import dev.tidemark.protocol.Message.Fetch;
+import dev.tidemark.protocol.Message.Fetched;
 import dev.tidemark.protocol.Message.FindTid;
 import dev.tidemark.protocol.Message.Finish;
 import dev.tidemark.protocol.Message.FoundTid;
@@ -97,7 +99,15 @@ final class MessageDecoder {
       case PONG -> new Pong(in.getLong());
       case KEEP_ALIVE -> new KeepAlive();
       case LOAD -> new Load(in.getLong(), in.getLongs(MAX_ELEMENTS));
-      case LOADED -> decodeLoaded(in);
+      case LOADED -> new Loaded(decodeVersions(in));
+      case FETCH ->
+          new Fetch(
+              in.getLong(),
+              in.getLongs(MAX_ELEMENTS),
+              in.getNullableBytes(),
+              in.getInt(),
+              in.getInt());
+      case FETCHED -> new Fetched(in.getLong(), decodeVersions(in), in.getNullableBytes());
       case AUDIT -> decodeAudit(in);
       case LIST_OIDS -> new ListOids(in.getLong(), in.getLong(), in.getLong());
       case OID_LIST -> new OidList(in.getLongs(MAX_ELEMENTS), in.getLong());
@@ -134,13 +144,13 @@ final class MessageDecoder {
     return new Invalidations(in.getLong(), in.getLong(), in.getBytes());
   }
 
-  private static Loaded decodeLoaded(FieldReader in) {
+  private static List<Version> decodeVersions(FieldReader in) {
     int count = in.getCount(3 * Long.BYTES + Integer.BYTES, MAX_ELEMENTS);
     List<Version> versions = new ArrayList<>(count);
     for (int index = 0; index < count; index++) {
       versions.add(new Version(in.getLong(), in.getLong(), in.getLong(), in.getNullableBytes()));
     }
-    return new Loaded(versions);
+    return versions;
   }
 
   private static Audit decodeAudit(FieldReader in) {

@@ -16,6 +16,8 @@ import dev.tidemark.protocol.Message.Changes;
 import dev.tidemark.protocol.Message.Conflict;
 import dev.tidemark.protocol.Message.ControlHello;
 import dev.tidemark.protocol.Message.Done;
+import dev.tidemark.protocol.Message.Fetch;
+import dev.tidemark.protocol.Message.Fetched;
 import dev.tidemark.protocol.Message.FindTid;
 import dev.tidemark.protocol.Message.Finish;
 import dev.tidemark.protocol.Message.FoundTid;
@@ -44,6 +46,7 @@ import dev.tidemark.protocol.Message.Voted;
 import dev.tidemark.protocol.Message.Welcome;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a message as its type byte and its record's fields, in declaration order. */
@@ -56,13 +59,9 @@ final class MessageEncoder {
   /** Returns the encoded size of a message, give or take its few short fields. */
   static long estimateBytes(Bulk message) {
     return switch (message) {
-      case Loaded loaded -> {
-        long bytes = 0;
-        for (Version version : loaded.versions()) {
-          bytes += estimateObjectBytes(version.envelope());
-        }
-        yield bytes;
-      }
+      case Loaded loaded -> estimateVersionBytes(loaded.versions());
+      case Fetched fetched ->
+          estimateVersionBytes(fetched.versions()) + estimateObjectBytes(fetched.page());
       case Vote vote -> {
         long bytes = Long.BYTES * (2L * vote.checkedOids().length + vote.addedReferences().length);
         for (Write write : vote.writes()) {
@@ -79,7 +78,18 @@ final class MessageEncoder {
   static void encode(Message message, FieldWriter out) {
     switch (message) {
       case Load m -> out.putEnum(MessageType.LOAD).putLong(m.snapshotTid()).putLongs(m.oids());
-      case Loaded m -> encodeLoaded(m, out.putEnum(MessageType.LOADED));
+      case Loaded m -> encodeVersions(m.versions(), out.putEnum(MessageType.LOADED));
+      case Fetch m ->
+          out.putEnum(MessageType.FETCH)
+              .putLong(m.snapshotTid())
+              .putLongs(m.oids())
+              .putBytes(m.query())
+              .putInt(m.maxNodeLevel())
+              .putInt(m.referenceDepth());
+      case Fetched m -> {
+        encodeVersions(m.versions(), out.putEnum(MessageType.FETCHED).putLong(m.publishedTid()));
+        out.putBytes(m.page());
+      }
       case Invalidations m -> encodeInvalidations(m, out.putEnum(MessageType.INVALIDATIONS));
       case Vote m -> encodeVote(m, out.putEnum(MessageType.VOTE));
       case Saved m -> out.putEnum(MessageType.SAVED).putLong(m.tid());
@@ -161,6 +171,14 @@ final class MessageEncoder {
     }
   }
 
+  private static long estimateVersionBytes(List<Version> versions) {
+    long bytes = 0;
+    for (Version version : versions) {
+      bytes += estimateObjectBytes(version.envelope());
+    }
+    return bytes;
+  }
+
   private static long estimateObjectBytes(byte @Nullable [] envelope) {
     return OBJECT_OVERHEAD_BYTES + (envelope == null ? 0L : envelope.length);
   }
@@ -177,9 +195,9 @@ final class MessageEncoder {
     out.putLong(batch.previousTid()).putLong(batch.lastTid()).putBytes(batch.records());
   }
 
-  private static void encodeLoaded(Loaded loaded, FieldWriter out) {
-    out.putInt(loaded.versions().size());
-    for (Version version : loaded.versions()) {
+  private static void encodeVersions(List<Version> versions, FieldWriter out) {
+    out.putInt(versions.size());
+    for (Version version : versions) {
       out.putLong(version.oid()).putLong(version.startTid()).putLong(version.endTid());
       out.putBytes(version.envelope());
     }

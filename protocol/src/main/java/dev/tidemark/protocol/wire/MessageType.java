@@ -41,6 +41,8 @@ enum MessageType {
   ADMIN_REPLY,
   RENEW_VOTE,
   BARRIER_PROPOSED,
+  FETCH,
+  FETCHED,
   LIST_OIDS,
   OID_LIST
 }

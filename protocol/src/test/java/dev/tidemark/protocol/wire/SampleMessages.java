@@ -20,6 +20,8 @@ import dev.tidemark.protocol.Message.Changes;
 import dev.tidemark.protocol.Message.Conflict;
 import dev.tidemark.protocol.Message.ControlHello;
 import dev.tidemark.protocol.Message.Done;
+import dev.tidemark.protocol.Message.Fetch;
+import dev.tidemark.protocol.Message.Fetched;
 import dev.tidemark.protocol.Message.Finish;
 import dev.tidemark.protocol.Message.Goodbye;
 import dev.tidemark.protocol.Message.Hello;
@@ -89,6 +91,8 @@ public final class SampleMessages {
         new Loaded(List.of(new Version(1, 2, 3, bytes), new Version(4, 0, Version.OPEN, null))),
         new Audit(1, oids, tids, new int[] {-1, 0, 1}),
         new AuditResult(oids),
+        new Fetch(1, oids, bytes, 2, 3),
+        new Fetched(1, List.of(new Version(1, 2, 3, bytes)), bytes),
         new ListOids(1, 2, 3),
         new OidList(new long[] {2}, 3),
         new ReadChanges(1),

@@ -39,7 +39,8 @@ public final class ImportGuard {
     return namesMarker ? null : findSnapshotRefusal(vote.snapshotTid(), store, state);
   }
 
-  private static @Nullable Refused findSnapshotRefusal(
+  /** Returns the refusal of any other read at {@code snapshotTid}, or null. */
+  public static @Nullable Refused findSnapshotRefusal(
       long snapshotTid, ObjectStore store, ReplicatedState state) {
     long markerTid = store.getCurrentTid(ImportMarker.OID);
     if (markerTid == 0 || !isMarker(ImportMarker.OID, state)) {
