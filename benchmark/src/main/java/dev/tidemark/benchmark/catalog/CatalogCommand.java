@@ -60,7 +60,11 @@ public final class CatalogCommand implements Callable<Integer> {
         List<StepReport> steps =
             offerLoad(
                 new LoadGenerator(
-                    driver, workload, load.getClientCount(), MAX_IN_FLIGHT, load.getSeed()),
+                    driver::getServerCpuTimes,
+                    workload,
+                    load.getClientCount(),
+                    MAX_IN_FLIGHT,
+                    load.getSeed()),
                 log);
         log.accept("checking the catalog");
         report = new CatalogReport(steps, workload.verifyCatalog());

@@ -162,7 +162,7 @@ public final class CatalogWorkload implements LoadTarget, FaultableClients, Auto
         String body = generator.createBody(random);
         yield () -> runWrite(slot, slug, tx -> replaceBody(tx, slug, body));
       }
-      case HOT_UPDATE -> throw new IllegalArgumentException("The catalog has no " + type);
+      case HOT_UPDATE, SEARCH -> throw new IllegalArgumentException("The catalog has no " + type);
     };
   }
 

@@ -77,7 +77,8 @@ public final class DemoCommand implements Callable<Integer> {
                   SEED,
                   log)) {
         LoadGenerator generator =
-            new LoadGenerator(driver, workload, CLIENT_COUNT, MAX_IN_FLIGHT, SEED);
+            new LoadGenerator(
+                driver::getServerCpuTimes, workload, CLIENT_COUNT, MAX_IN_FLIGHT, SEED);
         generator.run(scale / 2, duration, line -> log.accept("warm-up " + line));
         steady = generator.run(scale, duration, log);
         CompletableFuture<Void> kill =

@@ -28,7 +28,7 @@ public final class LoadGenerator {
   private static final double MAX_RATE_PER_DISPATCHER = 50_000;
   private static final List<TransactionType> TYPES = List.of(TransactionType.values());
 
-  private final Driver driver;
+  private final Supplier<List<Duration>> serverCpuTimes;
   private final LoadTarget target;
   private final double[] clientWeights;
   private final double fleetShare;
@@ -49,15 +49,22 @@ public final class LoadGenerator {
       int totalClientCount,
       int maxInFlight,
       long seed) {
-    this(driver, new PlannedLoad(fleet, workload), totalClientCount, maxInFlight, seed);
+    this(
+        driver::getServerCpuTimes,
+        new PlannedLoad(fleet, workload),
+        totalClientCount,
+        maxInFlight,
+        seed);
   }
 
-  /**
-   * Creates a generator for any transactions; {@code driver} supplies only the servers' CPU times.
-   */
+  /** Creates a generator for any transactions. */
   public LoadGenerator(
-      Driver driver, LoadTarget target, int totalClientCount, int maxInFlight, long seed) {
-    this.driver = driver;
+      Supplier<List<Duration>> serverCpuTimes,
+      LoadTarget target,
+      int totalClientCount,
+      int maxInFlight,
+      long seed) {
+    this.serverCpuTimes = serverCpuTimes;
     this.target = target;
     this.maxInFlight = maxInFlight;
     clientWeights =
@@ -78,7 +85,7 @@ public final class LoadGenerator {
         TYPES.stream().mapToDouble(type -> target.getRate(type, scale) * fleetShare).toArray();
     double totalRate = Arrays.stream(rates).sum();
     int dispatcherCount = (int) Math.ceil(totalRate / MAX_RATE_PER_DISPATCHER);
-    LoadMeter meter = new LoadMeter(driver, target);
+    LoadMeter meter = new LoadMeter(serverCpuTimes, target);
     long endNanos;
     try (VisibilityProbe probe =
         new VisibilityProbe(
@@ -148,7 +155,7 @@ public final class LoadGenerator {
           LockSupport.parkNanos(intendedNanos - now);
         }
         if (permits.tryAcquire()) {
-          Thread.startVirtualThread(() -> runTransaction(type, slot, task, intendedNanos));
+          target.startTransaction(type, () -> runTransaction(type, slot, task, intendedNanos));
         } else {
           meter.recordFailure("not started, because too many transactions were running");
         }

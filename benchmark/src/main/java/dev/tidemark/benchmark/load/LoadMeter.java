@@ -1,6 +1,5 @@
 package dev.tidemark.benchmark.load;
 
-import dev.tidemark.benchmark.driver.Driver;
 import dev.tidemark.benchmark.driver.DriverClient;
 import dev.tidemark.benchmark.load.Measurement.Counter;
 import dev.tidemark.benchmark.load.Measurement.Series;
@@ -16,6 +15,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 
@@ -28,7 +28,7 @@ final class LoadMeter {
   private static final int MAX_CAUSE_CHARS = 160;
   private static final int MAX_CAUSES = 500;
 
-  private final Driver driver;
+  private final Supplier<List<Duration>> readServerCpuTimes;
   private final LoadTarget target;
   private final Map<Series, Recorder> recorders = new EnumMap<>(Series.class);
   private final Map<Series, Histogram> totals = new EnumMap<>(Series.class);
@@ -45,8 +45,8 @@ final class LoadMeter {
   private long intervalStartLoads;
   private long intervalStartCommits;
 
-  LoadMeter(Driver driver, LoadTarget target) {
-    this.driver = driver;
+  LoadMeter(Supplier<List<Duration>> readServerCpuTimes, LoadTarget target) {
+    this.readServerCpuTimes = readServerCpuTimes;
     this.target = target;
     for (Series series : Series.values()) {
       recorders.put(series, new Recorder(SIGNIFICANT_DIGITS));
@@ -56,7 +56,7 @@ final class LoadMeter {
       counters.put(counter, new LongAdder());
     }
     startCacheCounts = target.sumCacheCounts();
-    startServerCpuTimes = driver.getServerCpuTimes();
+    startServerCpuTimes = readServerCpuTimes.get();
     startNanos = System.nanoTime();
     intervalStartNanos = startNanos;
     commitGaps = new CommitGapMeter(startNanos);
@@ -102,12 +102,13 @@ final class LoadMeter {
     String text =
         String.format(
             Locale.ROOT,
-            "%4.0f s: %,.0f loads/s, %,.0f commits/s, p99 ms: render %.1f, edit %.1f, re-index %.0f, visibility %.1f; %d failed; steal %.1f",
+            "%4.0f s: %,.0f loads/s, %,.0f commits/s, p99 ms: render %.1f, edit %.1f, publish %.1f, re-index %.0f, visibility %.1f; %d failed; steal %.1f",
             (nowNanos - startNanos) / 1e9,
             (loads - intervalStartLoads) / seconds,
             (commits - intervalStartCommits) / seconds,
             drainRecorder(Series.RENDER).getValueAtPercentile(99) / 1e3,
             drainRecorder(Series.EDIT).getValueAtPercentile(99) / 1e3,
+            drainRecorder(Series.PUBLISH).getValueAtPercentile(99) / 1e3,
             drainRecorder(Series.REINDEX).getValueAtPercentile(99) / 1e3,
             drainRecorder(Series.VISIBILITY).getValueAtPercentile(99) / 1e3,
             failures.values().stream().mapToLong(Long::longValue).sum(),
@@ -123,7 +124,7 @@ final class LoadMeter {
   Measurement finish(double scale, long endNanos) {
     commitGaps.recordCommit(endNanos);
     double cpuPeriodNanos = (double) (System.nanoTime() - startNanos);
-    List<Duration> serverCpuTimes = driver.getServerCpuTimes();
+    List<Duration> serverCpuTimes = readServerCpuTimes.get();
     List<Double> serverCores = new ArrayList<>();
     for (int index = 0; index < serverCpuTimes.size(); index++) {
       Duration used = serverCpuTimes.get(index).minus(startServerCpuTimes.get(index));

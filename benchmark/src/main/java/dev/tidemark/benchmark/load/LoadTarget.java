@@ -25,6 +25,11 @@ public interface LoadTarget {
     return type.getRate(scale);
   }
 
+  /** Starts {@code task} on another thread, and does not block. */
+  default void startTransaction(TransactionType type, Runnable task) {
+    Thread.startVirtualThread(task);
+  }
+
   /** Makes a transaction's random choices, and returns a task that runs it or throws. */
   Supplier<Result> prepareTransaction(TransactionType type, int slot, RandomGenerator random);
 }

@@ -35,6 +35,7 @@ public record Measurement(
   /** The latencies in microseconds, and the number of attempts of each re-index. */
   public enum Series {
     RENDER,
+    SEARCH,
     EDIT,
     PUBLISH,
     REINDEX,

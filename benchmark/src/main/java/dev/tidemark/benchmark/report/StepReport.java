@@ -3,6 +3,7 @@ package dev.tidemark.benchmark.report;
 import dev.tidemark.benchmark.load.Measurement;
 import dev.tidemark.benchmark.load.Measurement.Counter;
 import dev.tidemark.benchmark.load.Measurement.Series;
+import java.util.ArrayList;
 import java.util.Formatter;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,6 +35,12 @@ public record StepReport(
     boolean withinLimits) {
 
   private static final int MAX_PRINTED_CAUSES = 4;
+  private static final List<LatencyLimit> VANDEL_LIMITS =
+      List.of(
+          new LatencyLimit("render", Series.RENDER, 5),
+          new LatencyLimit("edit", Series.EDIT, 20),
+          new LatencyLimit("re-index", Series.REINDEX, 250),
+          new LatencyLimit("visibility", Series.VISIBILITY, 50));
 
   public record Distribution(
       long count, double mean, double p50, double p99, double p999, double max) {
@@ -54,7 +61,15 @@ public record StepReport(
     }
   }
 
+  /** The most that the 99th percentile of a series may be. */
+  public record LatencyLimit(String name, Series series, double maxMillis) {}
+
+  /** Judges {@code measurement} by the limits of the {@code vandel} workload. */
   public static StepReport of(Measurement measurement) {
+    return of(measurement, VANDEL_LIMITS);
+  }
+
+  public static StepReport of(Measurement measurement, List<LatencyLimit> latencyLimits) {
     Map<String, Distribution> latencies = new LinkedHashMap<>();
     for (Series series : Series.values()) {
       if (series != Series.REINDEX_ATTEMPTS) {
@@ -63,13 +78,13 @@ public record StepReport(
     }
     double failedShare =
         getShare(measurement.getFailureCount(), measurement.getCount(Counter.TRANSACTIONS));
-    List<Limit> limits =
-        List.of(
-            Limit.of("render p99, ms", 5, getLatency(measurement, Series.RENDER).p99),
-            Limit.of("edit p99, ms", 20, getLatency(measurement, Series.EDIT).p99),
-            Limit.of("re-index p99, ms", 250, getLatency(measurement, Series.REINDEX).p99),
-            Limit.of("visibility p99, ms", 50, getLatency(measurement, Series.VISIBILITY).p99),
-            Limit.of("failed transactions, %", 0.01, 100 * failedShare));
+    List<Limit> limits = new ArrayList<>();
+    for (LatencyLimit limit : latencyLimits) {
+      limits.add(
+          Limit.of(
+              limit.name + " p99, ms", limit.maxMillis, getLatency(measurement, limit.series).p99));
+    }
+    limits.add(Limit.of("failed transactions, %", 0.01, 100 * failedShare));
     double seconds = measurement.seconds();
     return new StepReport(
         measurement.scale(),
@@ -102,10 +117,13 @@ public record StepReport(
       out.format(
           "  %-12s %11s %9s %9s %9s %9s%n", "latency, ms", "count", "p50", "p99", "p99.9", "max");
       latencyMillis.forEach(
-          (name, each) ->
+          (name, each) -> {
+            if (each.count > 0) {
               out.format(
                   "  %-12s %,11d %9.2f %9.2f %9.2f %9.2f%n",
-                  name, each.count, each.p50, each.p99, each.p999, each.max));
+                  name, each.count, each.p50, each.p99, each.p999, each.max);
+            }
+          });
       out.format(
           "  cache hits %.1f%%, conflicts %.2f%%, re-index attempts %.2f (at most %.0f), longest commit gap %.0f ms%n",
           100 * hitRate,

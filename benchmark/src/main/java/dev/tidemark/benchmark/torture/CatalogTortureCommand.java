@@ -129,7 +129,8 @@ public final class CatalogTortureCommand implements Callable<Integer> {
       ProxiedCluster cluster, CatalogWorkload workload, Path caches, Consumer<String> log)
       throws InterruptedException, ExecutionException {
     Driver driver = TortureLoad.createDriver(cluster::getProxiedAddresses, caches);
-    LoadGenerator generator = new LoadGenerator(driver, workload, clientCount, MAX_IN_FLIGHT, seed);
+    LoadGenerator generator =
+        new LoadGenerator(driver::getServerCpuTimes, workload, clientCount, MAX_IN_FLIGHT, seed);
     FutureTask<Measurement> running =
         new FutureTask<>(() -> generator.run(scale, Duration.ofDays(365), log));
     Thread.ofPlatform().name("load").daemon().start(running);

@@ -59,6 +59,7 @@ public final class ContendedWorkload implements Workload {
       case REINDEX ->
           TransactionPlan.createWrite(
               none, sampleOids(random.nextInt(20, 200), random), noSizes, none, 100);
+      case SEARCH -> throw new IllegalArgumentException("This workload has no " + type);
       case HOT_UPDATE -> {
         // This type's rate ignores the scale, and a backlog on one object would crowd out the rest.
         long[] oids =

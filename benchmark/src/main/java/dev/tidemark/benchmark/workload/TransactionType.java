@@ -6,7 +6,9 @@ public enum TransactionType {
   EDIT(1000),
   PUBLISH(138),
   REINDEX(12),
-  HOT_UPDATE(50);
+  HOT_UPDATE(50),
+  /** Only the {@code publishing} workload has searches. */
+  SEARCH(0);
 
   private final double ratePerSecond;
 

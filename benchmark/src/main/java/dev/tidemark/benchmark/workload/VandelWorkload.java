@@ -53,6 +53,7 @@ public final class VandelWorkload implements Workload {
         int writeCount = random.nextInt(100, 501);
         yield planWrite(writeCount + REINDEX_EXTRA_LOADS, writeCount, REINDEX_BATCH_SIZE, random);
       }
+      case SEARCH -> throw new IllegalArgumentException("This workload has no " + type);
       case HOT_UPDATE ->
           TransactionPlan.createWrite(
               TransactionPlan.NO_OIDS,

@@ -2,10 +2,10 @@ package dev.tidemark.benchmark.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.benchmark.driver.Driver;
 import dev.tidemark.benchmark.driver.DriverClient;
 import dev.tidemark.benchmark.workload.TransactionType;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
@@ -13,11 +13,7 @@ import org.junit.jupiter.api.Test;
 class LoadGeneratorTest {
   @Test
   void countsFailuresByTransactionTypeAndCause() throws InterruptedException {
-    Driver driver =
-        (_, _) -> {
-          throw new UnsupportedOperationException("The generator opens no client");
-        };
-    LoadGenerator generator = new LoadGenerator(driver, new FailingTarget(), 1, 10_000, 1);
+    LoadGenerator generator = new LoadGenerator(List::of, new FailingTarget(), 1, 10_000, 1);
 
     Measurement measurement = generator.run(1, Duration.ofMillis(100), _ -> {});
 
