@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -108,6 +109,7 @@ public final class ServerCore {
             router,
             () -> draining,
             ReplyMemory.createSharedBudget(),
+            new AtomicInteger(),
             counters);
   }
 
@@ -187,7 +189,7 @@ public final class ServerCore {
   }
 
   public int getClientCount() {
-    return groups.stream().mapToInt(SessionGroup::getClientCount).sum();
+    return sessionContext.clientCount().get();
   }
 
   public CompletableFuture<List<ClientStatus>> getClients() {

@@ -47,7 +47,7 @@ public record ServerSettings(
           Duration.ofMinutes(5),
           Duration.ofSeconds(2),
           Duration.ofMillis(500),
-          Duration.ofMillis(20),
+          Duration.ofMillis(30),
           Duration.ofSeconds(5),
           128L << 20,
           1L << 30,

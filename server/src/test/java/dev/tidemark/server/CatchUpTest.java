@@ -15,6 +15,8 @@ import dev.tidemark.protocol.Write;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -89,22 +91,24 @@ class CatchUpTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 25, 35", "1, 4, 5", "100, 3, 3"})
+  @CsvSource({"0, 1, 2", "1, 8, 16", "100, 20, 30"})
   void sliceOfABatchGrowsWithItsWaitUpToALimit(
       int waitMillis, int minReplyCount, int maxReplyCount) {
     long tid = writer.commit(write(1, Write.CREATE));
     writer.setWritable(false);
-    writer.submit(new Load(tid, LongStream.generate(() -> 1).limit(300).toArray()));
+    writer.submit(new Load(tid, LongStream.generate(() -> 1).limit(1000).toArray()));
     writer.received.clear();
     server.scheduler.clockReadNanos = 5_000;
-    occupyLoop(Duration.ofMillis(waitMillis), 50);
+    List<Integer> replyCounts = new ArrayList<>();
+    occupyLoop(Duration.ofMillis(waitMillis), 4, () -> replyCounts.add(writer.received.size()));
 
     writer.setWritable(true);
     server.scheduler.runFor(Duration.ofSeconds(1));
 
-    List<Loaded> replies = writer.received.stream().map(Loaded.class::cast).toList();
-    assertThat(replies).flatMap(Loaded::versions).hasSize(300);
-    assertThat(replies.size()).isBetween(minReplyCount, maxReplyCount);
+    assertThat(writer.received.stream().map(Loaded.class::cast))
+        .flatMap(Loaded::versions)
+        .hasSize(1000);
+    assertThat(replyCounts.get(3) - replyCounts.get(2)).isBetween(minReplyCount, maxReplyCount);
   }
 
   @Test
@@ -125,20 +129,42 @@ class CatchUpTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 45, 51", "25, 15, 25", "100, 9, 11"})
-  void slowFanOutsAreSpacedUpToALimit(int clockReadMicros, int minCount, int maxCount) {
-    Stream.generate(server::connect).limit(100).forEach(client -> client.received.clear());
+  @CsvSource({"20, 0, 6", "200, 0, 30", "200, 5, 33"})
+  void fanOutWaitsLongerForMoreClientsUpToItsLimit(
+      int clientCount, int clockReadMicros, int maxDelayMillis) {
+    Stream.generate(server::connect).limit(clientCount).forEach(client -> client.received.clear());
     server.scheduler.clockReadNanos = clockReadMicros * 1000L;
-    long endNanos = server.scheduler.getNanos() + Duration.ofSeconds(1).toNanos();
+    NavigableMap<Long, Long> tidsByNanos = new TreeMap<>();
+    long maxDelayNanos = Duration.ofMillis(maxDelayMillis).toNanos();
+    long endNanos = server.scheduler.getNanos() + 30 * maxDelayNanos;
 
     for (long oid = 1; server.scheduler.getNanos() < endNanos; oid++) {
       writer.submit(writer.createCommit(write(oid, Write.CREATE)));
-      server.scheduler.runFor(Duration.ofMillis(5));
+      server.scheduler.runFor(Duration.ofMillis(1));
+      long nowNanos = server.scheduler.getNanos();
+      tidsByNanos.put(nowNanos, writer.watermark);
+      assertThat(tidsByNanos.headMap(nowNanos - maxDelayNanos).values())
+          .allMatch(tid -> tid <= lagging.watermark);
     }
 
-    assertThat(lagging.received)
-        .filteredOn(Invalidations.class::isInstance)
-        .hasSizeBetween(minCount, maxCount);
+    assertThat(lagging.received).filteredOn(Invalidations.class::isInstance).hasSizeBetween(29, 48);
+  }
+
+  @Test
+  void clientWhoseRepliesCarryInvalidationsGetsNoOtherWrite() {
+    Stream.generate(server::connect).limit(200).forEach(client -> client.received.clear());
+    long tid = writer.commit(write(1, Write.CREATE));
+    server.scheduler.runFor(Duration.ofMillis(30));
+    lagging.call(new Load(tid, new long[] {1}));
+
+    for (int count = 0; count < 20; count++) {
+      tid = writer.commit(write(1, tid));
+      lagging.received.clear();
+      server.scheduler.runFor(Duration.ofMillis(10));
+      assertThat(lagging.received).isEmpty();
+      lagging.submit(new Load(lagging.watermark, new long[] {1}));
+      assertThat(lagging.watermark).isEqualTo(tid);
+    }
   }
 
   @Test
@@ -156,12 +182,13 @@ class CatchUpTest {
     assertThat(lagging.watermark).isEqualTo(nextTid);
   }
 
-  private void occupyLoop(Duration turnDuration, int turnCount) {
+  private void occupyLoop(Duration turnDuration, int turnCount, Runnable onTurn) {
     if (turnCount > 0) {
       server.scheduler.executeAfterInput(
           () -> {
             server.scheduler.consumeTime(turnDuration);
-            occupyLoop(turnDuration, turnCount - 1);
+            onTurn.run();
+            occupyLoop(turnDuration, turnCount - 1, onTurn);
           });
     }
   }

@@ -70,9 +70,10 @@ final class ClientSession extends Session {
   private long lastPingNanos;
   private long lastStreamNanos;
   private long waitingSinceNanos;
+  private boolean flushQueued;
 
   ClientSession(Connection connection, SessionContext context, SessionGroup group, Hello hello) {
-    super(connection, context, group.loadSlicer, MAX_OPEN_REQUESTS);
+    super(connection, context, group.jobs, MAX_OPEN_REQUESTS);
     this.group = group;
     this.hello = hello;
     this.helloRound = context.barriers().request(true);
@@ -205,7 +206,7 @@ final class ClientSession extends Session {
     if (urgent) {
       flushStream();
     } else {
-      group.queueStreamFlush(this);
+      queueStreamFlush();
     }
     return !pings.isEmpty();
   }
@@ -231,8 +232,7 @@ final class ClientSession extends Session {
             context.createIdentity(),
             context.settings().maxSnapshotAge().toMillis()));
     cursor =
-        new InvalidationCursor(
-            connection, context, group.catchUpPacer, position.tid(), this::flushStream);
+        new InvalidationCursor(connection, context, group.jobs, position.tid(), this::flushStream);
     return cursor;
   }
 
@@ -244,16 +244,17 @@ final class ClientSession extends Session {
     }
   }
 
-  /** Queues pending invalidations, or returns false if it sent some within {@code recentNanos}. */
-  boolean fanOut(long lastTid, long recentNanos) {
-    if (cursor == null || cursor.getSentTid() >= lastTid) {
-      return true;
+  /** Many clients are confirmed at once, so loads pass between their flushes. */
+  private void queueStreamFlush() {
+    if (!flushQueued) {
+      flushQueued = true;
+      group.jobs.addStep(
+          JobQueue.Kind.FAN_OUT,
+          () -> {
+            flushQueued = false;
+            flushStream();
+          });
     }
-    if (getNanos() - lastStreamNanos < recentNanos) {
-      return false;
-    }
-    group.queueStreamFlush(this);
-    return true;
   }
 
   void flushStream() {
@@ -272,6 +273,7 @@ final class ClientSession extends Session {
         || stream.isBlocked()
         || nowNanos - lastStreamNanos >= PIGGYBACK_INTERVAL_NANOS) {
       lastStreamNanos = nowNanos;
+      group.fanOut.recordAdvance(this, nowNanos);
       stream.advance();
     }
     if (stream.isExpired()) {

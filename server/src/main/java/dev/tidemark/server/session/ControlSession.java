@@ -15,8 +15,8 @@ final class ControlSession extends Session {
   /** A standby multiplexes all its clients; the router bounds their bytes. */
   private static final int MAX_OPEN_REQUESTS = 65_536;
 
-  ControlSession(Connection connection, SessionContext context, LoadSlicer slicer) {
-    super(connection, context, slicer, MAX_OPEN_REQUESTS);
+  ControlSession(Connection connection, SessionContext context, JobQueue jobs) {
+    super(connection, context, jobs, MAX_OPEN_REQUESTS);
   }
 
   @Override

@@ -23,7 +23,7 @@ final class InvalidationCursor {
 
   private final Connection connection;
   private final SessionContext context;
-  private final CatchUpPacer pacer;
+  private final JobQueue jobs;
   private final Runnable onProgress;
   private final Queue<Message> readFromDisk = new ArrayDeque<>();
   private final PriorityQueue<Deferred> deferred =
@@ -40,12 +40,12 @@ final class InvalidationCursor {
   InvalidationCursor(
       Connection connection,
       SessionContext context,
-      CatchUpPacer pacer,
+      JobQueue jobs,
       long startTid,
       Runnable onProgress) {
     this.connection = connection;
     this.context = context;
-    this.pacer = pacer;
+    this.jobs = jobs;
     this.sentTid = startTid;
     this.onProgress = onProgress;
   }
@@ -77,7 +77,9 @@ final class InvalidationCursor {
     deferred.add(new Deferred(requiredTid, deferredCount++, requestId, message));
   }
 
-  /** Sends one batch from memory, and leaves any more to the pacer. The caller flushes. */
+  /**
+   * Sends one batch from memory, and leaves any more to the {@link JobQueue}. The caller flushes.
+   */
   void advance() {
     long lastTid = context.tail().getLastTid();
     socketFull = !connection.isOrderedWritable();
@@ -86,7 +88,7 @@ final class InvalidationCursor {
     }
     if (!isBlocked() && !expired && (sentTid < lastTid || !readFromDisk.isEmpty())) {
       awaitingTurn = true;
-      pacer.addTurn(this::takeTurn);
+      jobs.addStep(JobQueue.Kind.CATCH_UP, this::takeTurn);
     }
     // A pong must not split a summary, nor precede one that is being read.
     while (!deferred.isEmpty()

@@ -14,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,22 +31,38 @@ import org.slf4j.LoggerFactory;
 final class LoadQueue {
   private static final Logger LOG = LoggerFactory.getLogger(LoadQueue.class);
   private static final int REPLY_BYTES = 32 << 10;
+  private static final int VERSION_HEADER_BYTES = 3 * Long.BYTES;
   private static final int MAX_DISK_READS = 16;
   private static final int MAX_QUEUED_OIDS = 4 * Limits.MAX_REQUEST_OIDS;
 
+  /** A task's reply may be as large as those of this many disk reads. */
+  private static final int DISK_READS_PER_TASK = 4;
+
+  /** What a queued task counts toward {@link #MAX_QUEUED_OIDS}. */
+  private static final int OIDS_PER_TASK = Limits.MAX_REQUEST_OIDS / 64;
+
+  /** Either loads {@link #oids}, or runs a {@link #task}. */
   private static final class Request {
     final long id;
-    final Load load;
+    final long snapshotTid;
+    final long[] oids;
+    final @Nullable ReadTask task;
     int nextIndex;
     boolean refused;
 
-    Request(long id, Load load) {
+    Request(long id, long snapshotTid, long[] oids, @Nullable ReadTask task) {
       this.id = id;
-      this.load = load;
+      this.snapshotTid = snapshotTid;
+      this.oids = oids;
+      this.task = task;
     }
 
     boolean hasNext() {
-      return !refused && nextIndex < load.oids().length;
+      return !refused && nextIndex < oids.length;
+    }
+
+    int getWeight() {
+      return task == null ? oids.length : OIDS_PER_TASK;
     }
   }
 
@@ -55,21 +72,28 @@ final class LoadQueue {
   private final Connection connection;
   private final SessionContext context;
   private final ObjectStore store;
-  private final LoadSlicer slicer;
+  private final JobQueue jobs;
+  private final Runnable flush;
   private final Runnable onProgress;
   private final Queue<Request> requests = new ArrayDeque<>();
   private final Queue<LargeRead> readsAwaitingMemory = new ArrayDeque<>();
   private final ReplyMemory memory;
   private int queuedOidCount;
   private int diskReadCount;
-  private boolean sliceScheduled;
-  private long nextSliceNanos = LoadSlicer.MIN_SLICE_NANOS;
+  private boolean stepQueued;
 
-  LoadQueue(Connection connection, SessionContext context, LoadSlicer slicer, Runnable onProgress) {
+  /** {@code flush} calls {@link #advance} now, and {@code onProgress} in a later task. */
+  LoadQueue(
+      Connection connection,
+      SessionContext context,
+      JobQueue jobs,
+      Runnable flush,
+      Runnable onProgress) {
     this.connection = connection;
     this.context = context;
     this.store = context.environment().store();
-    this.slicer = slicer;
+    this.jobs = jobs;
+    this.flush = flush;
     this.onProgress = onProgress;
     this.memory = new ReplyMemory(connection, context.replyBudget(), onProgress);
   }
@@ -77,8 +101,7 @@ final class LoadQueue {
   /** Returns what is wrong with a request for {@code oids}, or null. */
   static @Nullable Refused findError(long snapshotTid, long[] oids, long maxTid) {
     if (snapshotTid > maxTid) {
-      return new Refused(
-          ErrorCode.INVALID_REQUEST, "Snapshot " + snapshotTid + " is above TID " + maxTid);
+      return refuseSnapshot(snapshotTid, maxTid);
     }
     if (oids.length == 0 || oids.length > Limits.MAX_REQUEST_OIDS) {
       return new Refused(
@@ -93,6 +116,11 @@ final class LoadQueue {
     return null;
   }
 
+  private static Refused refuseSnapshot(long snapshotTid, long maxTid) {
+    return new Refused(
+        ErrorCode.INVALID_REQUEST, "Snapshot " + snapshotTid + " is above TID " + maxTid);
+  }
+
   /** Queues a load whose snapshot may be at most {@code maxTid}. */
   void add(long requestId, Load load, long maxTid) {
     Refused error = findError(load.snapshotTid(), load.oids(), maxTid);
@@ -100,36 +128,65 @@ final class LoadQueue {
       connection.send(requestId, error);
       return;
     }
-    requests.add(new Request(requestId, load));
-    queuedOidCount += load.oids().length;
+    addRequest(new Request(requestId, load.snapshotTid(), load.oids(), null));
     context.counters().loads.add(load.oids().length);
+  }
+
+  /** Queues a task that reads at {@code snapshotTid}, which may be at most {@code maxTid}. */
+  void addTask(long requestId, long snapshotTid, long maxTid, ReadTask task) {
+    if (snapshotTid > maxTid) {
+      connection.send(requestId, refuseSnapshot(snapshotTid, maxTid));
+    } else {
+      addRequest(new Request(requestId, snapshotTid, new long[0], task));
+    }
+  }
+
+  private void addRequest(Request request) {
+    requests.add(request);
+    queuedOidCount += request.getWeight();
   }
 
   boolean isFull() {
     return queuedOidCount > MAX_QUEUED_OIDS;
   }
 
-  /** Answers as much as the socket and one time slice allow. The caller flushes. */
+  /**
+   * Answers as much as the socket and one step of the {@link JobQueue} allow. The caller flushes.
+   */
   void advance() {
     memory.releaseIfSent();
     startLargeReads();
-    long deadlineNanos = connection.getScheduler().getNanos() + nextSliceNanos;
-    nextSliceNanos = LoadSlicer.MIN_SLICE_NANOS;
-    while (!requests.isEmpty() && diskReadCount < MAX_DISK_READS && connection.isWritable()) {
-      if (hasPassed(deadlineNanos)) {
-        scheduleNextSlice();
-        return;
-      }
-      Request request = requests.element();
-      sendNextReply(request, deadlineNanos);
-      if (!request.hasNext()) {
-        requests.remove();
-        queuedOidCount -= request.load.oids().length;
-      } else {
-        // Requests take turns, so a single load waits for one reply of each batch, not for all.
-        requests.add(requests.remove());
-      }
+    if (!canRead()) {
+      return;
     }
+    long deadlineNanos = connection.getScheduler().getNanos() + JobQueue.STEP_NANOS;
+    do {
+      Request request = requests.remove();
+      if (request.task == null) {
+        sendNextReply(request, deadlineNanos);
+      } else {
+        runTask(request, request.task);
+      }
+      if (request.hasNext()) {
+        // Requests take turns, so a single load waits for one reply of each batch, not for all.
+        requests.add(request);
+      } else {
+        queuedOidCount -= request.getWeight();
+      }
+    } while (canRead() && !hasPassed(deadlineNanos));
+    if (canRead() && !stepQueued) {
+      stepQueued = true;
+      jobs.addStep(
+          JobQueue.Kind.LOADS,
+          () -> {
+            stepQueued = false;
+            flush.run();
+          });
+    }
+  }
+
+  private boolean canRead() {
+    return !requests.isEmpty() && diskReadCount < MAX_DISK_READS && connection.isWritable();
   }
 
   void close() {
@@ -140,16 +197,45 @@ final class LoadQueue {
     return connection.getScheduler().getNanos() - deadlineNanos >= 0;
   }
 
-  private void scheduleNextSlice() {
-    if (!sliceScheduled) {
-      sliceScheduled = true;
-      slicer.scheduleSlice(
-          sliceNanos -> {
-            sliceScheduled = false;
-            nextSliceNanos = sliceNanos;
-            onProgress.run();
-          });
+  private void runTask(Request request, ReadTask task) {
+    Message reply = runIfResident(task);
+    if (reply != null) {
+      send(request, reply);
+      return;
     }
+    diskReadCount += DISK_READS_PER_TASK;
+    context.counters().diskLoads.increment();
+    context
+        .loadExecutor()
+        .execute(
+            () -> {
+              Message result = runBlocking(task, request.snapshotTid);
+              connection.getScheduler().execute(() -> completeTask(request, result));
+            });
+  }
+
+  private @Nullable Message runIfResident(ReadTask task) {
+    try {
+      return task.run(new VersionSource(store, connection.getScheduler()));
+    } catch (VersionSource.BlockingRequiredException
+        | DamagedRecordException
+        | UncheckedIOException _) {
+      return null; // The blocking run repairs or reports damage.
+    }
+  }
+
+  private Message runBlocking(ReadTask task, long snapshotTid) {
+    try {
+      return Objects.requireNonNull(task.run(new VersionSource(store, null)));
+    } catch (DamagedRecordException | UncheckedIOException e) {
+      return reportDamage("an object", snapshotTid, e);
+    }
+  }
+
+  private void completeTask(Request request, Message reply) {
+    diskReadCount -= DISK_READS_PER_TASK;
+    send(request, reply);
+    onProgress.run();
   }
 
   private void sendNextReply(Request request, long deadlineNanos) {
@@ -158,15 +244,15 @@ final class LoadQueue {
         request.hasNext()
             && size < REPLY_BYTES
             && diskReadCount < MAX_DISK_READS
-            && !hasPassed(deadlineNanos); ) {
-      long oid = request.load.oids()[request.nextIndex++];
-      Version version = loadIfResident(oid, request.load.snapshotTid());
+            && (size == 0 || !hasPassed(deadlineNanos)); ) {
+      long oid = request.oids[request.nextIndex++];
+      Version version = loadIfResident(oid, request.snapshotTid);
       if (version == null) {
         readDisk(request, oid);
       } else {
         versions.add(version);
         byte[] envelope = version.envelope();
-        size += envelope == null ? 0 : envelope.length;
+        size += VERSION_HEADER_BYTES + (envelope == null ? 0 : envelope.length);
       }
     }
     if (!versions.isEmpty()) {
@@ -189,7 +275,7 @@ final class LoadQueue {
         .loadExecutor()
         .execute(
             () -> {
-              long versionBytes = estimateLoadBytes(oid, request.load.snapshotTid());
+              long versionBytes = estimateLoadBytes(oid, request.snapshotTid);
               if (versionBytes <= ReplyMemory.UNCOUNTED_BYTES) {
                 readVersion(request, oid, false);
               } else {
@@ -223,7 +309,7 @@ final class LoadQueue {
 
   /** Runs on the load executor. */
   private void readVersion(Request request, long oid, boolean large) {
-    Message reply = loadBlocking(oid, request.load.snapshotTid());
+    Message reply = loadBlocking(oid, request.snapshotTid);
     connection.getScheduler().execute(() -> completeDiskRead(request, reply, large));
   }
 
@@ -231,10 +317,14 @@ final class LoadQueue {
     try {
       return new Loaded(List.of(store.load(oid, snapshotTid)));
     } catch (DamagedRecordException | UncheckedIOException e) {
-      LOG.error("Cannot read object {} at TID {}", oid, snapshotTid, e);
-      context.counters().damagedRecords.increment();
-      return new Refused(ErrorCode.DAMAGED_RECORD, "Cannot read object " + oid + ": " + e);
+      return reportDamage("object " + oid, snapshotTid, e);
     }
+  }
+
+  private Refused reportDamage(String subject, long snapshotTid, RuntimeException failure) {
+    LOG.error("Cannot read {} at TID {}", subject, snapshotTid, failure);
+    context.counters().damagedRecords.increment();
+    return new Refused(ErrorCode.DAMAGED_RECORD, "Cannot read " + subject + ": " + failure);
   }
 
   private void completeDiskRead(Request request, Message reply, boolean large) {
@@ -251,7 +341,7 @@ final class LoadQueue {
     if (request.refused) {
       return;
     }
-    Refused tooOld = context.state().get().findSnapshotError(request.load.snapshotTid());
+    Refused tooOld = context.state().get().findSnapshotError(request.snapshotTid);
     Message message = tooOld == null ? reply : tooOld;
     request.refused = message instanceof Refused;
     connection.send(request.id, message);

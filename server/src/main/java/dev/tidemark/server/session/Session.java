@@ -24,11 +24,11 @@ abstract sealed class Session implements ConnectionHandler permits ClientSession
   private boolean flushScheduled;
   private boolean closed;
 
-  Session(Connection connection, SessionContext context, LoadSlicer slicer, int maxOpenRequests) {
+  Session(Connection connection, SessionContext context, JobQueue jobs, int maxOpenRequests) {
     this.connection = connection;
     this.context = context;
     this.maxOpenRequests = maxOpenRequests;
-    this.loads = new LoadQueue(connection, context, slicer, this::flushSoon);
+    this.loads = new LoadQueue(connection, context, jobs, this::flush, this::flushSoon);
   }
 
   /** Sends the subclass's pending messages, and returns how many replies it still holds. */

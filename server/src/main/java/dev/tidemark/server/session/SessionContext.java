@@ -12,6 +12,7 @@ import dev.tidemark.server.state.ChangeTail;
 import dev.tidemark.server.state.ReplicatedState;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -28,6 +29,7 @@ public record SessionContext(
     PrimaryRouter router,
     BooleanSupplier draining,
     Semaphore replyBudget,
+    AtomicInteger clientCount,
     ServerCounters counters) {
   Identity createIdentity() {
     ReplicatedLog log = environment.log();

@@ -12,7 +12,6 @@ import dev.tidemark.protocol.transport.Scheduler;
 import dev.tidemark.server.state.ReplicatedState;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -21,60 +20,34 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sessions of one event loop, which owns it, and their fan-out. A socket write costs about 10
- * microseconds, so invalidations are coalesced for longer the more clients there are. Only a reply
- * that waits for a commit wakes the loop at once.
+ * The sessions of one event loop, which owns it. A publication wakes the loop only if a reply waits
+ * for a commit, or if the {@link FanOut} is idle.
  */
 public final class SessionGroup {
-  private static final long FAN_OUT_DELAY_PER_CLIENT_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
-  private static final int MIN_FLUSHES_PER_SLICE = 4;
-  private static final int MAX_SLICES_PER_FAN_OUT = 12;
-
-  /**
-   * Fan-outs are spaced by this multiple of their duration, so that they leave most of the loop to
-   * requests however many clients it has (journal/overload.md).
-   */
-  private static final int FAN_OUT_SPACING_FACTOR = 6;
-
-  /** Limits that spacing, as a multiple of the configured delay. */
-  private static final int MAX_SPACING_IN_DELAYS = 5;
-
-  /** Keeps one pause of the thread from delaying the next fan-out by a multiple of itself. */
-  private static final long MAX_COUNTED_FLUSH_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long HELLO_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  final CatchUpPacer catchUpPacer;
-  final LoadSlicer loadSlicer;
+  final JobQueue jobs;
+  final FanOut fanOut;
   private final Scheduler scheduler;
   private final SessionContext context;
   private final Set<Handler> handlers = new LinkedHashSet<>();
   private final Set<ClientSession> clients = new LinkedHashSet<>();
   private final Set<ClientSession> awaitingBarrier = new LinkedHashSet<>();
   private final Set<ClientSession> awaitingPublication = new LinkedHashSet<>();
-  private final SequencedSet<ClientSession> awaitingFlush = new LinkedHashSet<>();
 
   /** Whether the next publication must wake this loop. */
   private final AtomicBoolean listening = new AtomicBoolean(true);
 
-  private boolean fanOutScheduled;
-  private long lastFanOutNanos;
-
-  /** The time spent on queued flushes since the last fan-out began. */
-  private long flushDurationNanos;
-
   private boolean closed;
   private volatile long pinnedTid = Long.MAX_VALUE;
   private volatile long neededTid = Long.MAX_VALUE;
-  private volatile int clientCount;
 
   public SessionGroup(Scheduler scheduler, SessionContext context) {
     this.scheduler = scheduler;
     this.context = context;
-    this.catchUpPacer = new CatchUpPacer(scheduler);
-    this.loadSlicer = new LoadSlicer(scheduler);
-    this.lastFanOutNanos = scheduler.getNanos();
+    this.jobs = new JobQueue(scheduler);
+    this.fanOut = new FanOut(scheduler, context, jobs, this::listenAfter);
     scheduler.schedule(TICK_NANOS, this::tick);
   }
 
@@ -107,10 +80,6 @@ public final class SessionGroup {
     return neededTid;
   }
 
-  public int getClientCount() {
-    return clientCount;
-  }
-
   public CompletableFuture<List<ClientStatus>> getClients() {
     return CompletableFuture.supplyAsync(
         () -> clients.stream().map(ClientSession::getStatus).toList(), scheduler);
@@ -126,26 +95,6 @@ public final class SessionGroup {
 
   void awaitBarrier(ClientSession client) {
     awaitingBarrier.add(client);
-  }
-
-  /** Flushes the stream of {@code client} soon. Many are due at once, so loads pass in between. */
-  void queueStreamFlush(ClientSession client) {
-    if (awaitingFlush.isEmpty()) {
-      scheduler.execute(this::flushNextStreams);
-    }
-    awaitingFlush.add(client);
-  }
-
-  private void flushNextStreams() {
-    int maxCount = Math.max(MIN_FLUSHES_PER_SLICE, clients.size() / MAX_SLICES_PER_FAN_OUT);
-    for (int count = 0; count < maxCount && !awaitingFlush.isEmpty(); count++) {
-      long startNanos = scheduler.getNanos();
-      awaitingFlush.removeFirst().flushStream();
-      flushDurationNanos += Math.min(scheduler.getNanos() - startNanos, MAX_COUNTED_FLUSH_NANOS);
-    }
-    if (!awaitingFlush.isEmpty()) {
-      scheduler.executeAfterInput(this::flushNextStreams);
-    }
   }
 
   /** Flushes {@code client} again once a commit after {@code sentTid} is published. */
@@ -165,50 +114,12 @@ public final class SessionGroup {
     List<ClientSession> waiting = List.copyOf(awaitingPublication);
     awaitingPublication.clear();
     waiting.forEach(ClientSession::flush);
-    scheduleFanOut();
+    fanOut.start();
   }
 
   private void serveConfirmation() {
     Barriers.Confirmation confirmation = context.barriers().getConfirmation();
     awaitingBarrier.removeIf(client -> !client.onConfirmed(confirmation));
-  }
-
-  private long getFanOutDelayNanos() {
-    return Math.min(
-        clients.size() * FAN_OUT_DELAY_PER_CLIENT_NANOS,
-        context.settings().maxFanOutDelay().toNanos());
-  }
-
-  private void scheduleFanOut() {
-    if (!fanOutScheduled) {
-      fanOutScheduled = true;
-      long dueNanos = lastFanOutNanos + getFanOutDelayNanos();
-      scheduler.schedule(Math.max(0, dueNanos - scheduler.getNanos()), this::fanOut);
-    }
-  }
-
-  private void fanOut() {
-    long maxSpacingNanos = MAX_SPACING_IN_DELAYS * context.settings().maxFanOutDelay().toNanos();
-    long spacingNanos = Math.min(FAN_OUT_SPACING_FACTOR * flushDurationNanos, maxSpacingNanos);
-    long remainingNanos = lastFanOutNanos + spacingNanos - scheduler.getNanos();
-    if (remainingNanos > 0) {
-      scheduler.schedule(remainingNanos, this::fanOut);
-      return;
-    }
-    flushDurationNanos = 0;
-    fanOutScheduled = false;
-    lastFanOutNanos = scheduler.getNanos();
-    long lastTid = context.tail().getLastTid();
-    long recentNanos = getFanOutDelayNanos() / 2;
-    boolean complete = true;
-    for (ClientSession client : clients) {
-      complete &= client.fanOut(lastTid, recentNanos);
-    }
-    if (complete) {
-      listenAfter(lastTid);
-    } else {
-      scheduleFanOut();
-    }
   }
 
   private void tick() {
@@ -233,7 +144,6 @@ public final class SessionGroup {
         clients.stream().mapToLong(ClientSession::getPinnedTid).min().orElse(Long.MAX_VALUE);
     neededTid =
         clients.stream().mapToLong(ClientSession::getNeededTid).min().orElse(Long.MAX_VALUE);
-    clientCount = clients.size();
     scheduler.schedule(TICK_NANOS, this::tick);
   }
 
@@ -278,6 +188,7 @@ public final class SessionGroup {
       ClientSession client = new ClientSession(connection, context, SessionGroup.this, hello);
       session = client;
       clients.add(client);
+      context.clientCount().incrementAndGet();
       awaitingBarrier.add(client);
     }
 
@@ -293,7 +204,7 @@ public final class SessionGroup {
             "The server belongs to %s, not to cluster %s"
                 .formatted(cluster.formatName(), expectedClusterId));
       } else {
-        session = new ControlSession(connection, context, loadSlicer);
+        session = new ControlSession(connection, context, jobs);
       }
     }
 
@@ -332,6 +243,8 @@ public final class SessionGroup {
       }
       if (session instanceof ClientSession client) {
         clients.remove(client);
+        context.clientCount().decrementAndGet();
+        fanOut.remove(client);
         awaitingBarrier.remove(client);
         awaitingPublication.remove(client);
       }

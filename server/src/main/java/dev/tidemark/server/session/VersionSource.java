@@ -1,0 +1,62 @@
+package dev.tidemark.server.session;
+
+import dev.tidemark.protocol.Version;
+import dev.tidemark.protocol.transport.Scheduler;
+import dev.tidemark.storage.ObjectStore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The store as one run of a {@link ReadTask} may use it. */
+final class VersionSource {
+  /** Ends a run on the event loop that must be repeated on a load thread. */
+  static final class BlockingRequiredException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    BlockingRequiredException() {
+      super(null, null, false, false);
+    }
+  }
+
+  /** A repeated run wastes this much, and a longer one delays the loop's other clients. */
+  private static final long MAX_EVENT_LOOP_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
+  private final ObjectStore store;
+  private final @Nullable Scheduler eventLoop;
+  private final long startNanos;
+
+  /** {@code eventLoop} is null on a load thread. */
+  VersionSource(ObjectStore store, @Nullable Scheduler eventLoop) {
+    this.store = store;
+    this.eventLoop = eventLoop;
+    this.startNanos = eventLoop == null ? 0 : eventLoop.getNanos();
+  }
+
+  /** Returns whether this run may wait for the disk. */
+  boolean isBlocking() {
+    return eventLoop == null;
+  }
+
+  /** Moves the task to a load thread if it has kept the event loop for too long. */
+  void checkDeadline() {
+    if (eventLoop != null && eventLoop.getNanos() - startNanos > MAX_EVENT_LOOP_NANOS) {
+      throw new BlockingRequiredException();
+    }
+  }
+
+  /**
+   * Returns the version of {@code oid} at {@code tid}, or null if it is larger than {@link
+   * ObjectStore#MAX_RESIDENT_BYTES}. Moves the task to a load thread if that needs the disk.
+   */
+  @Nullable Version load(long oid, long tid) {
+    checkDeadline();
+    if (isBlocking()) {
+      boolean large = store.estimateLoadBytes(oid, tid) > ObjectStore.MAX_RESIDENT_BYTES;
+      return large ? null : store.load(oid, tid);
+    }
+    Version version = store.loadIfResident(oid, tid);
+    if (version == null) {
+      throw new BlockingRequiredException();
+    }
+    return version;
+  }
+}
