@@ -13,7 +13,7 @@ public interface LogListener {
 
   /**
    * Reports the leader, or null while none is known. Calls come in order and must not block. When
-   * {@code leader} is this server, the log accepts appends for {@code term}.
+   * {@code leader} is this server, the log accepts appends for {@code term}, and the state is one that the log continues: no copy will replace it in that term.
    */
   void onLeaderChanged(long term, @Nullable Member leader);
 
@@ -23,6 +23,19 @@ public interface LogListener {
    * minimumIndex}, of the durably installed state.
    */
   CompletableFuture<LogPosition> installSnapshot(Member source, long minimumIndex);
+
+  /**
+   * Returns whether this server has recently had a request completed by the leader, on the port
+   * that clients use. A leader that a majority cannot use hands over. Must not block.
+   */
+  default boolean canUseLeader() {
+    return true;
+  }
+
+  /** Returns whether this server has room for commits. A leader without hands over. Must not block. */
+  default boolean hasDiskSpace() {
+    return true;
+  }
 
   /** Reports an error, such as a failed fsync, after which the server must stop. */
   void onFailure(Throwable cause);

@@ -1,5 +1,7 @@
 package dev.tidemark.replication.microraft;
 
+import dev.tidemark.replication.microraft.peer.PeerMessage.Append;
+import dev.tidemark.replication.microraft.peer.PeerMessage.Admission;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.peer.PeerMessage.AppendReply;
 import dev.tidemark.replication.microraft.store.LogTail;
@@ -43,6 +45,17 @@ final class Acknowledger {
     leader = sender;
     generation = senderGeneration;
     matchedIndex = Math.max(matchedIndex, index);
+  }
+
+  /**
+   * Returns a heartbeat that stands for the bytes of a message that {@code sender} is transmitting,
+   * or null if it is not the leader or no reply is due. It is true for any log.
+   */
+  @Nullable Append findImpliedHeartbeat(Member sender) {
+    Member current = context.getConsensus().findLeader();
+    return current != null && current.id() == sender.id() && term == context.getConsensus().getTerm()
+            && context.getNanos() - lastReplyNanos >= context.getHeartbeatNanos()
+        ? new Append(term, generation, Admission.NONE, FollowerStream.EMPTY_BATCH) : null;
   }
 
   /** Tells {@code sender} where to try after the log did not match at {@code previousIndex}. */
@@ -93,7 +106,6 @@ final class Acknowledger {
                 accepted,
                 index,
                 applier.getStateIndex(),
-                applier.getAppliedIndex(),
-                nonce));
+                applier.getAppliedIndex(), nonce, context.getHealth()));
   }
 }

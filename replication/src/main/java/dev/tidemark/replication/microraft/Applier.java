@@ -1,5 +1,9 @@
 package dev.tidemark.replication.microraft;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.ReentrantLock;
 import dev.tidemark.replication.LogListener;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.Member;
@@ -20,7 +24,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Feeds committed entries and store copies to the state machine on a thread of its own, from memory
+ * Feeds committed entries and store copies to the state machine in steps on the apply executor, from memory
  * or, when it has fallen behind, from disk. The other methods are thread-safe.
  */
 final class Applier {
@@ -33,10 +37,18 @@ final class Applier {
 
   private final DurableLog log;
   private final LogListener listener;
-  private final Consumer<Throwable> failureHandler;
-  private final Thread thread;
+  private final RaftThread thread;
+  private final Executor executor;
   private final AtomicLong stateIndex;
-  private final CompletableFuture<LogPosition> stopSignal = new CompletableFuture<>();
+
+  /** The requests that no finished step has seen. A step or a copy is pending while it is not 0. */
+  private final AtomicInteger requestCount = new AtomicInteger();
+
+  /** Held for a whole step, and guards {@link #reader}. */
+  private final ReentrantLock stepLock = new ReentrantLock();
+
+  private final LogReader reader;
+  private volatile boolean stopped;
   private volatile long appliedIndex;
   private volatile long applicableIndex;
   private volatile @Nullable CopyRequest copyRequest;
@@ -45,19 +57,15 @@ final class Applier {
       DurableLog log,
       LogListener listener,
       LogPosition checkpoint,
-      Consumer<Throwable> failureHandler,
-      String threadName) {
+      RaftThread thread, Executor executor) {
     this.log = log;
     this.listener = listener;
-    this.failureHandler = failureHandler;
+    this.thread = thread;
+this.executor = executor;
+reader = log.createReader();
     appliedIndex = Math.max(checkpoint.index(), CommitPoint.FOUNDING_INDEX);
     stateIndex = new AtomicLong(appliedIndex);
-    thread = Thread.ofPlatform().name(threadName).daemon().unstarted(this::applyEntries);
-  }
-
-  void start() {
-    thread.start();
-  }
+    }
 
   long getAppliedIndex() {
     return appliedIndex;
@@ -76,14 +84,14 @@ final class Applier {
   void applyThrough(long index) {
     if (index > applicableIndex) {
       applicableIndex = index;
-      LockSupport.unpark(thread);
+      requestStep();
     }
   }
 
   /** Asks for one attempt to copy the state, unless it covers {@code minimumIndex} by then. */
   void requestCopy(Member source, long minimumIndex) {
     copyRequest = new CopyRequest(source, minimumIndex);
-    LockSupport.unpark(thread);
+    requestStep();
   }
 
   /** Returns whether the state is older than the log, so that only a copy can advance it. */
@@ -91,25 +99,40 @@ final class Applier {
     return appliedIndex < log.getTail().getBaseIndex() && appliedIndex < log.getBaseIndex();
   }
 
-  private void applyEntries() {
-    try (LogReader reader = log.createReader()) {
-      while (!stopSignal.isDone()) {
-        CopyRequest request = copyRequest;
-        long maxIndex = applicableIndex;
-        if (request != null) {
-          copyState(request);
-          copyRequest = null;
-        } else if (appliedIndex >= maxIndex || !applyBatch(reader, maxIndex)) {
-          LockSupport.park(this);
-        }
+  /** Returns whether a copy must or may still replace the state. */
+  boolean isStateOutdated() {
+    return copyRequest != null || needsCopy();
+  }
+
+  private void requestStep() {
+    if (requestCount.getAndIncrement() == 0) {
+      executor.execute(this::runStep);
+    }
+  }
+
+  private void runStep() {
+    stepLock.lock();
+    try {
+      int seenCount = requestCount.get();
+      CopyRequest request = copyRequest;
+      long maxIndex = applicableIndex;
+      if (stopped) {
+        return;
       }
-    } catch (IOException | InterruptedException | RuntimeException | Error e) {
-      failureHandler.accept(e);
+      if (request != null) {
+        startCopy(request);
+      } else if ((appliedIndex < maxIndex && applyBatch(maxIndex) && appliedIndex < maxIndex) || requestCount.addAndGet(-seenCount) != 0) {
+        executor.execute(this::runStep);
+      }
+    } catch (IOException | RuntimeException | Error e) {
+      thread.fail(e);
+    } finally {
+      stepLock.unlock();
     }
   }
 
   /** Returns false if the next entry is purged. */
-  private boolean applyBatch(LogReader reader, long maxIndex) throws IOException {
+  private boolean applyBatch(long maxIndex) throws IOException {
     long nextIndex = appliedIndex + 1;
     Batch batch = log.getTail().getEntries(nextIndex, maxIndex, READ_BYTES);
     if (batch != null) {
@@ -125,7 +148,7 @@ final class Applier {
       throw new IOException("Log entry " + nextIndex + " is damaged; a restart repairs the log");
     }
     for (Entry entry : batch.entries()) {
-      if (stopSignal.isDone()) {
+      if (stopped) {
         break;
       }
       if (entry.kind() == Entry.Kind.COMMAND) {
@@ -136,33 +159,37 @@ final class Applier {
     return true;
   }
 
-  private void copyState(CopyRequest request) throws InterruptedException {
+  private void startCopy(CopyRequest request) {
     if (getStateIndex() >= request.minimumIndex()) {
+      finishCopy();
       return;
     }
-    try {
-      CompletableFuture<LogPosition> copy =
-          listener.installSnapshot(request.source(), request.minimumIndex());
-      CompletableFuture.anyOf(copy, stopSignal).get();
-      if (copy.isDone()) {
-        appliedIndex = copy.get().index();
-        onCheckpoint(appliedIndex);
+    var _ = listener.installSnapshot(request.source(), request.minimumIndex()).whenComplete((position, failure) -> {
+      if (failure == null) {
+        appliedIndex = position.index();
+        onCheckpoint(position.index());
+        thread.execute(this::finishCopy);
+      } else if (!stopped) {
+        LOG.warn("Copying the store from member {} failed and will be retried: {}", request.source().id(),
+            String.valueOf(failure instanceof CompletionException ? failure.getCause() : failure));
+        thread.schedule(this::finishCopy, COPY_RETRY_DELAY.toNanos());
       }
-    } catch (ExecutionException e) {
-      LOG.warn(
-          "Copying the store from member {} failed and will be retried: {}",
-          request.source().id(),
-          String.valueOf(e.getCause()));
-      Thread.sleep(COPY_RETRY_DELAY);
-    }
+    });
+  }
+
+  private void finishCopy() {
+    copyRequest = null;
+    executor.execute(this::runStep);
   }
 
   /** Waits for the entry that is being applied, but not for a copy. */
-  void stop() throws InterruptedException {
-    stopSignal.complete(LogPosition.START);
-    LockSupport.unpark(thread);
-    if (!Thread.currentThread().equals(thread)) {
-      thread.join();
+  void stop() throws IOException {
+    stopped = true;
+    stepLock.lock();
+    try {
+      reader.close();
+    } finally {
+      stepLock.unlock();
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.replication.microraft;
 
+import dev.tidemark.replication.microraft.peer.PeerMessage.Health;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.peer.PeerMessage;
 import dev.tidemark.replication.microraft.peer.PeerMessage.*;
@@ -55,6 +56,8 @@ final class FollowerStream {
   private long followerStateIndex;
   private long followerAppliedIndex;
   private boolean followerVerified;
+private Health followerHealth = Health.GOOD;
+private long lastReplyNanos;
 
   /** The entries through this point cannot be sent, because the disk has damaged one. */
   private CommitPoint pointAfterDamage = CommitPoint.EMPTY;
@@ -94,7 +97,9 @@ final class FollowerStream {
       return;
     }
     followerVerified = reply.nonce() == PeerMessage.VERIFIED;
-    followerStateIndex = reply.stateIndex();
+    followerHealth = reply.health();
+lastReplyNanos = context.getNanos();
+followerStateIndex = reply.stateIndex();
     followerAppliedIndex = reply.appliedIndex();
     if (!reply.accepted()) {
       rewindTo(reply.index());
@@ -108,6 +113,19 @@ final class FollowerStream {
       sentIndex = acknowledgedIndex;
       sentTerm = UNKNOWN_TERM;
     }
+  }
+
+  Member getFollower() {
+    return follower;
+  }
+
+  Health getHealth() {
+    return followerHealth;
+  }
+
+  /** Returns whether the follower has replied within {@code nanos}. */
+  boolean hasRepliedWithin(long nanos) {
+    return acknowledgedIndex > 0 && context.getNanos() - lastReplyNanos < nanos;
   }
 
   long getAppliedIndex() {

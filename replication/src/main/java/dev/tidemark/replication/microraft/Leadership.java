@@ -209,18 +209,9 @@ final class Leadership {
         .orElse(Long.MAX_VALUE);
   }
 
-  /** Returns a voter that could take over and has applied {@code minAppliedIndex}, or null. */
-  @Nullable Integer findSuccessorId(long minAppliedIndex) {
-    return consensus.listVoterIds().stream()
-        .filter(
-            voterId -> {
-              FollowerStream stream = streams.get(voterId);
-              return stream != null
-                  && stream.isCaughtUp()
-                  && stream.getAppliedIndex() >= minAppliedIndex;
-            })
-        .findFirst()
-        .orElse(null);
+  /** Returns the streams of the voters that are verified and caught up, by member ID. */
+  List<FollowerStream> listCaughtUpVoters() {
+    return consensus.listVoterIds().stream().filter(this::isCaughtUp).map(id -> Objects.requireNonNull(streams.get(id))).toList();
   }
 
   void close() throws IOException {

@@ -1,5 +1,6 @@
 package dev.tidemark.replication.microraft;
 
+import java.util.concurrent.Executor;
 import dev.tidemark.protocol.Invariant;
 import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.LogListener;
@@ -41,7 +42,12 @@ public final class MicroRaftLog implements ReplicatedLog {
     void run(Leadership leadership, RaftDriver driver, CompletableFuture<Void> result);
   }
 
-  private final LogSettings settings;
+  private interface EnvironmentFactory {
+ReplicationEnvironment createEnvironment() throws IOException;
+}
+
+private final LogSettings settings;
+private final EnvironmentFactory environmentFactory;
   private final Queue<Proposal> proposals = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean proposalsScheduled = new AtomicBoolean();
   private final AtomicBoolean maintenanceRunning = new AtomicBoolean();
@@ -52,17 +58,20 @@ public final class MicroRaftLog implements ReplicatedLog {
   private static final int PURGE_DELAY_TIMEOUTS = 8;
 
   private record Parts(
-      RaftThread thread, DurableLog log, Applier applier, Retention retention, RaftDriver driver) {}
+      RaftThread thread, DurableLog log, Applier applier, Retention retention, RaftDriver driver, Executor callbackExecutor) {}
 
   // Owned by the Raft thread.
   private long maintenanceCount;
-  private long lastCommitIndex;
-
-  /** The commit index of two election timeouts ago. */
-  private long overdueIndex;
-
+  
   public MicroRaftLog(LogSettings settings) {
     this.settings = settings;
+    environmentFactory = () -> ReplicationEnvironment.createSystem(settings, getDefaultMarkerDirectory());
+  }
+
+  /** Creates a log that has no thread, socket, file, clock or randomness but {@code environment}'s. */
+  public MicroRaftLog(LogSettings settings, ReplicationEnvironment environment) {
+    this.settings = settings;
+    environmentFactory = () -> environment;
   }
 
   public static Path getDefaultMarkerDirectory() {
@@ -91,45 +100,38 @@ public final class MicroRaftLog implements ReplicatedLog {
   @Override
   public synchronized void start(LogListener listener, LogPosition checkpoint) {
     Invariant.check(parts == null && !closed.isDone(), "the log is started once");
-    RaftThread thread = new RaftThread(settings.memberId(), listener::onFailure);
     try {
-      DurableLog log =
-          new DurableLog(settings, getDefaultMarkerDirectory(), createDiskListener(thread));
+      ReplicationEnvironment environment = environmentFactory.createEnvironment();
+      RaftThread thread = new RaftThread(environment, listener::onFailure);
       try {
-        log.recover(checkpoint);
-        String threadName = "tidemark-apply-" + settings.memberId();
-        Applier applier = new Applier(log, listener, checkpoint, thread::fail, threadName);
-        RaftDriver driver =
-            new RaftDriver(
-                settings, thread, log, applier, listener, System::nanoTime, new SecureRandom());
-        listen(driver);
-        Parts started =
-            new Parts(thread, log, applier, new Retention(log, settings.retainedBytes()), driver);
-        parts = started;
-        applier.start();
-        thread.execute(
-            () -> {
-              driver.start();
-              maintainLog(started);
-            });
-      } catch (IOException | RuntimeException e) {
-        log.close();
-        throw e;
+        startParts(environment, thread, listener, checkpoint);
+      } finally {
+        if (parts == null) {
+          thread.stop();
+        }
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e.getMessage(), e);
-    } finally {
-      if (parts == null) {
-        thread.stop();
-      }
     }
   }
 
-  private void listen(RaftDriver driver) throws IOException {
-    Throwable failure = driver.getNetwork().listen().awaitUninterruptibly().cause();
-    if (failure != null) {
-      throw new IOException(
-          "Cannot listen on " + settings.listenAddress() + ": " + failure.getMessage(), failure);
+  private void startParts(ReplicationEnvironment environment, RaftThread thread, LogListener listener, LogPosition checkpoint) throws IOException {
+    DurableLog log = new DurableLog(settings, environment.log(), createDiskListener(thread));
+    try {
+      log.recover(checkpoint);
+      Applier applier = new Applier(log, listener, checkpoint, thread, environment.applyExecutor());
+      RaftDriver driver = new RaftDriver(settings, thread, log, applier, listener, environment);
+      driver.getNetwork().listen();
+      Retention retention = new Retention(log, settings.retainedBytes());
+      Parts started = new Parts(thread, log, applier, retention, driver, environment.callbackExecutor());
+      parts = started;
+      thread.execute(() -> {
+        driver.start();
+        maintainLog(started);
+      });
+    } catch (IOException | RuntimeException e) {
+      log.close();
+      throw e;
     }
   }
 
@@ -154,7 +156,6 @@ public final class MicroRaftLog implements ReplicatedLog {
 
   /** Runs once per election timeout, on the Raft thread. */
   private void maintainLog(Parts started) throws IOException {
-    RaftDriver driver = started.driver();
     if (++maintenanceCount > PURGE_DELAY_TIMEOUTS) {
       purgeEntries(started);
     }
@@ -162,44 +163,19 @@ public final class MicroRaftLog implements ReplicatedLog {
     if (started.applier().needsCopy()) {
       replaceOutdatedState(started);
     }
-    // Commits and leases on every server wait for a slow leader. Overload slows all servers alike,
-    // so it finds no successor.
-    Leadership leadership = driver.findLeadership();
-    if (leadership != null && started.log().getDurableIndex() < overdueIndex) {
-      handOver(leadership, driver, overdueIndex, "its disk is too slow");
-    } else if (leadership != null && started.applier().getAppliedIndex() < overdueIndex) {
-      handOver(leadership, driver, overdueIndex, "it applies entries too slowly");
-    }
-    overdueIndex = lastCommitIndex;
-    lastCommitIndex = started.log().getTail().getCommitPoint().index();
+    started.driver().checkHealth();
     started.thread().schedule(() -> maintainLog(started), settings.electionTimeout().toNanos());
   }
 
   private void replaceOutdatedState(Parts started) throws IOException {
     RaftDriver driver = started.driver();
-    Leadership leadership = driver.findLeadership();
     Member leader = driver.findLeader();
     if (settings.kind() == ClusterKind.STANDALONE) {
       throw new IOException(
           "The store ends at index %s but the log starts after index %s; restore a backup"
               .formatted(started.applier().getAppliedIndex(), started.log().getBaseIndex()));
-    } else if (leadership != null) {
-      handOver(leadership, driver, 0, "its store is older than its log");
-    } else if (leader != null) {
+    } else if (leader != null && leader.id() != settings.memberId()) {
       started.applier().requestCopy(leader, started.log().getBaseIndex());
-    }
-  }
-
-  private void handOver(
-      Leadership leadership, RaftDriver driver, long minAppliedIndex, String reason) {
-    Integer successorId = leadership.findSuccessorId(minAppliedIndex);
-    if (successorId != null) {
-      LOG.warn(
-          "Member {} hands over to member {}, because {}",
-          settings.memberId(),
-          successorId,
-          reason);
-      var _ = driver.getConsensus().transferLeadership(successorId);
     }
   }
 
@@ -342,7 +318,7 @@ public final class MicroRaftLog implements ReplicatedLog {
               }
             });
     // The caller's continuations must not run within a task of the library.
-    return result.acceptEitherAsync(closed, _ -> {}, Thread::startVirtualThread);
+    return result.acceptEitherAsync(closed, _ -> {}, started.callbackExecutor());
   }
 
   /** Lets tests stall the disk. */
@@ -368,8 +344,6 @@ public final class MicroRaftLog implements ReplicatedLog {
       started.applier().stop();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.replication.microraft;
 
+import dev.tidemark.replication.microraft.peer.PeerMessage.Health;
 import dev.tidemark.replication.microraft.peer.PeerNetwork;
 import dev.tidemark.replication.microraft.store.DurableLog;
 import java.util.random.RandomGenerator;
@@ -13,6 +14,9 @@ interface RaftContext {
   PeerNetwork getNetwork();
 
   RejoinGate getGate();
+
+/** Returns this server's health as of the last check. */
+Health getHealth();
 
   /**
    * Returns whether the newest membership that this server knows is one of its cluster's kind. A

@@ -1,5 +1,6 @@
 package dev.tidemark.replication.microraft;
 
+import dev.tidemark.replication.microraft.peer.PeerMessage.Health;
 import dev.tidemark.protocol.Invariant;
 import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.LogListener;
@@ -40,7 +41,8 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
   private final ScaledClock clock;
   private final RejoinGate gate;
   private final PeerNetwork network;
-  private final Elections elections;
+  private final Handover handover;
+private final Elections elections;
   private final Acknowledger acknowledger;
   private final Consensus consensus;
   private final LongSupplier nanoClock;
@@ -58,11 +60,9 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
       DurableLog log,
       Applier applier,
       LogListener listener,
-      LongSupplier nanoClock,
-      RandomGenerator random)
-      throws IOException {
-    this.nanoClock = nanoClock;
-    this.random = random;
+      ReplicationEnvironment environment) throws IOException {
+    nanoClock = environment.raftScheduler()::getNanos;
+random = environment.log().random();
     this.settings = settings;
     this.thread = thread;
     this.log = log;
@@ -78,7 +78,8 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
     clock = new ScaledClock(settings.electionTimeout(), nanoClock);
     gate =
         new RejoinGate(settings.memberId(), verified ? PeerMessage.VERIFIED : fence.createNonce());
-    network = new PeerNetwork(settings, thread.getLoop(), this);
+    network = new PeerNetwork(settings, environment.transport(), environment.raftScheduler(), this);
+handover = new Handover(this, applier, listener, settings);
     elections = new Elections(this, settings.memberId(), fence, settings.electionTimeout());
     acknowledger = new Acknowledger(this, applier);
     LibraryStore store = new LibraryStore(log, fence, isStandalone(), thread::fail);
@@ -210,6 +211,16 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
   }
 
   @Override
+  public void onPartialRequest(Member sender) {
+    thread.runGuarded(() -> {
+      Append heartbeat = acknowledger.findImpliedHeartbeat(sender);
+      if (heartbeat != null) {
+        consensus.handleMessage(sender, heartbeat);
+      }
+    });
+  }
+
+  @Override
   public void onReadComplete() {
     thread.runGuarded(this::finishEvent);
   }
@@ -304,8 +315,16 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
     return settings.kind() == ClusterKind.STANDALONE;
   }
 
+  /**
+   * A leader that needs a copy replicates its log and hands over, but does not act as the primary:
+   * it would decide from a state that is not the log's.
+   */
   private void reportLeader() {
     Member leader = findLeader();
+    if (leadership != null && applier.isStateOutdated()) {
+      elections.onLeaderKnown();
+      leader = null;
+    }
     if (!Objects.equals(leader, reportedLeader)
         || (leader != null && consensus.getTerm() != reportedTerm)) {
       reportedLeader = leader;
@@ -335,6 +354,16 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
   @Override
   public boolean hasValidMembership() {
     return isStandalone() || consensus.listVoterIds().size() >= ClusterKind.MIN_VOTER_COUNT;
+  }
+
+  /** Runs once per election timeout. */
+  void checkHealth() throws IOException {
+    handover.checkHealth(findLeadership());
+  }
+
+  @Override
+  public Health getHealth() {
+    return handover.getHealth();
   }
 
   @Override

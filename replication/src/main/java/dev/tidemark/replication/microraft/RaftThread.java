@@ -16,25 +16,15 @@ import java.util.function.Consumer;
  * its blocking work. After the first failure nothing more runs or is sent. Thread-safe.
  */
 final class RaftThread {
-  private final EventLoopGroup group;
-  private final EventLoop loop;
-  private final ExecutorService background;
+  private final ReplicationEnvironment environment;
   private final AtomicBoolean stopped = new AtomicBoolean();
   private final Consumer<Throwable> failureListener;
   private volatile IoTask afterEvent = () -> {};
 
-  RaftThread(int memberId, Consumer<Throwable> failureListener) {
-    this.failureListener = failureListener;
-    group = PeerNetwork.createEventLoopGroup("tidemark-raft-" + memberId);
-    loop = group.next();
-    background =
-        Executors.newCachedThreadPool(
-            Thread.ofPlatform().name("tidemark-log-files-" + memberId).daemon().factory());
-  }
-
-  EventLoop getLoop() {
-    return loop;
-  }
+  RaftThread(ReplicationEnvironment environment, Consumer<Throwable> failureListener) {
+this.environment = environment;
+this.failureListener = failureListener;
+}
 
   /** Sets the task that follows every task of {@link #execute} and {@link #schedule}. */
   void setAfterEvent(IoTask task) {
@@ -42,18 +32,16 @@ final class RaftThread {
   }
 
   void execute(IoTask task) {
-    submitUnlessStopped(() -> loop.execute(() -> runEvent(task)));
+    submitUnlessStopped(() -> environment.raftScheduler().execute(() -> runEvent(task)));
   }
 
   void schedule(IoTask task, long delayNanos) {
     submitUnlessStopped(
-        () -> {
-          var _ = loop.schedule(() -> runEvent(task), delayNanos, TimeUnit.NANOSECONDS);
-        });
+        () -> environment.raftScheduler().schedule(delayNanos, () -> runEvent(task)));
   }
 
   void executeInBackground(IoTask task) {
-    submitUnlessStopped(() -> background.execute(() -> runGuarded(task)));
+    submitUnlessStopped(() -> environment.fileExecutor().execute(() -> runGuarded(task)));
   }
 
   private void runEvent(IoTask task) {
@@ -83,7 +71,7 @@ final class RaftThread {
   void fail(Throwable cause) {
     if (!stopped.getAndSet(true)) {
       // The listener may close the log, which waits for the thread that failed.
-      Thread.ofPlatform().name("tidemark-log-failure").start(() -> failureListener.accept(cause));
+      environment.callbackExecutor().execute(() -> failureListener.accept(cause));
     }
   }
 
@@ -94,10 +82,6 @@ final class RaftThread {
   /** Closes the connections and waits for the running tasks. */
   void stop() {
     stopped.set(true);
-    var termination = group.shutdownGracefully(0, 0, TimeUnit.SECONDS);
-    if (!loop.inEventLoop()) {
-      termination.awaitUninterruptibly();
-    }
-    background.close();
+    environment.shutdown().run();
   }
 }

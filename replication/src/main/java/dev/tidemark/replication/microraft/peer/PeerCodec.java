@@ -1,5 +1,6 @@
 package dev.tidemark.replication.microraft.peer;
 
+import dev.tidemark.replication.microraft.peer.PeerMessage.Health;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.ReplicatedLog;
 import dev.tidemark.replication.microraft.peer.PeerMessage.*;
@@ -105,6 +106,8 @@ final class PeerCodec {
             .writeLong(reply.stateIndex())
             .writeLong(reply.appliedIndex())
             .writeLong(reply.nonce());
+ Health health = reply.health();
+ frame.writeBoolean(health.cannotUsePrimary()).writeBoolean(health.lacksDiskSpace()).writeInt(health.writeMicros());
       }
       case VoteRequest request -> {
         frame.writeByte(VOTE_REQUEST).writeInt(request.term());
@@ -143,8 +146,8 @@ final class PeerCodec {
               frame.readLong(),
               frame.readLong(),
               frame.readLong(),
-              frame.readLong());
-      case VOTE_REQUEST ->
+              frame.readLong(), new Health(frame.readBoolean(), frame.readBoolean(), frame.readInt()));
+ case VOTE_REQUEST ->
           new VoteRequest(
               term,
               frame.readBoolean(),

@@ -18,6 +18,17 @@ public sealed interface PeerMessage {
     public static final Admission NONE = new Admission(VERIFIED, 0);
   }
 
+  /**
+   * What decides whether a server should be the primary.
+   *
+   * @param cannotUsePrimary whether its confirmations through the primary have stopped completing
+   * @param lacksDiskSpace whether it has less free space than commits require
+   * @param writeMicros the duration of the fastest of its last few log writes
+   */
+  record Health(boolean cannotUsePrimary, boolean lacksDiskSpace, int writeMicros) {
+    public static final Health GOOD = new Health(false, false, 0);
+  }
+
   record Append(int term, long generation, Admission admission, Batch batch)
       implements PeerMessage {}
 
@@ -38,8 +49,7 @@ public sealed interface PeerMessage {
       boolean accepted,
       long index,
       long stateIndex,
-      long appliedIndex,
-      long nonce)
+      long appliedIndex, long nonce, Health health)
       implements PeerMessage {}
 
   /**

@@ -1,5 +1,7 @@
 package dev.tidemark.replication.microraft.peer;
 
+import dev.tidemark.protocol.transport.Scheduler;
+import dev.tidemark.replication.microraft.peer.PeerTransport.FrameChannel;
 import dev.tidemark.protocol.transport.Addresses;
 import dev.tidemark.protocol.transport.NettyTransport;
 import dev.tidemark.replication.LogSettings;
@@ -10,10 +12,6 @@ import dev.tidemark.replication.microraft.peer.PeerMessage.VoteRequest;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.*;
-import io.netty.channel.epoll.*;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ClientAuth;
@@ -37,7 +35,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The connections between servers, all on one event loop, which owns this class. A request travels
+ * The connections between servers, all on the Raft thread, which owns this class. A request travels
  * on a connection that its sender opened and the reply on the same one, so a new server can answer
  * before it knows the membership. Connections open on demand and close when silent. Messages
  * without a connection are dropped, except for the latest request, which waits for the handshake.
@@ -51,10 +49,9 @@ public final class PeerNetwork {
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final int SILENT_ELECTION_TIMEOUTS = 4;
 
-  /** A connection with this much unsent data is closed. Flow control stays far below it. */
-  private static final int MAX_UNSENT_BYTES = 32 << 20;
+  
 
-  /** Receives the events, on the event loop. */
+  /** Receives the events, on the Raft thread. */
   public interface Handler {
     /** Returns what this server states at the start of each connection. */
     Hello getHello();
@@ -63,6 +60,9 @@ public final class PeerNetwork {
     boolean acceptsPeer(Hello peer);
 
     void onMessage(Member sender, PeerMessage message);
+
+    /** Reports that {@code sender} is still transmitting a request, which is a sign of life. */
+    void onPartialRequest(Member sender);
 
     /** Ends a burst of messages. */
     void onReadComplete();
@@ -75,67 +75,39 @@ public final class PeerNetwork {
   }
 
   private final LogSettings settings;
-  private final EventLoop loop;
+  private final PeerTransport transport;
+ private final Scheduler scheduler;
   private final Handler handler;
-  private final @Nullable SslContext serverTls;
-  private final @Nullable SslContext clientTls;
+  
   private final Map<Integer, Link> outboundLinks = new HashMap<>();
   private final Map<Integer, Link> inboundLinks = new HashMap<>();
 
   /** The process that last answered at each member's address. */
   private final Map<Integer, Long> processIdsByMember = new HashMap<>();
 
-  private final List<Channel> unflushedChannels = new ArrayList<>();
-  private long lastWarningNanos = System.nanoTime() - WARNING_INTERVAL_NANOS;
+  private final List<FrameChannel> unflushedChannels = new ArrayList<>();
+  private long lastWarningNanos;
 
-  public PeerNetwork(LogSettings settings, EventLoop loop, Handler handler) throws IOException {
+  public PeerNetwork(LogSettings settings, PeerTransport transport, Scheduler scheduler, Handler handler) {
     this.settings = settings;
-    this.loop = loop;
+    this.transport = transport;
+    this.scheduler = scheduler;
     this.handler = handler;
-    LogSettings.Tls tls = settings.tls();
-    serverTls =
-        tls == null
-            ? null
-            : SslContextBuilder.forServer(tls.keyManager())
-                .trustManager(tls.trustManager())
-                .clientAuth(ClientAuth.REQUIRE)
-                .protocols("TLSv1.3")
-                .build();
-    // The trust manager checks the role; any server of the cluster may hold any address.
-    clientTls =
-        tls == null
-            ? null
-            : SslContextBuilder.forClient()
-                .keyManager(tls.keyManager())
-                .trustManager(tls.trustManager())
-                .endpointIdentificationAlgorithm(null)
-                .protocols("TLSv1.3")
-                .build();
+    lastWarningNanos = scheduler.getNanos() - WARNING_INTERVAL_NANOS;
   }
 
-  /** Creates the single event loop. Shutting it down closes every connection. */
-  public static EventLoopGroup createEventLoopGroup(String threadName) {
-    return new MultiThreadIoEventLoopGroup(
-        1, new DefaultThreadFactory(threadName, true), NettyTransport.createIoHandlerFactory(0));
-  }
-
-  public ChannelFuture listen() {
-    return new ServerBootstrap()
-        .group(loop)
-        .channel(
-            Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
-        .option(ChannelOption.SO_REUSEADDR, true)
-        .childHandler(createInitializer(() -> new Link(null), serverTls))
-        .bind(settings.listenAddress());
+  /** Binds the peer port. Not for the Raft thread. */
+  public void listen() throws IOException {
+    transport.listen(() -> new Link(null));
   }
 
   /** Returns whether requests reach {@code target}, and otherwise starts to connect. */
   public boolean ensureConnection(Member target) {
     Link link = outboundLinks.get(target.id());
-    if (link == null || (link.closed && System.nanoTime() - link.createdNanos > REDIAL_NANOS)) {
+    if (link == null || (link.closed && scheduler.getNanos() - link.createdNanos > REDIAL_NANOS)) {
       link = new Link(target);
       outboundLinks.put(target.id(), link);
-      openConnection(link, target);
+      transport.connect(target.peerAddress(), link);
     }
     return link.peer != null && !link.closed;
   }
@@ -184,92 +156,29 @@ public final class PeerNetwork {
     return message instanceof AppendReply || message instanceof VoteReply;
   }
 
-  private void openConnection(Link link, Member target) {
-    // Name resolution may block, which the event loop must not.
-    var _ =
-        CompletableFuture.supplyAsync(
-                () -> resolveAddress(target.peerAddress()), Thread::startVirtualThread)
-            .whenCompleteAsync(
-                (address, failure) -> {
-                  if (failure != null) {
-                    logRefusal(target.peerAddress(), failure);
-                    link.closed = true;
-                    return;
-                  }
-                  var _ =
-                      new Bootstrap()
-                          .group(loop)
-                          .channel(
-                              Epoll.isAvailable()
-                                  ? EpollSocketChannel.class
-                                  : NioSocketChannel.class)
-                          .option(
-                              ChannelOption.CONNECT_TIMEOUT_MILLIS,
-                              (int) settings.electionTimeout().toMillis() * 2)
-                          .handler(createInitializer(() -> link, clientTls))
-                          .connect(address)
-                          .addListener(connect -> link.closed |= !connect.isSuccess());
-                },
-                loop);
-  }
-
-  private static InetSocketAddress resolveAddress(String address) {
-    InetSocketAddress resolved = Addresses.resolve(address);
-    if (resolved.isUnresolved()) {
-      throw new IllegalArgumentException("Unknown host " + resolved.getHostString());
-    }
-    return resolved;
-  }
-
-  private ChannelInitializer<Channel> createInitializer(
-      Supplier<Link> linkFactory, @Nullable SslContext tls) {
-    return new ChannelInitializer<>() {
-      @Override
-      protected void initChannel(Channel channel) {
-        channel
-            .config()
-            .setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_UNSENT_BYTES, MAX_UNSENT_BYTES))
-            .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(4096, 65536, 1 << 20))
-            .setOption(ChannelOption.TCP_NODELAY, true);
-        long silenceMillis = settings.electionTimeout().toMillis() * SILENT_ELECTION_TIMEOUTS;
-        channel.pipeline().addLast(new ReadTimeoutHandler(silenceMillis, TimeUnit.MILLISECONDS));
-        if (tls != null) {
-          channel.pipeline().addLast(tls.newHandler(channel.alloc()));
-        }
-        channel.pipeline().addLast(PeerCodec.createFrameDecoder(), linkFactory.get());
-      }
-    };
-  }
-
-  private void logRefusal(Object address, Throwable cause) {
-    long now = System.nanoTime();
-    if (now - lastWarningNanos >= WARNING_INTERVAL_NANOS) {
-      lastWarningNanos = now;
-      LOG.warn("No replication connection with {}: {}", address, cause.toString());
-    }
-  }
-
   /** One connection. {@code target} is null if the peer opened it. */
-  private final class Link extends SimpleChannelInboundHandler<ByteBuf> {
+  private final class Link implements PeerTransport.FrameHandler {
     private final @Nullable Member target;
-    private final long createdNanos = System.nanoTime();
-    private @Nullable Channel channel;
+    private final long createdNanos = scheduler.getNanos();
+    private @Nullable FrameChannel channel;
     private @Nullable Hello peer;
     private @Nullable PeerMessage waitingRequest;
     private @Nullable VoteRequest unconfirmedRequest;
-    private boolean closed;
+    private long lastInputNanos;
+ private boolean hasPartialFrame;
+ private boolean closed;
 
     Link(@Nullable Member target) {
       this.target = target;
     }
 
     void writeMessage(PeerMessage message) {
-      Channel open = Objects.requireNonNull(channel);
+      FrameChannel open = Objects.requireNonNull(channel);
       if (!open.isWritable()) {
         close();
         return;
       }
-      var _ = open.write(PeerCodec.encodeMessage(open.alloc(), message), open.voidPromise());
+      open.writeFrame(PeerCodec.encodeMessage(open.getAllocator(), message));
       if (!unflushedChannels.contains(open)) {
         unflushedChannels.add(open);
       }
@@ -277,30 +186,51 @@ public final class PeerNetwork {
 
     private void close() {
       closed = true;
-      var _ = Objects.requireNonNull(channel).close();
+      Objects.requireNonNull(channel).close();
     }
 
     @Override
-    public void handlerAdded(ChannelHandlerContext context) {
-      channel = context.channel();
+    public void onOpen(FrameChannel opened) {
+      channel = opened;
+      opened.writeFrame(PeerCodec.encodeHello(opened.getAllocator(), settings.databaseId(), handler.getHello()));
+      opened.flush();
+      lastInputNanos = scheduler.getNanos();
+      closeIfSilent();
     }
 
-    @Override
-    public void channelActive(ChannelHandlerContext context) {
-      var _ =
-          context.writeAndFlush(
-              PeerCodec.encodeHello(context.alloc(), settings.databaseId(), handler.getHello()));
-    }
-
-    @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+    private void closeIfSilent() {
       if (closed) {
         return;
       }
-      if (peer == null) {
-        acceptHello(PeerCodec.decodeHello(frame, settings.databaseId()));
+      long remainingNanos = settings.electionTimeout().toNanos() * SILENT_ELECTION_TIMEOUTS - (scheduler.getNanos() - lastInputNanos);
+      if (remainingNanos > 0) {
+        scheduler.schedule(remainingNanos, this::closeIfSilent);
       } else {
-        deliverMessage(peer, PeerCodec.decodeMessage(frame));
+        close();
+      }
+    }
+
+    @Override
+    public void onInput() {
+      lastInputNanos = scheduler.getNanos();
+      hasPartialFrame = true;
+    }
+
+    @Override
+    public void onFrame(ByteBuf frame) {
+      hasPartialFrame = false;
+      if (closed) {
+        return;
+      }
+      try {
+        if (peer == null) {
+          acceptHello(PeerCodec.decodeHello(frame, settings.databaseId()));
+        } else {
+          deliverMessage(peer, PeerCodec.decodeMessage(frame));
+        }
+      } catch (CorruptedFrameException | IndexOutOfBoundsException e) {
+        onRefusal(Objects.requireNonNull(channel).getRemoteAddress(), e);
+        close();
       }
     }
 
@@ -354,12 +284,15 @@ public final class PeerNetwork {
     }
 
     @Override
-    public void channelReadComplete(ChannelHandlerContext context) {
+    public void onReadComplete() {
+      if (hasPartialFrame && !closed && target == null && peer != null) {
+        handler.onPartialRequest(peer.sender());
+      }
       handler.onReadComplete();
     }
 
     @Override
-    public void channelInactive(ChannelHandlerContext context) {
+    public void onClosed() {
       closed = true;
       if (peer != null && inboundLinks.remove(peer.sender().id(), this)) {
         handler.onRequesterLost(peer.sender().id());
@@ -367,11 +300,12 @@ public final class PeerNetwork {
     }
 
     @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      if (cause instanceof DecoderException || cause instanceof IndexOutOfBoundsException) {
-        logRefusal(context.channel().remoteAddress(), cause);
+    public void onRefusal(Object address, Throwable cause) {
+      long nowNanos = scheduler.getNanos();
+      if (nowNanos - lastWarningNanos >= WARNING_INTERVAL_NANOS) {
+        lastWarningNanos = nowNanos;
+        LOG.warn("No replication connection with {}: {}", address, cause.toString());
       }
-      close();
     }
   }
 }

@@ -253,7 +253,12 @@ public final class DurableLog implements AutoCloseable {
         files.getList().findCommitPoint(stateIndex), tail.getCommitPoint());
   }
 
-  public long getDurableIndex() {
+  /** Returns the duration of the fastest of the last three writes, which one stall cannot raise. */
+public int getRecentWriteMicros() {
+return writer.getRecentWriteMicros();
+}
+
+public long getDurableIndex() {
     return writer.getDurableIndex();
   }
 

@@ -36,7 +36,7 @@ public record LogEnvironment(
   }
 
   /** Returns real files and one writer thread, which ends when it is idle. */
-  static LogEnvironment createSystem(Path markerDirectory, LogSettings settings) {
+  public static LogEnvironment createSystem(Path markerDirectory, LogSettings settings) {
     ThreadPoolExecutor writer =
         new ThreadPoolExecutor(
             1,

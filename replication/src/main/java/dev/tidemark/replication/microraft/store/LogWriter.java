@@ -36,7 +36,9 @@ final class LogWriter implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LogWriter.class);
   private static final long SLOW_WRITE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private final SegmentFiles files;
+  private static final int RECENT_WRITE_COUNT = 3;
+
+private final SegmentFiles files;
   private final StateFile stateFile;
   private final DiskMarker marker;
   private final DurableLog.Listener listener;
@@ -59,11 +61,14 @@ final class LogWriter implements AutoCloseable {
   private long offset;
   private int durableTerm;
   private long nextReportNanos;
+private final long[] recentWriteNanos = new long[RECENT_WRITE_COUNT];
+private int recentWriteSlot;
   private long controlIndex;
   private CommitPoint durablePoint = CommitPoint.EMPTY;
   private RejoinNonces durableNonces = RejoinNonces.EMPTY;
 
   private volatile long durableIndex;
+private volatile int recentWriteMicros;
   private final AtomicLong queuedBytes = new AtomicLong();
 
   /** A segment gets parity if {@code needsParity} accepts the members at its start. */
@@ -87,7 +92,11 @@ final class LogWriter implements AutoCloseable {
     return durableIndex;
   }
 
-  long getQueuedBytes() {
+  int getRecentWriteMicros() {
+return recentWriteMicros;
+}
+
+long getQueuedBytes() {
     return queuedBytes.get();
   }
 
@@ -205,7 +214,7 @@ final class LogWriter implements AutoCloseable {
       }
       long startNanos = environment.nanoClock().getAsLong();
       writeBatch(new Batch(durableIndex, durableTerm, point.index(), entries), point);
-      reportIfSlow(startNanos);
+      recordWriteTime(startNanos);
       synchronized (this) {
         entries.forEach(_ -> queuedBytes.addAndGet(-queue.removeFirst().getEncodedBytes()));
       }
@@ -220,9 +229,16 @@ final class LogWriter implements AutoCloseable {
     }
   }
 
-  /** Tells a slow disk from the other causes of slow commits, at most once a second. */
-  private void reportIfSlow(long startNanos) {
+  /** Its warning tells a slow disk from the other causes of slow commits, at most once a second. */
+  private void recordWriteTime(long startNanos) {
     long endNanos = environment.nanoClock().getAsLong();
+recentWriteSlot = (recentWriteSlot + 1) % RECENT_WRITE_COUNT;
+recentWriteNanos[recentWriteSlot] = endNanos - startNanos;
+long minNanos = Long.MAX_VALUE;
+for (long nanos : recentWriteNanos) {
+minNanos = Math.min(minNanos, nanos);
+}
+recentWriteMicros = Math.clamp(TimeUnit.NANOSECONDS.toMicros(minNanos), 0, Integer.MAX_VALUE);
     if (endNanos - startNanos >= SLOW_WRITE_NANOS && endNanos - nextReportNanos >= 0) {
       nextReportNanos = endNanos + TimeUnit.SECONDS.toNanos(1);
       LOG.warn(

@@ -1,5 +1,7 @@
 package dev.tidemark.replication.microraft.peer;
 
+import dev.tidemark.protocol.transport.FreePorts;
+import java.util.concurrent.Semaphore;
 import static dev.tidemark.replication.LogCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -38,7 +40,8 @@ class PeerNetworkTest implements PeerNetwork.Handler {
   private static final long PROCESS_ID = 7;
 
   private final UUID databaseId = UUID.randomUUID();
-  private final EventLoopGroup group = PeerNetwork.createEventLoopGroup("peer-network-test");
+  private final Semaphore partialRequests = new Semaphore(0);
+private NettyPeerTransport transport;
   private final List<PeerMessage> received = new CopyOnWriteArrayList<>();
   private ServerSocket peerListener;
   private Member peerMember;
@@ -50,19 +53,20 @@ class PeerNetworkTest implements PeerNetwork.Handler {
     peerListener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
     peerListener.setSoTimeout(30_000);
     peerMember = new Member(1, "client:2", "127.0.0.1:" + peerListener.getLocalPort(), true);
-    LogSettings settings =
+    address = new InetSocketAddress(InetAddress.getLoopbackAddress(), FreePorts.findPort());
+LogSettings settings =
         new LogSettings(
             Path.of("unused"),
             databaseId,
             0,
             List.of(SELF),
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            address,
             Duration.ofMinutes(1),
             0,
             false,
             null);
-    PeerNetwork network = new PeerNetwork(settings, group.next(), this);
-    address = (InetSocketAddress) network.listen().syncUninterruptibly().channel().localAddress();
+    transport = new NettyPeerTransport(settings);
+new PeerNetwork(settings, transport, transport, this).listen();
     socket = new Socket(address.getAddress(), address.getPort());
     socket.setSoTimeout(30_000);
   }
@@ -71,7 +75,7 @@ class PeerNetworkTest implements PeerNetwork.Handler {
   void disconnect() throws IOException {
     socket.close();
     peerListener.close();
-    group.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+    transport.close();
   }
 
   @Test
@@ -98,7 +102,29 @@ class PeerNetworkTest implements PeerNetwork.Handler {
   }
 
   @Test
-  void cloneDoesNotDisplaceTheMembersConnection() throws IOException {
+  void reportsPartOfAMessageAsASignOfLife() throws IOException {
+    sendFrames(encodeHello(databaseId, peerMember));
+    byte[] frame = copyAndRelease(PeerCodec.encodeMessage(ALLOCATOR, REPLY));
+    waitUntil("a part is reported", () -> {
+      socket.getOutputStream().write(frame, 0, 10);
+      boolean reported = isPartialRequestReported();
+      socket.getOutputStream().write(frame, 10, frame.length - 10);
+      return reported;
+    });
+    waitUntil("the message arrives", () -> received.contains(REPLY));
+  }
+
+  /** A part that arrives together with the hello is not reported, so the caller tries again. */
+  private boolean isPartialRequestReported() throws InterruptedException {
+    return partialRequests.tryAcquire(200, TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public void onPartialRequest(Member sender) {
+    partialRequests.release();
+  }
+
+  @Test void cloneDoesNotDisplaceTheMembersConnection() throws IOException {
     sendFrames(encodeHello(databaseId, peerMember), PeerCodec.encodeMessage(ALLOCATOR, REPLY));
     waitUntil("the first message arrives", () -> received.size() == 1);
     try (Socket clone = new Socket(address.getAddress(), address.getPort())) {
