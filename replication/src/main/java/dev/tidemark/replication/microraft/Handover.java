@@ -1,5 +1,7 @@
 package dev.tidemark.replication.microraft;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import java.util.Comparator;
 import java.util.List;
 import dev.tidemark.replication.LogSettings;

@@ -33,6 +33,7 @@ final class Leadership {
 
   private long streamsMembersIndex = -1;
   private @Nullable MembershipChange change;
+private long changeStartNanos;
 
   Leadership(RaftContext context, int selfId) {
     this.context = context;
@@ -65,6 +66,7 @@ final class Leadership {
       change.fail("A later membership change has replaced this one");
     }
     change = next;
+changeStartNanos = context.getNanos();
     // A voter that has just died or is paused still looks connected.
     streams.values().forEach(FollowerStream::requestAcknowledgment);
   }
@@ -94,7 +96,14 @@ final class Leadership {
     return stream != null && stream.isCaughtUp() && stream.getAcknowledgedIndex() >= membersIndex;
   }
 
-  void onConnected(int memberId) {
+  /** A member that stopped just before the change was requested still looks current. */
+private boolean isMemberStillCurrent(int memberId) {
+FollowerStream stream = streams.get(memberId);
+long elapsedNanos = context.getNanos() - changeStartNanos;
+return isMemberCurrent(memberId) && (stream == null || stream.hasRepliedWithin(elapsedNanos - context.getHeartbeatNanos()));
+}
+
+void onConnected(int memberId) {
     FollowerStream stream = streams.get(memberId);
     if (stream != null) {
       stream.restart();
@@ -152,7 +161,7 @@ final class Leadership {
     if (committed.membersIndex() != consensus.getMembersIndex()) {
       return;
     }
-    List<Member> step = pending.findNextStep(committed.members(), this::isMemberCurrent);
+    List<Member> step = pending.findNextStep(committed.members(), this::isMemberStillCurrent);
     if (step != null && consensus.tryAppend(Entry.Kind.MEMBERS, MemberCodec.encodeMembers(step))) {
       // A read replica's replies are not counted, so the leader could find its enlarged quorum
       // silent, and step down.
