@@ -1,5 +1,6 @@
 package dev.tidemark.cli;
 
+import dev.tidemark.server.command.QueuedOutput;
 import dev.tidemark.agent.Agent;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.operations.Cluster;
@@ -51,7 +52,8 @@ final class AgentCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    CompletableFuture<Boolean> clientClosed = new CompletableFuture<>();
+    var _ = QueuedOutput.wrapStandardError();
+CompletableFuture<Boolean> clientClosed = new CompletableFuture<>();
     try (TidemarkClient client =
             Cluster.configureClient(connection)
                 .name("agent " + socket)

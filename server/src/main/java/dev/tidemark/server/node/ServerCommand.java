@@ -1,5 +1,6 @@
 package dev.tidemark.server.node;
 
+import dev.tidemark.server.command.QueuedOutput;
 import dev.tidemark.server.command.Commands;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.config.ServerConfig;
@@ -74,12 +75,14 @@ public final class ServerCommand implements Callable<Integer> {
     if (stopOnEndOfInput) {
       Thread.ofPlatform().name("tidemark-stdin").daemon().start(ServerCommand::exitAtEndOfInput);
     }
-    TidemarkServer server = TidemarkServer.start(config);
+    QueuedOutput diagnostics = QueuedOutput.wrapStandardError();
+TidemarkServer server = TidemarkServer.start(config);
     Thread.setDefaultUncaughtExceptionHandler(
         (_, failure) -> server.getFailure().complete(failure));
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(server), "tidemark-shutdown"));
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(server, diagnostics), "tidemark-shutdown"));
     awaitReadiness(server, config);
-    int exitCode = Commands.reportFailure(server.getFailure().join(), spec.commandLine().getErr());
+    int exitCode = Commands.reportFailure(server.getFailure().join(), new PrintWriter(System.err, false, System.err.charset()));
+diagnostics.drainQueue();
     // After a failed fsync or a broken invariant, nothing more may be written.
     Runtime.getRuntime().halt(exitCode);
     return exitCode;
@@ -107,9 +110,10 @@ public final class ServerCommand implements Callable<Integer> {
     }
   }
 
-  private static void stopServer(TidemarkServer server) {
+  private static void stopServer(TidemarkServer server, QueuedOutput diagnostics) {
     server.close();
     LoggerFactory.getLogger(ServerCommand.class).info("Stopped");
+diagnostics.drainQueue();
     // The JVM would report 128 plus the signal's number, which supervisors count as a failure.
     Runtime.getRuntime().halt(ExitCode.SUCCESS.getCode());
   }
