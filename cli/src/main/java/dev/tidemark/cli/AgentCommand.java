@@ -1,6 +1,5 @@
 package dev.tidemark.cli;
 
-import dev.tidemark.server.command.QueuedOutput;
 import dev.tidemark.agent.Agent;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.operations.Cluster;
@@ -8,6 +7,7 @@ import dev.tidemark.server.command.Commands;
 import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.OutputOptions;
+import dev.tidemark.server.command.QueuedOutput;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -53,7 +53,7 @@ final class AgentCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     var _ = QueuedOutput.wrapStandardError();
-CompletableFuture<Boolean> clientClosed = new CompletableFuture<>();
+    CompletableFuture<Boolean> clientClosed = new CompletableFuture<>();
     try (TidemarkClient client =
             Cluster.configureClient(connection)
                 .name("agent " + socket)

@@ -13,7 +13,8 @@ public interface LogListener {
 
   /**
    * Reports the leader, or null while none is known. Calls come in order and must not block. When
-   * {@code leader} is this server, the log accepts appends for {@code term}, and the state is one that the log continues: no copy will replace it in that term.
+   * {@code leader} is this server, the log accepts appends for {@code term}, and the state is one
+   * that the log continues: no copy will replace it in that term.
    */
   void onLeaderChanged(long term, @Nullable Member leader);
 
@@ -32,7 +33,9 @@ public interface LogListener {
     return true;
   }
 
-  /** Returns whether this server has room for commits. A leader without hands over. Must not block. */
+  /**
+   * Returns whether this server has room for commits. A leader without hands over. Must not block.
+   */
   default boolean hasDiskSpace() {
     return true;
   }

@@ -36,9 +36,9 @@ public interface ReplicatedLog extends AutoCloseable {
 
   List<Member> getMembers();
 
-default List<Integer> listVoterIds() {
-return getMembers().stream().filter(Member::voter).map(Member::id).toList();
-}
+  default List<Integer> listVoterIds() {
+    return getMembers().stream().filter(Member::voter).map(Member::id).toList();
+  }
 
   /** Returns the kind of this log's cluster, which never changes. */
   default ClusterKind getClusterKind() {

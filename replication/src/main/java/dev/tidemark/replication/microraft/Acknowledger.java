@@ -1,8 +1,8 @@
 package dev.tidemark.replication.microraft;
 
-import dev.tidemark.replication.microraft.peer.PeerMessage.Append;
-import dev.tidemark.replication.microraft.peer.PeerMessage.Admission;
 import dev.tidemark.replication.Member;
+import dev.tidemark.replication.microraft.peer.PeerMessage.Admission;
+import dev.tidemark.replication.microraft.peer.PeerMessage.Append;
 import dev.tidemark.replication.microraft.peer.PeerMessage.AppendReply;
 import dev.tidemark.replication.microraft.store.LogTail;
 import org.jspecify.annotations.Nullable;
@@ -53,9 +53,12 @@ final class Acknowledger {
    */
   @Nullable Append findImpliedHeartbeat(Member sender) {
     Member current = context.getConsensus().findLeader();
-    return current != null && current.id() == sender.id() && term == context.getConsensus().getTerm()
+    return current != null
+            && current.id() == sender.id()
+            && term == context.getConsensus().getTerm()
             && context.getNanos() - lastReplyNanos >= context.getHeartbeatNanos()
-        ? new Append(term, generation, Admission.NONE, FollowerStream.EMPTY_BATCH) : null;
+        ? new Append(term, generation, Admission.NONE, FollowerStream.EMPTY_BATCH)
+        : null;
   }
 
   /** Tells {@code sender} where to try after the log did not match at {@code previousIndex}. */
@@ -106,6 +109,8 @@ final class Acknowledger {
                 accepted,
                 index,
                 applier.getStateIndex(),
-                applier.getAppliedIndex(), nonce, context.getHealth()));
+                applier.getAppliedIndex(),
+                nonce,
+                context.getHealth()));
   }
 }

@@ -1,9 +1,5 @@
 package dev.tidemark.replication.microraft;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
-import java.util.concurrent.locks.ReentrantLock;
 import dev.tidemark.replication.LogListener;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.Member;
@@ -14,18 +10,18 @@ import dev.tidemark.replication.microraft.store.Entry;
 import dev.tidemark.replication.microraft.store.LogReader;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Feeds committed entries and store copies to the state machine in steps on the apply executor, from memory
- * or, when it has fallen behind, from disk. The other methods are thread-safe.
+ * Feeds committed entries and store copies to the state machine in steps on the apply executor,
+ * from memory or, when it has fallen behind, from disk. The other methods are thread-safe.
  */
 final class Applier {
   private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
@@ -57,15 +53,16 @@ final class Applier {
       DurableLog log,
       LogListener listener,
       LogPosition checkpoint,
-      RaftThread thread, Executor executor) {
+      RaftThread thread,
+      Executor executor) {
     this.log = log;
     this.listener = listener;
     this.thread = thread;
-this.executor = executor;
-reader = log.createReader();
+    this.executor = executor;
+    reader = log.createReader();
     appliedIndex = Math.max(checkpoint.index(), CommitPoint.FOUNDING_INDEX);
     stateIndex = new AtomicLong(appliedIndex);
-    }
+  }
 
   long getAppliedIndex() {
     return appliedIndex;
@@ -121,7 +118,8 @@ reader = log.createReader();
       }
       if (request != null) {
         startCopy(request);
-      } else if ((appliedIndex < maxIndex && applyBatch(maxIndex) && appliedIndex < maxIndex) || requestCount.addAndGet(-seenCount) != 0) {
+      } else if ((appliedIndex < maxIndex && applyBatch(maxIndex) && appliedIndex < maxIndex)
+          || requestCount.addAndGet(-seenCount) != 0) {
         executor.execute(this::runStep);
       }
     } catch (IOException | RuntimeException | Error e) {
@@ -164,17 +162,24 @@ reader = log.createReader();
       finishCopy();
       return;
     }
-    var _ = listener.installSnapshot(request.source(), request.minimumIndex()).whenComplete((position, failure) -> {
-      if (failure == null) {
-        appliedIndex = position.index();
-        onCheckpoint(position.index());
-        thread.execute(this::finishCopy);
-      } else if (!stopped) {
-        LOG.warn("Copying the store from member {} failed and will be retried: {}", request.source().id(),
-            String.valueOf(failure instanceof CompletionException ? failure.getCause() : failure));
-        thread.schedule(this::finishCopy, COPY_RETRY_DELAY.toNanos());
-      }
-    });
+    var _ =
+        listener
+            .installSnapshot(request.source(), request.minimumIndex())
+            .whenComplete(
+                (position, failure) -> {
+                  if (failure == null) {
+                    appliedIndex = position.index();
+                    onCheckpoint(position.index());
+                    thread.execute(this::finishCopy);
+                  } else if (!stopped) {
+                    LOG.warn(
+                        "Copying the store from member {} failed and will be retried: {}",
+                        request.source().id(),
+                        String.valueOf(
+                            failure instanceof CompletionException ? failure.getCause() : failure));
+                    thread.schedule(this::finishCopy, COPY_RETRY_DELAY.toNanos());
+                  }
+                });
   }
 
   private void finishCopy() {

@@ -1,9 +1,9 @@
 package dev.tidemark.replication.microraft;
 
-import dev.tidemark.replication.microraft.peer.PeerMessage.Health;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.peer.PeerMessage;
 import dev.tidemark.replication.microraft.peer.PeerMessage.*;
+import dev.tidemark.replication.microraft.peer.PeerMessage.Health;
 import dev.tidemark.replication.microraft.store.Batch;
 import dev.tidemark.replication.microraft.store.CommitPoint;
 import dev.tidemark.replication.microraft.store.DurableLog;
@@ -56,8 +56,8 @@ final class FollowerStream {
   private long followerStateIndex;
   private long followerAppliedIndex;
   private boolean followerVerified;
-private Health followerHealth = Health.GOOD;
-private long lastReplyNanos;
+  private Health followerHealth = Health.GOOD;
+  private long lastReplyNanos;
 
   /** The entries through this point cannot be sent, because the disk has damaged one. */
   private CommitPoint pointAfterDamage = CommitPoint.EMPTY;
@@ -98,8 +98,8 @@ private long lastReplyNanos;
     }
     followerVerified = reply.nonce() == PeerMessage.VERIFIED;
     followerHealth = reply.health();
-lastReplyNanos = context.getNanos();
-followerStateIndex = reply.stateIndex();
+    lastReplyNanos = context.getNanos();
+    followerStateIndex = reply.stateIndex();
     followerAppliedIndex = reply.appliedIndex();
     if (!reply.accepted()) {
       rewindTo(reply.index());

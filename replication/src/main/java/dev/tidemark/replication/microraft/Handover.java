@@ -1,15 +1,15 @@
 package dev.tidemark.replication.microraft;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import dev.tidemark.replication.LogListener;
+import dev.tidemark.replication.LogSettings;
+import dev.tidemark.replication.microraft.peer.PeerMessage.Health;
 import java.util.Comparator;
 import java.util.List;
-import dev.tidemark.replication.LogSettings;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
 import java.util.function.Predicate;
-import dev.tidemark.replication.microraft.peer.PeerMessage.Health;
-import dev.tidemark.replication.LogListener;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Replaces a leader that is alive but sick, which no election would do. Each rule compares it with
@@ -27,11 +27,12 @@ final class Handover {
   private static final int CONFIRMING_CHECK_COUNT = 2;
 
   /** Outlasts the time for which a server still counts as current after its last request. */
-private static final int PROBATION_CHECK_COUNT = 25;
+  private static final int PROBATION_CHECK_COUNT = 25;
 
-private static final Comparator<Health> BEST_FIRST = Comparator.comparing(Health::lacksDiskSpace).thenComparingInt(Health::writeMicros);
+  private static final Comparator<Health> BEST_FIRST =
+      Comparator.comparing(Health::lacksDiskSpace).thenComparingInt(Health::writeMicros);
 
-private record Decision(FollowerStream successor, String reason) {}
+  private record Decision(FollowerStream successor, String reason) {}
 
   private final RaftContext context;
   private final Applier applier;
@@ -80,30 +81,43 @@ private record Decision(FollowerStream successor, String reason) {}
   private void updateHealth() {
     boolean usable = listener.canUseLeader();
     if (probationCheckCount > 0) {
-probationCheckCount = usable ? probationCheckCount - 1 : PROBATION_CHECK_COUNT;
-}
-    health = new Health(!usable && probationCheckCount == 0, !listener.hasDiskSpace(), context.getLog().getRecentWriteMicros());
+      probationCheckCount = usable ? probationCheckCount - 1 : PROBATION_CHECK_COUNT;
+    }
+    health =
+        new Health(
+            !usable && probationCheckCount == 0,
+            !listener.hasDiskSpace(),
+            context.getLog().getRecentWriteMicros());
   }
 
   private Optional<Decision> findDecision(Leadership leadership) {
-    List<FollowerStream> responsive = leadership.listCaughtUpVoters().stream()
-        .filter(voter -> voter.hasRepliedWithin(settings.electionTimeout().toNanos() / 2))
-        .sorted(Comparator.comparing(FollowerStream::getHealth, BEST_FIRST))
-        .toList();
+    List<FollowerStream> responsive =
+        leadership.listCaughtUpVoters().stream()
+            .filter(voter -> voter.hasRepliedWithin(settings.electionTimeout().toNanos() / 2))
+            .sorted(Comparator.comparing(FollowerStream::getHealth, BEST_FIRST))
+            .toList();
     if (applier.isStateOutdated()) {
       long baseIndex = context.getLog().getBaseIndex();
-      return chooseSuccessor(responsive, voter -> voter.getAppliedIndex() >= baseIndex, "it needs a copy of the store");
+      return chooseSuccessor(
+          responsive,
+          voter -> voter.getAppliedIndex() >= baseIndex,
+          "it needs a copy of the store");
     }
-    List<FollowerStream> current = responsive.stream().filter(voter -> voter.getAppliedIndex() >= overdueIndex).toList();
+    List<FollowerStream> current =
+        responsive.stream().filter(voter -> voter.getAppliedIndex() >= overdueIndex).toList();
     unusableCheckCount = isUnusable(current) ? unusableCheckCount + 1 : 0;
-    slowDiskCheckCount = current.stream().anyMatch(this::hasFasterDisk) ? slowDiskCheckCount + 1 : 0;
+    slowDiskCheckCount =
+        current.stream().anyMatch(this::hasFasterDisk) ? slowDiskCheckCount + 1 : 0;
     if (context.getLog().getDurableIndex() < overdueIndex) {
       return chooseSuccessor(current, _ -> true, "its disk is too slow");
     } else if (applier.getAppliedIndex() < overdueIndex) {
       return chooseSuccessor(current, _ -> true, "it applies entries too slowly");
     } else if (unusableCheckCount >= CONFIRMING_CHECK_COUNT) {
       probationCheckCount = PROBATION_CHECK_COUNT;
-      return chooseSuccessor(current, voter -> voter.getHealth().cannotUsePrimary(), "a majority cannot use its client port");
+      return chooseSuccessor(
+          current,
+          voter -> voter.getHealth().cannotUsePrimary(),
+          "a majority cannot use its client port");
     } else if (slowDiskCheckCount >= CONFIRMING_CHECK_COUNT) {
       return chooseSuccessor(current, this::hasFasterDisk, "its disk is too slow");
     } else if (health.lacksDiskSpace()) {
@@ -115,24 +129,32 @@ probationCheckCount = usable ? probationCheckCount - 1 : PROBATION_CHECK_COUNT;
   /** Followers that apply promptly and yet complete no request lack only a path to this server. */
   private boolean isUnusable(List<FollowerStream> current) {
     return listener.canUseLeader()
-        && current.stream().filter(voter -> voter.getHealth().cannotUsePrimary()).count() > context.getConsensus().listVoterIds().size() / 2;
+        && current.stream().filter(voter -> voter.getHealth().cannotUsePrimary()).count()
+            > context.getConsensus().listVoterIds().size() / 2;
   }
 
   private boolean hasFasterDisk(FollowerStream voter) {
-    return hasWorkingDisk(voter) && health.writeMicros() >= SLOW_WRITE_MICROS && health.writeMicros() / SLOW_WRITE_FACTOR > voter.getHealth().writeMicros();
+    return hasWorkingDisk(voter)
+        && health.writeMicros() >= SLOW_WRITE_MICROS
+        && health.writeMicros() / SLOW_WRITE_FACTOR > voter.getHealth().writeMicros();
   }
 
   private boolean hasWorkingDisk(FollowerStream voter) {
     return !voter.getHealth().lacksDiskSpace() && voter.getAcknowledgedIndex() >= overdueIndex;
   }
 
-  private static Optional<Decision> chooseSuccessor(List<FollowerStream> voters, Predicate<FollowerStream> isSuitable, String reason) {
+  private static Optional<Decision> chooseSuccessor(
+      List<FollowerStream> voters, Predicate<FollowerStream> isSuitable, String reason) {
     return voters.stream().filter(isSuitable).findFirst().map(voter -> new Decision(voter, reason));
   }
 
   private void transferLeadership(Decision decision) {
     int successorId = decision.successor().getFollower().id();
-    LOG.warn("Member {} hands over to member {}, because {}", settings.memberId(), successorId, decision.reason());
+    LOG.warn(
+        "Member {} hands over to member {}, because {}",
+        settings.memberId(),
+        successorId,
+        decision.reason());
     var _ = context.getConsensus().transferLeadership(successorId);
   }
 }

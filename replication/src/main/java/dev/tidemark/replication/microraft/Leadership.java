@@ -33,7 +33,7 @@ final class Leadership {
 
   private long streamsMembersIndex = -1;
   private @Nullable MembershipChange change;
-private long changeStartNanos;
+  private long changeStartNanos;
 
   Leadership(RaftContext context, int selfId) {
     this.context = context;
@@ -66,7 +66,7 @@ private long changeStartNanos;
       change.fail("A later membership change has replaced this one");
     }
     change = next;
-changeStartNanos = context.getNanos();
+    changeStartNanos = context.getNanos();
     // A voter that has just died or is paused still looks connected.
     streams.values().forEach(FollowerStream::requestAcknowledgment);
   }
@@ -97,13 +97,14 @@ changeStartNanos = context.getNanos();
   }
 
   /** A member that stopped just before the change was requested still looks current. */
-private boolean isMemberStillCurrent(int memberId) {
-FollowerStream stream = streams.get(memberId);
-long elapsedNanos = context.getNanos() - changeStartNanos;
-return isMemberCurrent(memberId) && (stream == null || stream.hasRepliedWithin(elapsedNanos - context.getHeartbeatNanos()));
-}
+  private boolean isMemberStillCurrent(int memberId) {
+    FollowerStream stream = streams.get(memberId);
+    long elapsedNanos = context.getNanos() - changeStartNanos;
+    return isMemberCurrent(memberId)
+        && (stream == null || stream.hasRepliedWithin(elapsedNanos - context.getHeartbeatNanos()));
+  }
 
-void onConnected(int memberId) {
+  void onConnected(int memberId) {
     FollowerStream stream = streams.get(memberId);
     if (stream != null) {
       stream.restart();
@@ -220,7 +221,10 @@ void onConnected(int memberId) {
 
   /** Returns the streams of the voters that are verified and caught up, by member ID. */
   List<FollowerStream> listCaughtUpVoters() {
-    return consensus.listVoterIds().stream().filter(this::isCaughtUp).map(id -> Objects.requireNonNull(streams.get(id))).toList();
+    return consensus.listVoterIds().stream()
+        .filter(this::isCaughtUp)
+        .map(id -> Objects.requireNonNull(streams.get(id)))
+        .toList();
   }
 
   void close() throws IOException {

@@ -154,7 +154,9 @@ final class MicroRaftConsensus implements Consensus {
     for (RaftEndpoint voter : state.remoteVotingMembers()) {
       long index = Math.min(getMatchIndex(voter), maxIndex);
       if (index > Math.max(state.commitIndex(), leaderState.getFollowerState(voter).matchIndex())) {
-        AppendReply match = new AppendReply(matchTerm, 0, true, index, 0, 0, PeerMessage.VERIFIED, PeerMessage.Health.GOOD);
+        AppendReply match =
+            new AppendReply(
+                matchTerm, 0, true, index, 0, 0, PeerMessage.VERIFIED, PeerMessage.Health.GOOD);
         node.handle(LibraryModels.convertMessage((Endpoint) voter, match));
       }
     }

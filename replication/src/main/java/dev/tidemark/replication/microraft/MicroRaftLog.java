@@ -1,6 +1,5 @@
 package dev.tidemark.replication.microraft;
 
-import java.util.concurrent.Executor;
 import dev.tidemark.protocol.Invariant;
 import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.LogListener;
@@ -12,7 +11,6 @@ import dev.tidemark.replication.microraft.store.DurableLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -20,6 +18,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,11 +42,11 @@ public final class MicroRaftLog implements ReplicatedLog {
   }
 
   private interface EnvironmentFactory {
-ReplicationEnvironment createEnvironment() throws IOException;
-}
+    ReplicationEnvironment createEnvironment() throws IOException;
+  }
 
-private final LogSettings settings;
-private final EnvironmentFactory environmentFactory;
+  private final LogSettings settings;
+  private final EnvironmentFactory environmentFactory;
   private final Queue<Proposal> proposals = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean proposalsScheduled = new AtomicBoolean();
   private final AtomicBoolean maintenanceRunning = new AtomicBoolean();
@@ -58,17 +57,25 @@ private final EnvironmentFactory environmentFactory;
   private static final int PURGE_DELAY_TIMEOUTS = 8;
 
   private record Parts(
-      RaftThread thread, DurableLog log, Applier applier, Retention retention, RaftDriver driver, Executor callbackExecutor) {}
+      RaftThread thread,
+      DurableLog log,
+      Applier applier,
+      Retention retention,
+      RaftDriver driver,
+      Executor callbackExecutor) {}
 
   // Owned by the Raft thread.
   private long maintenanceCount;
-  
+
   public MicroRaftLog(LogSettings settings) {
     this.settings = settings;
-    environmentFactory = () -> ReplicationEnvironment.createSystem(settings, getDefaultMarkerDirectory());
+    environmentFactory =
+        () -> ReplicationEnvironment.createSystem(settings, getDefaultMarkerDirectory());
   }
 
-  /** Creates a log that has no thread, socket, file, clock or randomness but {@code environment}'s. */
+  /**
+   * Creates a log that has no thread, socket, file, clock or randomness but {@code environment}'s.
+   */
   public MicroRaftLog(LogSettings settings, ReplicationEnvironment environment) {
     this.settings = settings;
     environmentFactory = () -> environment;
@@ -115,7 +122,12 @@ private final EnvironmentFactory environmentFactory;
     }
   }
 
-  private void startParts(ReplicationEnvironment environment, RaftThread thread, LogListener listener, LogPosition checkpoint) throws IOException {
+  private void startParts(
+      ReplicationEnvironment environment,
+      RaftThread thread,
+      LogListener listener,
+      LogPosition checkpoint)
+      throws IOException {
     DurableLog log = new DurableLog(settings, environment.log(), createDiskListener(thread));
     try {
       log.recover(checkpoint);
@@ -123,12 +135,14 @@ private final EnvironmentFactory environmentFactory;
       RaftDriver driver = new RaftDriver(settings, thread, log, applier, listener, environment);
       driver.getNetwork().listen();
       Retention retention = new Retention(log, settings.retainedBytes());
-      Parts started = new Parts(thread, log, applier, retention, driver, environment.callbackExecutor());
+      Parts started =
+          new Parts(thread, log, applier, retention, driver, environment.callbackExecutor());
       parts = started;
-      thread.execute(() -> {
-        driver.start();
-        maintainLog(started);
-      });
+      thread.execute(
+          () -> {
+            driver.start();
+            maintainLog(started);
+          });
     } catch (IOException | RuntimeException e) {
       log.close();
       throw e;

@@ -15,8 +15,8 @@ interface RaftContext {
 
   RejoinGate getGate();
 
-/** Returns this server's health as of the last check. */
-Health getHealth();
+  /** Returns this server's health as of the last check. */
+  Health getHealth();
 
   /**
    * Returns whether the newest membership that this server knows is one of its cluster's kind. A

@@ -1,6 +1,5 @@
 package dev.tidemark.replication.microraft;
 
-import dev.tidemark.replication.microraft.peer.PeerMessage.Health;
 import dev.tidemark.protocol.Invariant;
 import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.LogListener;
@@ -10,6 +9,7 @@ import dev.tidemark.replication.MemberRemovedException;
 import dev.tidemark.replication.microraft.peer.Hello;
 import dev.tidemark.replication.microraft.peer.PeerMessage;
 import dev.tidemark.replication.microraft.peer.PeerMessage.*;
+import dev.tidemark.replication.microraft.peer.PeerMessage.Health;
 import dev.tidemark.replication.microraft.peer.PeerNetwork;
 import dev.tidemark.replication.microraft.store.Batch;
 import dev.tidemark.replication.microraft.store.CommitPoint;
@@ -42,7 +42,7 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
   private final RejoinGate gate;
   private final PeerNetwork network;
   private final Handover handover;
-private final Elections elections;
+  private final Elections elections;
   private final Acknowledger acknowledger;
   private final Consensus consensus;
   private final LongSupplier nanoClock;
@@ -60,9 +60,10 @@ private final Elections elections;
       DurableLog log,
       Applier applier,
       LogListener listener,
-      ReplicationEnvironment environment) throws IOException {
+      ReplicationEnvironment environment)
+      throws IOException {
     nanoClock = environment.raftScheduler()::getNanos;
-random = environment.log().random();
+    random = environment.log().random();
     this.settings = settings;
     this.thread = thread;
     this.log = log;
@@ -79,7 +80,7 @@ random = environment.log().random();
     gate =
         new RejoinGate(settings.memberId(), verified ? PeerMessage.VERIFIED : fence.createNonce());
     network = new PeerNetwork(settings, environment.transport(), environment.raftScheduler(), this);
-handover = new Handover(this, applier, listener, settings);
+    handover = new Handover(this, applier, listener, settings);
     elections = new Elections(this, settings.memberId(), fence, settings.electionTimeout());
     acknowledger = new Acknowledger(this, applier);
     LibraryStore store = new LibraryStore(log, fence, isStandalone(), thread::fail);
@@ -212,12 +213,13 @@ handover = new Handover(this, applier, listener, settings);
 
   @Override
   public void onPartialRequest(Member sender) {
-    thread.runGuarded(() -> {
-      Append heartbeat = acknowledger.findImpliedHeartbeat(sender);
-      if (heartbeat != null) {
-        consensus.handleMessage(sender, heartbeat);
-      }
-    });
+    thread.runGuarded(
+        () -> {
+          Append heartbeat = acknowledger.findImpliedHeartbeat(sender);
+          if (heartbeat != null) {
+            consensus.handleMessage(sender, heartbeat);
+          }
+        });
   }
 
   @Override

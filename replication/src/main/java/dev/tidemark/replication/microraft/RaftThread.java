@@ -1,13 +1,7 @@
 package dev.tidemark.replication.microraft;
 
-import dev.tidemark.replication.microraft.peer.PeerNetwork;
-import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
@@ -22,9 +16,9 @@ final class RaftThread {
   private volatile IoTask afterEvent = () -> {};
 
   RaftThread(ReplicationEnvironment environment, Consumer<Throwable> failureListener) {
-this.environment = environment;
-this.failureListener = failureListener;
-}
+    this.environment = environment;
+    this.failureListener = failureListener;
+  }
 
   /** Sets the task that follows every task of {@link #execute} and {@link #schedule}. */
   void setAfterEvent(IoTask task) {

@@ -1,11 +1,10 @@
 package dev.tidemark.server.command;
 
 import java.io.ByteArrayOutputStream;
-import java.time.Duration;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
-
 
 /**
  * A stream whose writers never wait for its reader, so that a stalled log collector stops no
@@ -29,7 +28,8 @@ public final class QueuedOutput extends OutputStream {
   public static QueuedOutput wrapStandardError() {
     QueuedOutput output = new QueuedOutput(System.err);
     System.setErr(new PrintStream(output, false, System.err.charset()));
-    Runtime.getRuntime().addShutdownHook(new Thread(output::drainQueue, "tidemark-diagnostics-exit"));
+    Runtime.getRuntime()
+        .addShutdownHook(new Thread(output::drainQueue, "tidemark-diagnostics-exit"));
     return output;
   }
 
@@ -82,7 +82,10 @@ public final class QueuedOutput extends OutputStream {
       wait();
     }
     if (droppedBytes > 0) {
-      queue.writeBytes("%ntidemark: dropped %s bytes of diagnostics, because standard error was not read%n".formatted(droppedBytes).getBytes(target.charset()));
+      queue.writeBytes(
+          "%ntidemark: dropped %s bytes of diagnostics, because standard error was not read%n"
+              .formatted(droppedBytes)
+              .getBytes(target.charset()));
       droppedBytes = 0;
     }
     byte[] output = queue.toByteArray();

@@ -45,7 +45,7 @@ final class CommitCoordinator implements PrimaryEndpoint {
   private final CommitContext context;
   private final Scheduler scheduler;
   private final Proposer proposer;
-  private final DiskBudget diskBudget = new DiskBudget();
+  private final DiskBudget diskBudget;
   private final Votes votes;
   private final HorizonPolicy horizonPolicy;
   private boolean ready;
@@ -56,6 +56,8 @@ final class CommitCoordinator implements PrimaryEndpoint {
     this.context = context;
     this.scheduler = context.scheduler();
     this.proposer = new Proposer(term, context);
+    this.diskBudget =
+        new DiskBudget(() -> context.environment().log().listVoterIds(), scheduler.getNanos());
     this.votes = new Votes(context, proposer, diskBudget);
     this.lastTickNanos = scheduler.getNanos();
     this.horizonPolicy = new HorizonPolicy(context.settings(), lastTickNanos);

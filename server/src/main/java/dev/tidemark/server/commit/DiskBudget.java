@@ -2,27 +2,35 @@ package dev.tidemark.server.commit;
 
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message.Refused;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Admits a commit only if it fits on every voter's disk. A report of available space lags behind
- * the commits, so the bytes that it may not include yet are subtracted from it. The commit
- * scheduler owns it.
+ * Admits a commit only if it fits on the disks of a majority of the voters. A minority that is full
+ * falls behind, as if it were down. A report of available space lags behind the commits, so the
+ * bytes that it may not include yet are subtracted from it. The commit scheduler owns it.
  */
 final class DiskBudget {
   /** A commit is written to the log and to the store. */
   private static final int COPIES_PER_DISK = 2;
 
-  /** Servers report every second. One that has stopped must not block commits. */
+  /** Servers report every second. One that has stopped is no help to a majority. */
   private static final long REPORT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   /** A voter has room until {@code admittedBytes} reaches {@code limitBytes}. */
   private record Report(long limitBytes, long nanos) {}
 
   private final Map<Integer, Report> reportsByMemberId = new TreeMap<>();
+
+  private final Supplier<List<Integer>> voterIds;
+  private final long startNanos;
+  private long lowestLimitBytes = Long.MAX_VALUE;
 
   // Totals of this term.
   private long admittedBytes;
@@ -32,24 +40,50 @@ final class DiskBudget {
   /** What was applied at least one tick ago, which every report from now on includes. */
   private long writtenBytes;
 
+  DiskBudget(Supplier<List<Integer>> voterIds, long nowNanos) {
+    this.voterIds = voterIds;
+    startNanos = nowNanos;
+  }
+
   void recordReport(int memberId, long availableBytes, long nowNanos) {
     reportsByMemberId.put(
         memberId, new Report(writtenBytes + availableBytes / COPIES_PER_DISK, nowNanos));
+    lowestLimitBytes =
+        reportsByMemberId.values().stream().mapToLong(Report::limitBytes).min().orElseThrow();
   }
 
   /** Returns the refusal for a commit of {@code sizeBytes}, or null if it fits. */
   @Nullable Refused findRefusal(long sizeBytes, long nowNanos) {
-    for (Map.Entry<Integer, Report> entry : reportsByMemberId.entrySet()) {
-      Report report = entry.getValue();
-      if (admittedBytes + sizeBytes > report.limitBytes()
-          && nowNanos - report.nanos() < REPORT_LIFETIME_NANOS) {
-        return new Refused(
-            ErrorCode.DISK_FULL,
-            "The disk of server %s is nearly full; commits resume when it has space"
-                .formatted(entry.getKey()));
+    long requiredBytes = admittedBytes + sizeBytes;
+    if (requiredBytes <= lowestLimitBytes) {
+      return null;
+    }
+    List<Integer> ids = voterIds.get();
+    List<Integer> fullIds = new ArrayList<>();
+    int roomCount = 0;
+    for (int id : ids) {
+      // A voter counts as having room until its first report of this term is overdue.
+      Report report = reportsByMemberId.getOrDefault(id, new Report(Long.MAX_VALUE, startNanos));
+      if (nowNanos - report.nanos() >= REPORT_LIFETIME_NANOS) {
+        continue;
+      }
+      if (requiredBytes > report.limitBytes()) {
+        fullIds.add(id);
+      } else {
+        roomCount++;
       }
     }
-    return null;
+    return fullIds.isEmpty() || roomCount > ids.size() / 2
+        ? null
+        : new Refused(
+            ErrorCode.DISK_FULL,
+            "The disk of server %s is nearly full, and only %s of %s voters have room; commits resume when a majority has space"
+                .formatted(
+                    fullIds.stream()
+                        .map(String::valueOf)
+                        .collect(Collectors.joining(" and of server ")),
+                    roomCount,
+                    ids.size()));
   }
 
   void recordAdmitted(long sizeBytes) {

@@ -131,6 +131,16 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
   }
 
   @Override
+  public boolean canUseLeader() {
+    return replica.getCore().isCurrent();
+  }
+
+  @Override
+  public boolean hasDiskSpace() {
+    return getAvailableBytes() > 0;
+  }
+
+  @Override
   public void onFailure(Throwable cause) {
     node.failureHandler().accept(cause);
   }

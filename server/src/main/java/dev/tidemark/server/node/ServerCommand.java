@@ -1,8 +1,8 @@
 package dev.tidemark.server.node;
 
-import dev.tidemark.server.command.QueuedOutput;
 import dev.tidemark.server.command.Commands;
 import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.server.command.QueuedOutput;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
 import java.io.IOException;
@@ -76,13 +76,16 @@ public final class ServerCommand implements Callable<Integer> {
       Thread.ofPlatform().name("tidemark-stdin").daemon().start(ServerCommand::exitAtEndOfInput);
     }
     QueuedOutput diagnostics = QueuedOutput.wrapStandardError();
-TidemarkServer server = TidemarkServer.start(config);
+    TidemarkServer server = TidemarkServer.start(config);
     Thread.setDefaultUncaughtExceptionHandler(
         (_, failure) -> server.getFailure().complete(failure));
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(server, diagnostics), "tidemark-shutdown"));
+    Runtime.getRuntime()
+        .addShutdownHook(new Thread(() -> stopServer(server, diagnostics), "tidemark-shutdown"));
     awaitReadiness(server, config);
-    int exitCode = Commands.reportFailure(server.getFailure().join(), new PrintWriter(System.err, false, System.err.charset()));
-diagnostics.drainQueue();
+    int exitCode =
+        Commands.reportFailure(
+            server.getFailure().join(), new PrintWriter(System.err, false, System.err.charset()));
+    diagnostics.drainQueue();
     // After a failed fsync or a broken invariant, nothing more may be written.
     Runtime.getRuntime().halt(exitCode);
     return exitCode;
@@ -113,7 +116,7 @@ diagnostics.drainQueue();
   private static void stopServer(TidemarkServer server, QueuedOutput diagnostics) {
     server.close();
     LoggerFactory.getLogger(ServerCommand.class).info("Stopped");
-diagnostics.drainQueue();
+    diagnostics.drainQueue();
     // The JVM would report 128 plus the signal's number, which supervisors count as a failure.
     Runtime.getRuntime().halt(ExitCode.SUCCESS.getCode());
   }

@@ -1,25 +1,31 @@
 package dev.tidemark.server.command;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
 import java.io.ByteArrayOutputStream;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 class QueuedOutputTest {
   private final CompletableFuture<Void> readerStarted = new CompletableFuture<>();
   private final ByteArrayOutputStream received = new ByteArrayOutputStream();
-  private final QueuedOutput output = new QueuedOutput(new PrintStream(new OutputStream() {
-    @Override
-    public void write(int value) {
-      readerStarted.join();
-      received.write(value);
-    }
-  }, false, StandardCharsets.UTF_8));
+  private final QueuedOutput output =
+      new QueuedOutput(
+          new PrintStream(
+              new OutputStream() {
+                @Override
+                public void write(int value) {
+                  readerStarted.join();
+                  received.write(value);
+                }
+              },
+              false,
+              StandardCharsets.UTF_8));
   private final PrintStream lines = new PrintStream(output, false, StandardCharsets.UTF_8);
 
   @Test
@@ -27,7 +33,14 @@ class QueuedOutputTest {
     lines.println("first");
     lines.println("second");
     readerStarted.complete(null);
-    await().until(() -> received.toString(StandardCharsets.UTF_8).lines().toList().equals(List.of("first", "second")));
+    await()
+        .until(
+            () ->
+                received
+                    .toString(StandardCharsets.UTF_8)
+                    .lines()
+                    .toList()
+                    .equals(List.of("first", "second")));
   }
 
   @Test

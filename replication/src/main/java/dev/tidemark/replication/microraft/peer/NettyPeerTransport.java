@@ -1,55 +1,41 @@
 package dev.tidemark.replication.microraft.peer;
 
+import dev.tidemark.protocol.transport.Addresses;
+import dev.tidemark.protocol.transport.NettyTransport;
+import dev.tidemark.protocol.transport.Scheduler;
+import dev.tidemark.replication.LogSettings;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.*;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
-import dev.tidemark.protocol.transport.Addresses;
-import dev.tidemark.protocol.transport.NettyTransport;
-import dev.tidemark.replication.LogSettings;
-import dev.tidemark.replication.Member;
-import dev.tidemark.replication.microraft.peer.PeerMessage.AppendReply;
-import dev.tidemark.replication.microraft.peer.PeerMessage.VoteReply;
-import dev.tidemark.replication.microraft.peer.PeerMessage.VoteRequest;
-import io.netty.bootstrap.Bootstrap;
-import io.netty.bootstrap.ServerBootstrap;
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.*;
 import io.netty.channel.epoll.*;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import io.netty.buffer.ByteBufAllocator;
-import dev.tidemark.protocol.transport.Scheduler;
 
 /** TCP connections, with TLS if the settings have credentials, on one event loop of their own. */
 public final class NettyPeerTransport implements PeerTransport, Scheduler, AutoCloseable {
@@ -83,9 +69,12 @@ public final class NettyPeerTransport implements PeerTransport, Scheduler, AutoC
                 .endpointIdentificationAlgorithm(null)
                 .protocols("TLSv1.3")
                 .build();
-  
-    group = new MultiThreadIoEventLoopGroup(
-        1, new DefaultThreadFactory("tidemark-raft-" + settings.memberId(), true), NettyTransport.createIoHandlerFactory(0));
+
+    group =
+        new MultiThreadIoEventLoopGroup(
+            1,
+            new DefaultThreadFactory("tidemark-raft-" + settings.memberId(), true),
+            NettyTransport.createIoHandlerFactory(0));
     loop = group.next();
   }
 
@@ -106,41 +95,53 @@ public final class NettyPeerTransport implements PeerTransport, Scheduler, AutoC
 
   @Override
   public void listen(Supplier<FrameHandler> handlerFactory) throws IOException {
-    Throwable failure = new ServerBootstrap()
-        .group(loop)
-        .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
-        .option(ChannelOption.SO_REUSEADDR, true)
-        .childHandler(createInitializer(handlerFactory, serverTls))
-        .bind(settings.listenAddress()).awaitUninterruptibly().cause();
+    Throwable failure =
+        new ServerBootstrap()
+            .group(loop)
+            .channel(
+                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(createInitializer(handlerFactory, serverTls))
+            .bind(settings.listenAddress())
+            .awaitUninterruptibly()
+            .cause();
     if (failure != null) {
-      throw new IOException("Cannot listen on " + settings.listenAddress() + ": " + failure.getMessage(), failure);
+      throw new IOException(
+          "Cannot listen on " + settings.listenAddress() + ": " + failure.getMessage(), failure);
     }
   }
 
   @Override
   public void connect(String address, FrameHandler handler) {
     // Name resolution may block, which the event loop must not.
-    var _ = CompletableFuture.supplyAsync(() -> resolveAddress(address), Thread::startVirtualThread)
-        .thenAcceptAsync(resolved -> openChannel(resolved, handler), loop)
-        .exceptionallyAsync(failure -> {
-          handler.onRefusal(address, failure);
-          handler.onClosed();
-          return null;
-        }, loop);
+    var _ =
+        CompletableFuture.supplyAsync(() -> resolveAddress(address), Thread::startVirtualThread)
+            .thenAcceptAsync(resolved -> openChannel(resolved, handler), loop)
+            .exceptionallyAsync(
+                failure -> {
+                  handler.onRefusal(address, failure);
+                  handler.onClosed();
+                  return null;
+                },
+                loop);
   }
 
   private void openChannel(InetSocketAddress address, FrameHandler handler) {
-    var _ = new Bootstrap()
-        .group(loop)
-        .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
-        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) settings.electionTimeout().toMillis() * 2)
-        .handler(createInitializer(() -> handler, clientTls))
-        .connect(address)
-        .addListener(connect -> {
-          if (!connect.isSuccess()) {
-            loop.execute(handler::onClosed);
-          }
-        });
+    var _ =
+        new Bootstrap()
+            .group(loop)
+            .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+            .option(
+                ChannelOption.CONNECT_TIMEOUT_MILLIS,
+                (int) settings.electionTimeout().toMillis() * 2)
+            .handler(createInitializer(() -> handler, clientTls))
+            .connect(address)
+            .addListener(
+                connect -> {
+                  if (!connect.isSuccess()) {
+                    loop.execute(handler::onClosed);
+                  }
+                });
   }
 
   private static InetSocketAddress resolveAddress(String address) {
@@ -151,11 +152,13 @@ public final class NettyPeerTransport implements PeerTransport, Scheduler, AutoC
     return resolved;
   }
 
-  private static ChannelInitializer<Channel> createInitializer(Supplier<FrameHandler> handlerFactory, @Nullable SslContext tls) {
+  private static ChannelInitializer<Channel> createInitializer(
+      Supplier<FrameHandler> handlerFactory, @Nullable SslContext tls) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
-        channel.config()
+        channel
+            .config()
             .setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_UNSENT_BYTES, MAX_UNSENT_BYTES))
             .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(4096, 65536, 1 << 20))
             .setOption(ChannelOption.TCP_NODELAY, true);
@@ -164,7 +167,9 @@ public final class NettyPeerTransport implements PeerTransport, Scheduler, AutoC
         if (tls != null) {
           channel.pipeline().addLast(tls.newHandler(channel.alloc()));
         }
-        channel.pipeline().addLast(PeerCodec.createFrameDecoder(), new SocketFrames(channel, handler));
+        channel
+            .pipeline()
+            .addLast(PeerCodec.createFrameDecoder(), new SocketFrames(channel, handler));
       }
     };
   }
@@ -193,7 +198,8 @@ public final class NettyPeerTransport implements PeerTransport, Scheduler, AutoC
     }
   }
 
-  private static final class SocketFrames extends SimpleChannelInboundHandler<ByteBuf> implements FrameChannel {
+  private static final class SocketFrames extends SimpleChannelInboundHandler<ByteBuf>
+      implements FrameChannel {
     private final Channel channel;
     private final FrameHandler handler;
 

@@ -1,9 +1,9 @@
 package dev.tidemark.replication.microraft.peer;
 
-import dev.tidemark.replication.microraft.peer.PeerMessage.Health;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.ReplicatedLog;
 import dev.tidemark.replication.microraft.peer.PeerMessage.*;
+import dev.tidemark.replication.microraft.peer.PeerMessage.Health;
 import dev.tidemark.replication.microraft.store.Batch;
 import dev.tidemark.replication.microraft.store.CommitPoint;
 import dev.tidemark.replication.microraft.store.MemberCodec;
@@ -106,8 +106,11 @@ final class PeerCodec {
             .writeLong(reply.stateIndex())
             .writeLong(reply.appliedIndex())
             .writeLong(reply.nonce());
- Health health = reply.health();
- frame.writeBoolean(health.cannotUsePrimary()).writeBoolean(health.lacksDiskSpace()).writeInt(health.writeMicros());
+        Health health = reply.health();
+        frame
+            .writeBoolean(health.cannotUsePrimary())
+            .writeBoolean(health.lacksDiskSpace())
+            .writeInt(health.writeMicros());
       }
       case VoteRequest request -> {
         frame.writeByte(VOTE_REQUEST).writeInt(request.term());
@@ -146,8 +149,9 @@ final class PeerCodec {
               frame.readLong(),
               frame.readLong(),
               frame.readLong(),
-              frame.readLong(), new Health(frame.readBoolean(), frame.readBoolean(), frame.readInt()));
- case VOTE_REQUEST ->
+              frame.readLong(),
+              new Health(frame.readBoolean(), frame.readBoolean(), frame.readInt()));
+      case VOTE_REQUEST ->
           new VoteRequest(
               term,
               frame.readBoolean(),

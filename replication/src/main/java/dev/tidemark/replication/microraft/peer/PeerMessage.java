@@ -49,7 +49,9 @@ public sealed interface PeerMessage {
       boolean accepted,
       long index,
       long stateIndex,
-      long appliedIndex, long nonce, Health health)
+      long appliedIndex,
+      long nonce,
+      Health health)
       implements PeerMessage {}
 
   /**

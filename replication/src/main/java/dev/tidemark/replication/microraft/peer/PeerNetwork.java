@@ -1,34 +1,21 @@
 package dev.tidemark.replication.microraft.peer;
 
 import dev.tidemark.protocol.transport.Scheduler;
-import dev.tidemark.replication.microraft.peer.PeerTransport.FrameChannel;
-import dev.tidemark.protocol.transport.Addresses;
-import dev.tidemark.protocol.transport.NettyTransport;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.peer.PeerMessage.AppendReply;
 import dev.tidemark.replication.microraft.peer.PeerMessage.VoteReply;
 import dev.tidemark.replication.microraft.peer.PeerMessage.VoteRequest;
-import io.netty.bootstrap.Bootstrap;
-import io.netty.bootstrap.ServerBootstrap;
+import dev.tidemark.replication.microraft.peer.PeerTransport.FrameChannel;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.CorruptedFrameException;
-import io.netty.handler.codec.DecoderException;
-import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.timeout.ReadTimeoutHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,8 +35,6 @@ public final class PeerNetwork {
   private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final int SILENT_ELECTION_TIMEOUTS = 4;
-
-  
 
   /** Receives the events, on the Raft thread. */
   public interface Handler {
@@ -76,9 +61,9 @@ public final class PeerNetwork {
 
   private final LogSettings settings;
   private final PeerTransport transport;
- private final Scheduler scheduler;
+  private final Scheduler scheduler;
   private final Handler handler;
-  
+
   private final Map<Integer, Link> outboundLinks = new HashMap<>();
   private final Map<Integer, Link> inboundLinks = new HashMap<>();
 
@@ -88,7 +73,8 @@ public final class PeerNetwork {
   private final List<FrameChannel> unflushedChannels = new ArrayList<>();
   private long lastWarningNanos;
 
-  public PeerNetwork(LogSettings settings, PeerTransport transport, Scheduler scheduler, Handler handler) {
+  public PeerNetwork(
+      LogSettings settings, PeerTransport transport, Scheduler scheduler, Handler handler) {
     this.settings = settings;
     this.transport = transport;
     this.scheduler = scheduler;
@@ -165,8 +151,8 @@ public final class PeerNetwork {
     private @Nullable PeerMessage waitingRequest;
     private @Nullable VoteRequest unconfirmedRequest;
     private long lastInputNanos;
- private boolean hasPartialFrame;
- private boolean closed;
+    private boolean hasPartialFrame;
+    private boolean closed;
 
     Link(@Nullable Member target) {
       this.target = target;
@@ -192,7 +178,8 @@ public final class PeerNetwork {
     @Override
     public void onOpen(FrameChannel opened) {
       channel = opened;
-      opened.writeFrame(PeerCodec.encodeHello(opened.getAllocator(), settings.databaseId(), handler.getHello()));
+      opened.writeFrame(
+          PeerCodec.encodeHello(opened.getAllocator(), settings.databaseId(), handler.getHello()));
       opened.flush();
       lastInputNanos = scheduler.getNanos();
       closeIfSilent();
@@ -202,7 +189,9 @@ public final class PeerNetwork {
       if (closed) {
         return;
       }
-      long remainingNanos = settings.electionTimeout().toNanos() * SILENT_ELECTION_TIMEOUTS - (scheduler.getNanos() - lastInputNanos);
+      long remainingNanos =
+          settings.electionTimeout().toNanos() * SILENT_ELECTION_TIMEOUTS
+              - (scheduler.getNanos() - lastInputNanos);
       if (remainingNanos > 0) {
         scheduler.schedule(remainingNanos, this::closeIfSilent);
       } else {

@@ -1,9 +1,9 @@
 package dev.tidemark.replication.microraft.peer;
 
-import java.io.IOException;
-import java.util.function.Supplier;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
+import java.util.function.Supplier;
 
 /** Ordered, reliable connections that carry frames between servers, all on the Raft thread. */
 public interface PeerTransport {
@@ -40,7 +40,7 @@ public interface PeerTransport {
     /** Reports a failure that an operator must know about, such as a malformed frame. */
     void onRefusal(Object address, Throwable cause);
 
-    /** Reports the end of the connection, or that it could not be opened.  */
+    /** Reports the end of the connection, or that it could not be opened. */
     void onClosed();
   }
 

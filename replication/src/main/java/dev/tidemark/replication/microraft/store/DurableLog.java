@@ -254,11 +254,11 @@ public final class DurableLog implements AutoCloseable {
   }
 
   /** Returns the duration of the fastest of the last three writes, which one stall cannot raise. */
-public int getRecentWriteMicros() {
-return writer.getRecentWriteMicros();
-}
+  public int getRecentWriteMicros() {
+    return writer.getRecentWriteMicros();
+  }
 
-public long getDurableIndex() {
+  public long getDurableIndex() {
     return writer.getDurableIndex();
   }
 

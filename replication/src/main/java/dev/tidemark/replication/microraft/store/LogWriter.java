@@ -38,7 +38,7 @@ final class LogWriter implements AutoCloseable {
 
   private static final int RECENT_WRITE_COUNT = 3;
 
-private final SegmentFiles files;
+  private final SegmentFiles files;
   private final StateFile stateFile;
   private final DiskMarker marker;
   private final DurableLog.Listener listener;
@@ -61,14 +61,14 @@ private final SegmentFiles files;
   private long offset;
   private int durableTerm;
   private long nextReportNanos;
-private final long[] recentWriteNanos = new long[RECENT_WRITE_COUNT];
-private int recentWriteSlot;
+  private final long[] recentWriteNanos = new long[RECENT_WRITE_COUNT];
+  private int recentWriteSlot;
   private long controlIndex;
   private CommitPoint durablePoint = CommitPoint.EMPTY;
   private RejoinNonces durableNonces = RejoinNonces.EMPTY;
 
   private volatile long durableIndex;
-private volatile int recentWriteMicros;
+  private volatile int recentWriteMicros;
   private final AtomicLong queuedBytes = new AtomicLong();
 
   /** A segment gets parity if {@code needsParity} accepts the members at its start. */
@@ -93,10 +93,10 @@ private volatile int recentWriteMicros;
   }
 
   int getRecentWriteMicros() {
-return recentWriteMicros;
-}
+    return recentWriteMicros;
+  }
 
-long getQueuedBytes() {
+  long getQueuedBytes() {
     return queuedBytes.get();
   }
 
@@ -232,13 +232,13 @@ long getQueuedBytes() {
   /** Its warning tells a slow disk from the other causes of slow commits, at most once a second. */
   private void recordWriteTime(long startNanos) {
     long endNanos = environment.nanoClock().getAsLong();
-recentWriteSlot = (recentWriteSlot + 1) % RECENT_WRITE_COUNT;
-recentWriteNanos[recentWriteSlot] = endNanos - startNanos;
-long minNanos = Long.MAX_VALUE;
-for (long nanos : recentWriteNanos) {
-minNanos = Math.min(minNanos, nanos);
-}
-recentWriteMicros = Math.clamp(TimeUnit.NANOSECONDS.toMicros(minNanos), 0, Integer.MAX_VALUE);
+    recentWriteSlot = (recentWriteSlot + 1) % RECENT_WRITE_COUNT;
+    recentWriteNanos[recentWriteSlot] = endNanos - startNanos;
+    long minNanos = Long.MAX_VALUE;
+    for (long nanos : recentWriteNanos) {
+      minNanos = Math.min(minNanos, nanos);
+    }
+    recentWriteMicros = Math.clamp(TimeUnit.NANOSECONDS.toMicros(minNanos), 0, Integer.MAX_VALUE);
     if (endNanos - startNanos >= SLOW_WRITE_NANOS && endNanos - nextReportNanos >= 0) {
       nextReportNanos = endNanos + TimeUnit.SECONDS.toNanos(1);
       LOG.warn(

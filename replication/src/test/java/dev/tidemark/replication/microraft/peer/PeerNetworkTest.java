@@ -1,11 +1,10 @@
 package dev.tidemark.replication.microraft.peer;
 
-import dev.tidemark.protocol.transport.FreePorts;
-import java.util.concurrent.Semaphore;
 import static dev.tidemark.replication.LogCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.protocol.transport.FreePorts;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.peer.PeerMessage.VoteRequest;
@@ -14,7 +13,6 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
-import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -25,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
@@ -41,7 +40,7 @@ class PeerNetworkTest implements PeerNetwork.Handler {
 
   private final UUID databaseId = UUID.randomUUID();
   private final Semaphore partialRequests = new Semaphore(0);
-private NettyPeerTransport transport;
+  private NettyPeerTransport transport;
   private final List<PeerMessage> received = new CopyOnWriteArrayList<>();
   private ServerSocket peerListener;
   private Member peerMember;
@@ -54,7 +53,7 @@ private NettyPeerTransport transport;
     peerListener.setSoTimeout(30_000);
     peerMember = new Member(1, "client:2", "127.0.0.1:" + peerListener.getLocalPort(), true);
     address = new InetSocketAddress(InetAddress.getLoopbackAddress(), FreePorts.findPort());
-LogSettings settings =
+    LogSettings settings =
         new LogSettings(
             Path.of("unused"),
             databaseId,
@@ -66,7 +65,7 @@ LogSettings settings =
             false,
             null);
     transport = new NettyPeerTransport(settings);
-new PeerNetwork(settings, transport, transport, this).listen();
+    new PeerNetwork(settings, transport, transport, this).listen();
     socket = new Socket(address.getAddress(), address.getPort());
     socket.setSoTimeout(30_000);
   }
@@ -105,12 +104,14 @@ new PeerNetwork(settings, transport, transport, this).listen();
   void reportsPartOfAMessageAsASignOfLife() throws IOException {
     sendFrames(encodeHello(databaseId, peerMember));
     byte[] frame = copyAndRelease(PeerCodec.encodeMessage(ALLOCATOR, REPLY));
-    waitUntil("a part is reported", () -> {
-      socket.getOutputStream().write(frame, 0, 10);
-      boolean reported = isPartialRequestReported();
-      socket.getOutputStream().write(frame, 10, frame.length - 10);
-      return reported;
-    });
+    waitUntil(
+        "a part is reported",
+        () -> {
+          socket.getOutputStream().write(frame, 0, 10);
+          boolean reported = isPartialRequestReported();
+          socket.getOutputStream().write(frame, 10, frame.length - 10);
+          return reported;
+        });
     waitUntil("the message arrives", () -> received.contains(REPLY));
   }
 
@@ -124,7 +125,8 @@ new PeerNetwork(settings, transport, transport, this).listen();
     partialRequests.release();
   }
 
-  @Test void cloneDoesNotDisplaceTheMembersConnection() throws IOException {
+  @Test
+  void cloneDoesNotDisplaceTheMembersConnection() throws IOException {
     sendFrames(encodeHello(databaseId, peerMember), PeerCodec.encodeMessage(ALLOCATOR, REPLY));
     waitUntil("the first message arrives", () -> received.size() == 1);
     try (Socket clone = new Socket(address.getAddress(), address.getPort())) {
