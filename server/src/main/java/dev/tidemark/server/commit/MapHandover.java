@@ -44,8 +44,15 @@ final class MapHandover {
     this.maxNodeBytes = maxNodeBytes;
   }
 
-  /** Reads every node, and throws a {@link MalformedTreeException} unless they form a tree. */
+  /**
+   * Reads every node, and throws a {@link MalformedTreeException} unless they form a tree. If the
+   * root is no plain object any more, there is nothing to hand over.
+   */
   void verifyTree() {
+    byte[] root = store.load(rootOid, CURRENT).envelope();
+    if (root == null || Envelope.getKind(root) != ObjectKind.PLAIN) {
+      return;
+    }
     Long2LongOpenHashMap plainTids = new Long2LongOpenHashMap();
     TreeChecker.checkTree(
         oid -> loadNode(oid, plainTids),

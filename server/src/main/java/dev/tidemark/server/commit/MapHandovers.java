@@ -109,6 +109,10 @@ final class MapHandovers {
     if (closed) {
       return;
     }
+    if (writes.isEmpty()) {
+      answerWaiters(rootOid, Optional.empty());
+      return;
+    }
     long lastTid = context.state().get().getLastTid();
     Vote vote =
         new Vote(

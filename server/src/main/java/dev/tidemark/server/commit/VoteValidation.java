@@ -113,6 +113,8 @@ final class VoteValidation {
     if (map.write().action().isCreate()) {
       return null;
     }
+    // The kind is read first, so that a delete in between shows as a delete.
+    ObjectKind kind = store.getCurrentKind(rootOid);
     long rootTid = store.getCurrentTid(rootOid);
     long conflictTid = Math.max(-rootTid, recentKeys.findConflictTid(map, vote.snapshotTid()));
     if (footprint.deletesObject(rootOid)) {
@@ -125,7 +127,7 @@ final class VoteValidation {
       return new Refused(
           ErrorCode.OBJECT_DELETED, "Map " + rootOid + " was deleted at TID " + -rootTid);
     }
-    return store.getCurrentKind(rootOid) == ObjectKind.ROOT
+    return kind == ObjectKind.ROOT
         ? null
         : new Refused(ErrorCode.INVALID_REQUEST, "Object " + rootOid + " is not the root of a map");
   }

@@ -36,6 +36,7 @@ final class Application {
   private final ClientMonitor monitor;
   private final CheckedClient client;
   private final SimulatedThread thread;
+  private final boolean usesMaps;
   private boolean stopped;
   private boolean savedSinceHealing;
   private boolean finished;
@@ -53,6 +54,10 @@ final class Application {
     monitor = incarnation.monitor();
     client = new CheckedClient(simulator, incarnation);
     thread = incarnation.process().createThread();
+    // A rolled-back server issues OIDs again, and the oracle would not know that one names a node.
+    usesMaps =
+        simulator.scenario.serverCount() > 1
+            || !simulator.scenario.faults().contains(Fault.REPLACE_SERVER_DISK);
   }
 
   void start() {
@@ -107,6 +112,10 @@ final class Application {
     if (savedSinceHealing) {
       return client.chooseSnapshot(true).thenComposeAsync(this::readEverything, thread);
     }
+    if (usesMaps && !simulator.isHealed() && random.isHit(0.4)) {
+      return core.allocateOids(1 + MapTransaction.MAX_CREATED_OIDS)
+          .thenComposeAsync(this::runMapTransaction, thread);
+    }
     if (!simulator.isHealed() && random.isHit(0.5)) {
       return client.chooseSnapshot(random.isHit(0.15)).thenComposeAsync(this::readObjects, thread);
     }
@@ -153,6 +162,28 @@ final class Application {
                   });
     }
     return reads.whenCompleteAsync((_, _) -> snapshot.close(), thread);
+  }
+
+  /** The object {@code oid} lets the oracle recognize the attempt. A new map gets the next OIDs. */
+  private CompletableFuture<?> runMapTransaction(long oid) {
+    return createObject(
+        oid,
+        (transaction, attempt) -> {
+          boolean serializable = random.isHit(0.3);
+          transaction.setSerializable(serializable);
+          List<Long> rootOids = attempt.history.maps.listRoots(attempt.snapshotTid);
+          if (rootOids.isEmpty() || (rootOids.size() < 3 && random.isHit(0.1))) {
+            new MapTransaction(simulator, thread, transaction, attempt, oid + 1, false).createMap();
+            return completedFuture(null);
+          }
+          CompletableFuture<?> steps = completedFuture(null);
+          for (long rootOid : rootOids.subList(0, random.isHit(0.7) ? 1 : rootOids.size())) {
+            MapTransaction map =
+                new MapTransaction(simulator, thread, transaction, attempt, rootOid, serializable);
+            steps = steps.thenCompose(_ -> sleepRandomly()).thenCompose(_ -> map.runRandomSteps());
+          }
+          return steps.thenCompose(_ -> sleepRandomly());
+        });
   }
 
   private CompletableFuture<?> readEverything(CheckedPoint begun) {

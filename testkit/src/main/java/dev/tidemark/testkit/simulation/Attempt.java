@@ -3,6 +3,7 @@ package dev.tidemark.testkit.simulation;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,6 +27,8 @@ final class Attempt {
   final Map<Long, List<Long>> references = new TreeMap<>();
 
   final Set<Long> checkedOids = new TreeSet<>();
+
+  final List<MapAttempt> maps = new ArrayList<>();
 
   /** Whether the application has called {@code commit} or {@code finish}. */
   boolean finishRequested;
@@ -70,7 +73,7 @@ final class Attempt {
 
   @Override
   public String toString() {
-    return "attempt %s (snapshot %s, writes %s, checks %s, references %s)"
-        .formatted(id, snapshotTid, writes.keySet(), checkedOids, references);
+    return "attempt %s (snapshot %s, writes %s, checks %s, references %s, %s)"
+        .formatted(id, snapshotTid, writes.keySet(), checkedOids, references, maps);
   }
 }

@@ -119,8 +119,16 @@ final class CheckedClient {
       if (referenceRace) {
         simulator.count(Coverage.REFERENCE_CONFLICT);
       }
+      boolean leafRace = monitor.getHistory().maps.mayConflict(attempt);
+      if (leafRace && !changed && !referenceRace) {
+        simulator.count(
+            monitor.getHistory().maps.hasKeyConflict(attempt)
+                ? Coverage.KEY_CONFLICT
+                : Coverage.NEEDLESS_LEAF_CONFLICT);
+      }
       simulator.check(
           changed
+              || leafRace
               || referenceRace
               || monitor.getHistory().findStartTid(attempt.createdOid, Long.MAX_VALUE) != 0,
           () -> "P4: %s had no concurrent writer, but got %s".formatted(attempt, conflict));

@@ -22,8 +22,9 @@ final class ObservedStore extends ForwardingObjectStore {
 
   @Override
   public void apply(long tid, List<Write> writes) {
-    history.recordCommit(tid, writes);
+    List<Long> nodeOids = history.recordCommit(tid, writes);
     store.apply(tid, writes);
+    history.maps.checkNodes(tid, nodeOids.stream().map(oid -> store.load(oid, tid)).toList());
   }
 
   @Override

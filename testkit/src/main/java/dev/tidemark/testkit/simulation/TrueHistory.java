@@ -1,8 +1,12 @@
 package dev.tidemark.testkit.simulation;
 
 import dev.tidemark.protocol.Compression;
+import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
+import dev.tidemark.tree.NodeCodec;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -10,7 +14,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -26,6 +29,8 @@ final class TrueHistory {
   static final long UNRELATED = -1;
 
   private record Commit(Attempt attempt, long savedNanos) {}
+
+  final MapHistory maps;
 
   private final Simulator simulator;
   private final List<Attempt> attempts;
@@ -46,12 +51,14 @@ final class TrueHistory {
     this.simulator = simulator;
     this.attempts = attempts;
     this.forkTid = forkTid;
+    this.maps = new MapHistory(simulator);
   }
 
   /** Returns a history with the commits up to {@code lastKeptTid}. */
   TrueHistory fork(long lastKeptTid) {
     TrueHistory fork = new TrueHistory(simulator, attempts, lastKeptTid);
     commits.headMap(lastKeptTid, true).forEach(fork::addCommit);
+    fork.maps.handoverTids.addAll(maps.handoverTids.headSet(lastKeptTid, true));
     return fork;
   }
 
@@ -81,7 +88,7 @@ final class TrueHistory {
   }
 
   long getLastTid() {
-    return commits.isEmpty() ? 0 : commits.lastKey();
+    return Math.max(commits.isEmpty() ? 0 : commits.lastKey(), maps.handoverTids.last());
   }
 
   Set<Long> getOids() {
@@ -200,11 +207,41 @@ final class TrueHistory {
             stored.oid(), stored.startTid(), stored.endTid(), expandEnvelope(stored.envelope())));
   }
 
-  /** Checks a commit that some server applies, for the first time or again. */
-  void recordCommit(long tid, List<Write> writes) {
+  /**
+   * Checks a commit that some server applies, for the first time or again.
+   *
+   * @return the OIDs of the nodes of maps among {@code versions}
+   */
+  List<Long> recordCommit(long tid, List<Write> versions) {
     byte[] envelope =
-        writes.stream().map(Write::envelope).filter(Objects::nonNull).findFirst().orElseThrow();
+        versions.stream()
+            .map(Write::envelope)
+            .filter(TrueHistory::isAttemptEnvelope)
+            .findFirst()
+            .orElse(null);
+    if (envelope == null) {
+      simulator.count(Coverage.MAP_HANDOVER);
+      maps.handoverTids.add(tid);
+      return versions.stream().map(Write::oid).toList();
+    }
     Attempt attempt = attempts.get(Attempt.getAttemptId(envelope));
+    List<Long> nodeOids =
+        versions.stream()
+            .map(Write::oid)
+            .filter(oid -> !attempt.maps.isEmpty() && !attempt.writes.containsKey(oid))
+            .toList();
+    recordAttempt(
+        tid, attempt, versions.stream().filter(write -> !nodeOids.contains(write.oid())).toList());
+    return nodeOids;
+  }
+
+  private static boolean isAttemptEnvelope(byte @Nullable [] envelope) {
+    return envelope != null
+        && Envelope.getKind(envelope) == ObjectKind.PLAIN
+        && !NodeCodec.isNode(Envelope.viewData(ByteBuffer.wrap(Compression.expand(envelope))));
+  }
+
+  private void recordAttempt(long tid, Attempt attempt, List<Write> writes) {
     simulator.check(
         writes.size() == attempt.writes.size()
             && writes.stream()
@@ -244,6 +281,8 @@ final class TrueHistory {
       return "P2: a commit's snapshot belongs to a lost history";
     } else if (hasChangeAfterSnapshot(attempt)) {
       return "P4: a commit is saved although one of its objects changed after its snapshot";
+    } else if (maps.hasKeyConflict(attempt)) {
+      return "M1: a commit is saved although one of its keys was written after its snapshot";
     } else if (addsDanglingReference(attempt, tid)) {
       return "References: a commit adds a reference to an absent object";
     } else if (deletesNewlyReferencedObject(attempt)) {
@@ -254,6 +293,7 @@ final class TrueHistory {
 
   private void addCommit(long tid, Commit commit) {
     commits.put(tid, commit);
+    maps.addCommit(tid, commit.attempt());
     tidsByAttemptId.put(commit.attempt().id, tid);
     for (long oid : commit.attempt().writes.keySet()) {
       writersByOid.computeIfAbsent(oid, _ -> new TreeMap<>()).put(tid, commit.attempt());
