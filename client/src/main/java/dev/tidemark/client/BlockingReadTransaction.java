@@ -6,6 +6,7 @@ import dev.tidemark.client.core.Snapshot;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Version;
+import dev.tidemark.tree.MapQuery;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -116,8 +117,25 @@ class BlockingReadTransaction implements ReadTransaction {
   }
 
   @Override
+  public void preload(int referenceDepth, long... oids) {
+    FetchHint.checkReferenceDepth(referenceDepth);
+    awaitLease();
+    await(snapshot.preload(referenceDepth, oids));
+  }
+
+  @Override
   public MapReader openMap(MapHandle handle, NodeCache cache) {
-    return new MapReader(handle, new SnapshotNodes(this, snapshot, cache));
+    return new MapReader(handle, createNodes(handle, cache), this);
+  }
+
+  final SnapshotNodes createNodes(MapHandle handle, NodeCache cache) {
+    return new SnapshotNodes(this, snapshot, handle.uncached() ? NodeCache.NONE : cache);
+  }
+
+  /** See {@link Snapshot#fetchQuery}. */
+  final byte @Nullable [] fetchQuery(
+      long rootOid, MapQuery query, int maxNodeLevel, int referenceDepth) {
+    return await(snapshot.fetchQuery(rootOid, query, maxNodeLevel, referenceDepth)).page();
   }
 
   @Override
@@ -157,9 +175,9 @@ class BlockingReadTransaction implements ReadTransaction {
     return await(awaitLease() ? snapshot.load(oid) : snapshot.loadAfterMiss(oid))[0];
   }
 
-  private Version[] await(CompletableFuture<Version[]> versions) {
+  private <T> T await(CompletableFuture<T> reply) {
     try {
-      return Futures.await(versions);
+      return Futures.await(reply);
     } catch (TidemarkException e) {
       if (e.getCause() instanceof InterruptedException) {
         // The abandoned load may still record its reads, from another thread.

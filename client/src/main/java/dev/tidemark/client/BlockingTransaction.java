@@ -83,22 +83,31 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
 
   @Override
   public MapHandle createMap(int maxNodeBytes) {
+    return createMap(maxNodeBytes, false);
+  }
+
+  @Override
+  public MapHandle createUncachedMap(int maxNodeBytes) {
+    return createMap(maxNodeBytes, true);
+  }
+
+  private MapHandle createMap(int maxNodeBytes, boolean uncached) {
     snapshot.checkWritable();
     NodeLimits.checkNodeBytes(maxNodeBytes);
-    MapHandle handle = new MapHandle(allocateOids(1), maxNodeBytes);
-    snapshot.createMap(handle.rootOid(), maxNodeBytes, Write.CREATE);
+    MapHandle handle = new MapHandle(allocateOids(1), maxNodeBytes, uncached);
+    snapshot.createMap(handle, Write.CREATE);
     return handle;
   }
 
   @Override
   public Transaction replaceWithMap(MapHandle handle) {
-    snapshot.createMap(handle.rootOid(), handle.maxNodeBytes(), WritableSnapshot.AS_READ);
+    snapshot.createMap(handle, WritableSnapshot.AS_READ);
     return this;
   }
 
   @Override
   public MapWriter openMap(MapHandle handle, NodeCache cache) {
-    return new MapWriter(handle, new SnapshotNodes(this, snapshot, cache), this);
+    return new MapWriter(handle, createNodes(handle, cache), this);
   }
 
   @Override

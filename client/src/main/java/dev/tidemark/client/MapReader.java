@@ -1,48 +1,66 @@
 package dev.tidemark.client;
 
 import dev.tidemark.tree.EntryCursor;
+import dev.tidemark.tree.KeyIntersection;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.MalformedTreeException;
 import dev.tidemark.tree.TreeChecker;
-import dev.tidemark.tree.TreeCursor;
 import dev.tidemark.tree.TreeEntry;
-import dev.tidemark.tree.TreeNode;
-import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One map in one transaction, valid while that is open. Nobody modifies an entry's arrays. */
+/**
+ * One map in one transaction, valid while that is open. Nobody modifies an entry's arrays.
+ *
+ * <p>A lookup, or a cursor as far as its {@link FetchHint}, takes one round trip if it misses.
+ */
 public sealed class MapReader permits MapWriter {
   final MapHandle handle;
+  final StoredEntries stored;
   private final SnapshotNodes nodes;
 
-  MapReader(MapHandle handle, SnapshotNodes nodes) {
+  MapReader(MapHandle handle, SnapshotNodes nodes, BlockingReadTransaction transaction) {
     this.handle = handle;
     this.nodes = nodes;
+    this.stored = new StoredEntries(handle, transaction, nodes);
   }
 
   /** Returns the entry of {@code key}, or null. */
-  public @Nullable TreeEntry findEntry(byte[] key) {
-    return nodes.findEntry(handle.rootOid(), key);
+  public final @Nullable TreeEntry findEntry(byte[] key) {
+    return findEntry(key, 0);
+  }
+
+  /** Also fetches the entry's objects; see {@link FetchHint#referenceDepth}. */
+  public @Nullable TreeEntry findEntry(byte[] key, int referenceDepth) {
+    return stored.findEntry(key, FetchHint.checkReferenceDepth(referenceDepth));
   }
 
   /** Returns a lazy cursor over the entries of {@code interval}. */
-  public EntryCursor openCursor(KeyInterval interval, boolean descending) {
-    return new TreeCursor(nodes, handle.rootOid(), interval, descending);
+  public final EntryCursor openCursor(KeyInterval interval, boolean descending) {
+    return openCursor(interval, descending, FetchHint.NONE);
   }
 
-  /** Loads the nodes of all {@code keys} with one round trip per tree level. */
+  /** Also tells the cursor what to fetch with its first round trip. */
+  public EntryCursor openCursor(KeyInterval interval, boolean descending, FetchHint hint) {
+    return stored.openCursor(interval, descending, hint);
+  }
+
+  /**
+   * Returns a lazy cursor over each entry {@code prefix + suffix} for which the map also has the
+   * key {@code otherPrefix + suffix}. A server evaluates that for an uncached map.
+   */
+  public EntryCursor openIntersection(
+      byte[] prefix, byte[] otherPrefix, KeyInterval suffixes, boolean descending, FetchHint hint) {
+    return stored.openIntersection(
+        new KeyIntersection(prefix, otherPrefix), suffixes, descending, hint);
+  }
+
+  /**
+   * Prepares the lookups of all {@code keys}, with one round trip per tree level, or one for every
+   * few hundred keys of an uncached map.
+   */
   public void loadPaths(List<byte[]> keys) {
-    TreeNode root = nodes.getNode(handle.rootOid());
-    List<TreeNode> parents = Collections.nCopies(keys.size(), root);
-    for (int level = root.level(); level > 0; level--) {
-      long[] childOids = new long[keys.size()];
-      for (int index = 0; index < childOids.length; index++) {
-        TreeNode parent = parents.get(index);
-        childOids[index] = parent.getChildOid(parent.findChildIndex(keys.get(index)));
-      }
-      parents = nodes.getNodes(childOids);
-    }
+    stored.loadKeys(keys);
   }
 
   /**
@@ -68,7 +86,7 @@ public sealed class MapReader permits MapWriter {
     return false;
   }
 
-  /** Returns the number of node reads so far, repetitions included. */
+  /** Returns the number of node and page reads so far, repetitions included. */
   public final int getReadCount() {
     return nodes.getReadCount();
   }

@@ -1,6 +1,8 @@
 package dev.tidemark.client;
 
 import dev.tidemark.tree.EntryCursor;
+import dev.tidemark.tree.IntersectionOverlay;
+import dev.tidemark.tree.KeyIntersection;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.MapChanges;
 import dev.tidemark.tree.MapWrite.Action;
@@ -20,21 +22,33 @@ public final class MapWriter extends MapReader {
   private final MapChanges changes;
 
   MapWriter(MapHandle handle, SnapshotNodes nodes, BlockingTransaction transaction) {
-    super(handle, nodes);
+    super(handle, nodes, transaction);
     this.transaction = transaction;
-    this.changes = transaction.snapshot.getMapChanges(handle.rootOid(), handle.maxNodeBytes());
+    this.changes = transaction.snapshot.getMapChanges(handle);
   }
 
   @Override
-  public @Nullable TreeEntry findEntry(byte[] key) {
-    return prepareRead().findEntry(key, super::findEntry);
+  public @Nullable TreeEntry findEntry(byte[] key, int referenceDepth) {
+    return prepareRead().findEntry(key, _ -> super.findEntry(key, referenceDepth));
   }
 
   /** The cursor also sees later writes of the keys that it has not reached. */
   @Override
-  public EntryCursor openCursor(KeyInterval interval, boolean descending) {
+  public EntryCursor openCursor(KeyInterval interval, boolean descending, FetchHint hint) {
     return prepareRead()
-        .overlayCursor(super.openCursor(interval, descending), interval, descending);
+        .overlayCursor(super.openCursor(interval, descending, hint), interval, descending);
+  }
+
+  @Override
+  public EntryCursor openIntersection(
+      byte[] prefix, byte[] otherPrefix, KeyInterval suffixes, boolean descending, FetchHint hint) {
+    return new IntersectionOverlay(
+        prepareRead(),
+        super.openIntersection(prefix, otherPrefix, suffixes, descending, hint),
+        key -> stored.findEntry(key, 0),
+        new KeyIntersection(prefix, otherPrefix),
+        suffixes,
+        descending);
   }
 
   @Override

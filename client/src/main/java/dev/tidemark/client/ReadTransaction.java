@@ -60,6 +60,13 @@ public interface ReadTransaction extends AutoCloseable {
   /** Starts to load the uncached {@code oids} into the cache, and returns without waiting. */
   void prefetch(long... oids);
 
+  /**
+   * Fetches the uncached {@code oids} with one round trip, together with the objects that up to
+   * {@code referenceDepth} references in a row lead to, so that this transaction's reads of them
+   * need none. It omits what exceeds about 200 KiB in all, and objects above 64 KiB.
+   */
+  void preload(int referenceDepth, long... oids);
+
   /** Gives access to a map of byte keys. {@code cache} may be {@link NodeCache#NONE}. */
   MapReader openMap(MapHandle handle, NodeCache cache);
 

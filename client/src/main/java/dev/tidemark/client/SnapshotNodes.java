@@ -1,6 +1,8 @@
 package dev.tidemark.client;
 
+import dev.tidemark.client.core.LeafBudget;
 import dev.tidemark.client.core.Snapshot;
+import dev.tidemark.protocol.Envelope;
 import dev.tidemark.tree.MalformedTreeException;
 import dev.tidemark.tree.NodeCodec;
 import dev.tidemark.tree.NodeSource;
@@ -28,6 +30,7 @@ final class SnapshotNodes implements NodeSource {
   private final Long2ObjectOpenHashMap<TreeNode> keptNodes = new Long2ObjectOpenHashMap<>(0);
 
   private int readCount;
+  private long lastStartTid;
 
   SnapshotNodes(BlockingReadTransaction transaction, Snapshot snapshot, NodeCache cache) {
     this.transaction = transaction;
@@ -37,6 +40,30 @@ final class SnapshotNodes implements NodeSource {
 
   int getReadCount() {
     return readCount;
+  }
+
+  /** Returns the {@code startTid} of the node that was last decoded or found. */
+  long getLastStartTid() {
+    return lastStartTid;
+  }
+
+  LeafBudget getLeafBudget(long rootOid) {
+    return snapshot.getLeafBudget(rootOid);
+  }
+
+  /** Decodes the result of a query of the map {@code rootOid}, which is null if it is no tree. */
+  TreeNode decodePage(long rootOid, byte @Nullable [] envelope) {
+    readCount++;
+    if (envelope == null) {
+      getNode(rootOid); // Reports an absent root, or one that is no node.
+      throw new TidemarkException("The nodes of map " + rootOid + " do not form a tree");
+    }
+    return NodeCodec.decode(Envelope.viewData(ByteBuffer.wrap(envelope)));
+  }
+
+  /** Returns the node if that needs no round trip. */
+  @Nullable TreeNode findLocalNode(long oid) {
+    return readNode(oid, false);
   }
 
   boolean isNode(long oid) {
@@ -50,9 +77,17 @@ final class SnapshotNodes implements NodeSource {
 
   @Override
   public TreeNode getNode(long oid) {
+    return Objects.requireNonNull(readNode(oid, true));
+  }
+
+  private @Nullable TreeNode readNode(long oid, boolean loadIfMissing) {
     snapshot.setReadRecording(false);
     try {
       TreeNode node = findDecodedNode(oid);
+      if (node == null && lastStartTid == 0 && !loadIfMissing) {
+        readCount--;
+        return null;
+      }
       return node != null
           ? node
           : transaction.read(oid, (startTid, data) -> decodeNode(oid, startTid, data));
@@ -98,6 +133,7 @@ final class SnapshotNodes implements NodeSource {
     readCount++;
     // Asking the client first also checks the lease and that the transaction is open.
     long startTid = transaction.findCachedStartTid(oid);
+    lastStartTid = startTid;
     TreeNode node = keptNodes.isEmpty() ? null : keptNodes.get(oid);
     return node != null || startTid <= 0
         ? node
@@ -105,6 +141,7 @@ final class SnapshotNodes implements NodeSource {
   }
 
   private TreeNode decodeNode(long oid, long startTid, ByteBuffer data) {
+    lastStartTid = startTid;
     TreeNode node;
     try {
       node = NodeCodec.decode(data);

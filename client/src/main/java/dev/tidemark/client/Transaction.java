@@ -63,6 +63,12 @@ public interface Transaction extends ReadTransaction {
    */
   MapHandle createMap(int maxNodeBytes);
 
+  /**
+   * Like {@link #createMap}, for a map that is written far more often than one client reads it.
+   * Every read takes a round trip, and its commits cost the other clients nothing per key.
+   */
+  MapHandle createUncachedMap(int maxNodeBytes);
+
   /** Replaces the plain object that {@code handle} names with an empty map. */
   Transaction replaceWithMap(MapHandle handle);
 

@@ -16,6 +16,20 @@ public record KeyInterval(byte[] lowKey, byte @Nullable [] highKey) {
     return new KeyInterval(key, createSuccessor(key));
   }
 
+  /** Returns the keys that start with {@code prefix}. */
+  public static KeyInterval ofPrefix(byte[] prefix) {
+    int length = prefix.length;
+    while (length > 0 && prefix[length - 1] == (byte) 0xff) {
+      length--;
+    }
+    if (length == 0) {
+      return new KeyInterval(prefix, null);
+    }
+    byte[] highKey = Arrays.copyOf(prefix, length);
+    highKey[length - 1]++;
+    return new KeyInterval(prefix, highKey);
+  }
+
   /** Returns the lowest key above {@code key}. */
   public static byte[] createSuccessor(byte[] key) {
     return Arrays.copyOf(key, key.length + 1);
@@ -44,6 +58,24 @@ public record KeyInterval(byte[] lowKey, byte @Nullable [] highKey) {
     return descending
         ? new KeyInterval(lowKey, key)
         : new KeyInterval(createSuccessor(key), highKey);
+  }
+
+  /** Returns the rest of {@link #getRemainder}: {@code key} and what precedes it. */
+  KeyInterval getPartThrough(byte[] key, boolean descending) {
+    return descending
+        ? new KeyInterval(key, highKey)
+        : new KeyInterval(lowKey, createSuccessor(key));
+  }
+
+  /** Returns an interval of the same storable keys, whose bounds fit in a request. */
+  public KeyInterval truncateBounds() {
+    return new KeyInterval(truncateBound(lowKey), highKey == null ? null : truncateBound(highKey));
+  }
+
+  private static byte[] truncateBound(byte[] bound) {
+    return NodeLimits.isStorableKey(bound, NodeLimits.MAX_NODE_BYTES)
+        ? bound
+        : Arrays.copyOf(bound, NodeLimits.MAX_NODE_BYTES / 8 + 1);
   }
 
   /** Returns whether {@code key} is below {@code bound}; null is above all keys. */

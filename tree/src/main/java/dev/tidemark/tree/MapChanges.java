@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -25,16 +26,26 @@ public final class MapChanges {
   private record StoredRead(byte[] key, @Nullable TreeEntry entry) {}
 
   private final int maxNodeBytes;
+  private final boolean uncached;
   private final NavigableMap<byte[], Operation> operations = new TreeMap<>(Arrays::compareUnsigned);
   private final List<KeyInterval> checks = new ArrayList<>();
   private final List<StoredRead> storedReads = new ArrayList<>();
-  private final List<OverlayCursor> cursors = new ArrayList<>();
+  private final List<Consumer<List<KeyInterval>>> cursors = new ArrayList<>();
   private Action action = Action.UPDATE;
   private long sizeBytes;
 
   public MapChanges(int maxNodeBytes) {
+    this(maxNodeBytes, false);
+  }
+
+  public MapChanges(int maxNodeBytes, boolean uncached) {
+    this.uncached = uncached;
     NodeLimits.checkNodeBytes(maxNodeBytes);
     this.maxNodeBytes = maxNodeBytes;
+  }
+
+  public boolean isUncached() {
+    return uncached;
   }
 
   public Action getAction() {
@@ -117,8 +128,23 @@ public final class MapChanges {
   public EntryCursor overlayCursor(
       EntryCursor storedEntries, KeyInterval interval, boolean descending) {
     OverlayCursor cursor = new OverlayCursor(storedEntries, interval, descending);
-    cursors.add(cursor);
+    trackReadIntervals(cursor::addReadInterval);
     return cursor;
+  }
+
+  /** Registers a cursor, which adds the intervals on which the entries that it returned depend. */
+  void trackReadIntervals(Consumer<List<KeyInterval>> cursor) {
+    cursors.add(cursor);
+  }
+
+  /** Returns the first key of {@code interval} that has an operation, in the given order. */
+  byte @Nullable [] findFirstWrittenKey(KeyInterval interval, boolean descending) {
+    byte[] highKey = interval.highKey();
+    Map.Entry<byte[], Operation> first =
+        !descending
+            ? operations.ceilingEntry(interval.lowKey())
+            : highKey == null ? operations.lastEntry() : operations.lowerEntry(highKey);
+    return first != null && interval.contains(first.getKey()) ? first.getKey() : null;
   }
 
   /**
@@ -142,7 +168,7 @@ public final class MapChanges {
         }
       }
       if (serializable) {
-        cursors.forEach(cursor -> cursor.addReadInterval(intervals));
+        cursors.forEach(cursor -> cursor.accept(intervals));
       }
     }
     List<KeyInterval> merged = mergeIntervals(intervals);
@@ -248,10 +274,7 @@ public final class MapChanges {
       if (finished) {
         intervals.add(interval);
       } else if (lastKey != null) {
-        intervals.add(
-            descending
-                ? new KeyInterval(lastKey, interval.highKey())
-                : new KeyInterval(interval.lowKey(), KeyInterval.createSuccessor(lastKey)));
+        intervals.add(interval.getPartThrough(lastKey, descending));
       }
     }
 
@@ -259,16 +282,10 @@ public final class MapChanges {
       if (operations.isEmpty()) {
         return null;
       }
-      byte[] highKey = lastKey != null ? lastKey : interval.highKey();
-      Map.Entry<byte[], Operation> next;
-      if (descending) {
-        next = highKey == null ? operations.lastEntry() : operations.lowerEntry(highKey);
-      } else if (lastKey == null) {
-        next = operations.ceilingEntry(interval.lowKey());
-      } else {
-        next = operations.higherEntry(lastKey);
-      }
-      return next != null && interval.contains(next.getKey()) ? next.getValue() : null;
+      byte[] key =
+          findFirstWrittenKey(
+              lastKey == null ? interval : interval.getRemainder(lastKey, descending), descending);
+      return key == null ? null : operations.get(key);
     }
 
     private int compareKeys(byte[] left, byte[] right) {

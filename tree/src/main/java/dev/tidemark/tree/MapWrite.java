@@ -119,18 +119,18 @@ public record MapWrite(
     }
   }
 
-  private static int getMaxBytes(byte @Nullable [] bytes) {
+  static int getMaxBytes(byte @Nullable [] bytes) {
     return Varints.MAX_BYTES + (bytes == null ? 0 : bytes.length);
   }
 
-  private static void putBytes(ByteBuffer output, byte @Nullable [] bytes) {
+  static void putBytes(ByteBuffer output, byte @Nullable [] bytes) {
     Varints.put(output, bytes == null ? 0 : bytes.length + 1L);
     if (bytes != null) {
       output.put(bytes);
     }
   }
 
-  private static byte[] getBytes(ByteBuffer input) {
+  static byte[] getBytes(ByteBuffer input) {
     byte[] bytes = getOptionalBytes(input);
     if (bytes == null) {
       throw new BufferUnderflowException();
@@ -138,7 +138,7 @@ public record MapWrite(
     return bytes;
   }
 
-  private static byte @Nullable [] getOptionalBytes(ByteBuffer input) {
+  static byte @Nullable [] getOptionalBytes(ByteBuffer input) {
     long length = Varints.get(input) - 1;
     if (length == -1) {
       return null;

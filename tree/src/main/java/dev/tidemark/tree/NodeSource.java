@@ -14,6 +14,16 @@ public interface NodeSource {
     return Arrays.stream(oids).mapToObj(this::getNode).toList();
   }
 
+  /**
+   * Returns the next node on the way to the first key of {@code unread} that a cursor reads. A
+   * remote source may return a {@linkplain MapQuery page} that starts at that key instead.
+   *
+   * @param level the node's, or {@code Integer.MAX_VALUE} for the root
+   */
+  default TreeNode getPathNode(long oid, int level, KeyInterval unread) {
+    return getNode(oid);
+  }
+
   /** Announces nodes that will probably be asked for soon. */
   default void prefetchNodes(long[] oids) {}
 

@@ -2,7 +2,9 @@ package dev.tidemark.client.core;
 
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.protocol.ClusterIdentity;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +13,10 @@ import org.jspecify.annotations.Nullable;
  * when it ends. Ended on the session's scheduler; read by any thread.
  */
 public final class Generation {
+  private static final int MAX_LEAF_BUDGETS = 4096;
+
   private final long number;
+  private final Map<Long, LeafBudget> leafBudgets = new ConcurrentHashMap<>();
   private volatile @Nullable Supplier<TidemarkException> endCause;
   private volatile @Nullable ClusterIdentity cluster;
   private volatile @Nullable KnownTids knownTids;
@@ -36,6 +41,19 @@ public final class Generation {
   /** Returns null if the cluster has no ancestor, and therefore no abandoned history. */
   @Nullable KnownTids getKnownTids() {
     return knownTids;
+  }
+
+  /** Returns the budget of the map {@code rootOid}, which a snapshot at {@code tid} is reading. */
+  LeafBudget getLeafBudget(long rootOid, long tid) {
+    LeafBudget budget = leafBudgets.get(rootOid);
+    if (budget == null) {
+      if (leafBudgets.size() >= MAX_LEAF_BUDGETS) {
+        leafBudgets.clear();
+      }
+      budget = new LeafBudget(tid);
+      leafBudgets.put(rootOid, budget);
+    }
+    return budget;
   }
 
   void bindCluster(ClusterIdentity identity) {

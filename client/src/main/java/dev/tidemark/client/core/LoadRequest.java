@@ -104,15 +104,19 @@ final class LoadRequest implements Link.ReplyHandler {
     abandonFills().forEach(Operation::restart);
   }
 
-  private void acceptVersion(Version received) {
-    LoadFill fill = findFill(received.oid());
-    byte[] envelope = received.envelope();
-    if (received.startTid() > snapshotTid || received.endTid() <= snapshotTid) {
+  static void checkCoversSnapshot(Version version, long snapshotTid) {
+    if (version.startTid() > snapshotTid || version.endTid() <= snapshotTid) {
       throw new ProtocolViolation(
           String.format(
               "version [%s, %s) of object %s does not cover snapshot %s",
-              received.startTid(), received.endTid(), fill.oid, snapshotTid));
+              version.startTid(), version.endTid(), version.oid(), snapshotTid));
     }
+  }
+
+  private void acceptVersion(Version received) {
+    LoadFill fill = findFill(received.oid());
+    byte[] envelope = received.envelope();
+    checkCoversSnapshot(received, snapshotTid);
     if (envelope != null && !Envelope.isIntact(envelope)) {
       throw new ProtocolViolation(String.format("object %s failed its checksum", fill.oid));
     }
@@ -124,14 +128,14 @@ final class LoadRequest implements Link.ReplyHandler {
         new Version(
             fill.oid,
             received.startTid(),
-            Math.min(invalidationTid, received.endTid()),
+            received.isCacheable() ? Math.min(invalidationTid, received.endTid()) : snapshotTid + 1,
             envelope == null ? null : expandEnvelope(envelope));
     link.fills.unregister(fill);
     answeredCount++;
     Waiter waiters = fill.waiters;
     fill.waiters = null;
     for (Waiter waiter = waiters; waiter != null; waiter = waiter.next()) {
-      if (waiter.operation().isAdmittedToCache()) {
+      if (waiter.operation().isAdmittedToCache() && version.isCacheable()) {
         session.cache.install(version);
         break;
       }

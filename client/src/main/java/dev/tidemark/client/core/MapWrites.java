@@ -1,5 +1,6 @@
 package dev.tidemark.client.core;
 
+import dev.tidemark.client.MapHandle;
 import dev.tidemark.protocol.AddedReferences;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.ObjectKind;
@@ -23,13 +24,14 @@ final class MapWrites {
   /** For each map that the transaction creates, the {@code readTid} of the object it replaces. */
   private final Long2LongOpenHashMap createdRoots = new Long2LongOpenHashMap(0);
 
-  MapChanges getChanges(long rootOid, int maxNodeBytes) {
-    return changesByRoot.computeIfAbsent(rootOid, _ -> new MapChanges(maxNodeBytes));
+  MapChanges getChanges(MapHandle handle) {
+    return changesByRoot.computeIfAbsent(
+        handle.rootOid(), _ -> new MapChanges(handle.maxNodeBytes(), handle.uncached()));
   }
 
-  void createMap(long rootOid, int maxNodeBytes, long readTid) {
-    getChanges(rootOid, maxNodeBytes).reset(MapWrite.Action.CREATE);
-    createdRoots.put(rootOid, readTid);
+  void createMap(MapHandle handle, long readTid) {
+    getChanges(handle).reset(MapWrite.Action.CREATE);
+    createdRoots.put(handle.rootOid(), readTid);
   }
 
   boolean hasWrites() {
@@ -52,8 +54,9 @@ final class MapWrites {
         continue;
       }
       if (write.action() != MapWrite.Action.DELETE || !createdRoots.containsKey(rootOid)) {
-        byte[] envelope =
-            Envelope.encode(ObjectKind.MAP_WRITE, write.encode(), AddedReferences.NONE, true);
+        ObjectKind kind =
+            entry.getValue().isUncached() ? ObjectKind.UNCACHED_MAP_WRITE : ObjectKind.MAP_WRITE;
+        byte[] envelope = Envelope.encode(kind, write.encode(), AddedReferences.NONE, true);
         writes.add(new Write(rootOid, readTid, envelope));
       } else if (readTid != Write.CREATE) {
         writes.add(new Write(rootOid, readTid, null));

@@ -10,7 +10,8 @@ import java.util.function.LongPredicate;
 
 /**
  * The latest batches of invalidations. They prove some conflicts before a large vote is uploaded;
- * the primary finds the rest. Confined to the session's scheduler.
+ * the primary finds the rest. Summaries and evictions leave gaps, so an absent OID proves nothing
+ * without {@link #coversRange}. Confined to the session's scheduler.
  */
 final class RecentInvalidations {
   /** About 0.1 s of the stream at 90,000 changed objects a second. */
@@ -32,6 +33,18 @@ final class RecentInvalidations {
   void clear() {
     batches.clear();
     sizeBytes = 0;
+  }
+
+  /** Returns whether every invalidation in {@code (afterTid, lastTid]} is here. */
+  boolean coversRange(long afterTid, long lastTid) {
+    long uncoveredTid = lastTid;
+    for (Invalidations batch : batches.reversed()) {
+      if (uncoveredTid <= afterTid || batch.lastTid() != uncoveredTid) {
+        break;
+      }
+      uncoveredTid = batch.previousTid();
+    }
+    return uncoveredTid <= afterTid;
   }
 
   /**

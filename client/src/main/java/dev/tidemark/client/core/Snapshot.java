@@ -5,9 +5,14 @@ import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.cache.ObjectCache;
 import dev.tidemark.client.cache.PinnedVersion;
 import dev.tidemark.protocol.Limits;
+import dev.tidemark.protocol.Message.Fetch;
+import dev.tidemark.protocol.Message.Fetched;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
+import dev.tidemark.tree.MapQuery;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -26,9 +31,12 @@ public sealed class Snapshot permits WritableSnapshot {
   /** Prefetches are dropped while this many objects are already on their way. */
   private static final int MAX_PREFETCHED_OIDS = 1 << 16;
 
+  private static final int MAX_PRELOADED_OIDS = 1024;
+
   final Session session;
   final SnapshotPoint point;
   private final SnapshotPins.Pin pin;
+  private @Nullable FetchedVersions fetched;
   private boolean cacheAdmission = true;
   private boolean recordingReads = true;
   private boolean closed;
@@ -84,7 +92,11 @@ public sealed class Snapshot permits WritableSnapshot {
     }
     long startTid = session.cache.getStartTid(oid, point.tid());
     if (startTid == ObjectCache.MISS) {
-      return MISS;
+      Version version = findFetched(oid);
+      if (version == null) {
+        return MISS;
+      }
+      startTid = version.startTid();
     }
     recordHit(oid, startTid);
     return startTid;
@@ -139,8 +151,7 @@ public sealed class Snapshot permits WritableSnapshot {
     for (int index = 0; index < oids.length; index++) {
       long oid = checkOid(oids[index]);
       Write write = findOwnWrite(oid);
-      Version cached =
-          lookUp && serving && write == null ? session.cache.get(oid, point.tid()) : null;
+      Version cached = serving && write == null ? findLocalVersion(oid, lookUp) : null;
       if (write != null) {
         versions[index] =
             new Version(oid, ObjectVersion.UNCOMMITTED, Version.OPEN, write.envelope());
@@ -161,6 +172,66 @@ public sealed class Snapshot permits WritableSnapshot {
         session.submit(
             new LoadOperation(session, point, oids, versions, cacheAdmission).limitBytes(limit));
     return recordingReads ? recordReads(loaded) : loaded;
+  }
+
+  /** See {@code ReadTransaction.preload}. */
+  public final CompletableFuture<?> preload(int referenceDepth, long... oids) {
+    checkOpen();
+    LongArrayList missingOids = new LongArrayList(0);
+    for (int index = 0; index < oids.length && missingOids.size() < MAX_PRELOADED_OIDS; index++) {
+      if (!isLocal(checkOid(oids[index]))) {
+        missingOids.add(oids[index]);
+      }
+    }
+    // A single object gains nothing over its load, which other transactions can share.
+    return missingOids.size() < (referenceDepth == 0 ? 2 : 1)
+        ? CompletableFuture.completedFuture(null)
+        : fetch(new Fetch(point.tid(), missingOids.toLongArray(), null, 0, referenceDepth));
+  }
+
+  /**
+   * Has a server evaluate {@code query}; see {@link Fetch}. Later reads find the versions of the
+   * reply, which count as read only then.
+   */
+  public final CompletableFuture<Fetched> fetchQuery(
+      long rootOid, MapQuery query, int maxNodeLevel, int referenceDepth) {
+    checkOpen();
+    return fetch(
+        new Fetch(point.tid(), new long[] {rootOid}, query.encode(), maxNodeLevel, referenceDepth));
+  }
+
+  public final LeafBudget getLeafBudget(long rootOid) {
+    return point.generation().getLeafBudget(rootOid, point.tid());
+  }
+
+  private CompletableFuture<Fetched> fetch(Fetch request) {
+    session.counters.misses.increment();
+    return session
+        .submit(new FetchOperation(session, point, request, cacheAdmission))
+        .thenApply(this::keepVersions);
+  }
+
+  private Fetched keepVersions(Fetched reply) {
+    if (!reply.versions().isEmpty()) {
+      fetched = Objects.requireNonNullElseGet(fetched, FetchedVersions::new);
+      fetched.addVersions(reply.versions());
+    }
+    return reply;
+  }
+
+  private boolean isLocal(long oid) {
+    return findFetched(oid) != null
+        || findOwnWrite(oid) != null
+        || session.cache.contains(oid, point.tid());
+  }
+
+  private @Nullable Version findLocalVersion(long oid, boolean lookUp) {
+    Version version = findFetched(oid);
+    return version != null || !lookUp ? version : session.cache.get(oid, point.tid());
+  }
+
+  private @Nullable Version findFetched(long oid) {
+    return fetched == null ? null : fetched.findVersion(oid);
   }
 
   /** Starts to load the uncached {@code oids} into the cache. */

@@ -1,5 +1,6 @@
 package dev.tidemark.client.core;
 
+import dev.tidemark.client.MapHandle;
 import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.cache.PinnedVersion;
 import dev.tidemark.protocol.AddedReferences;
@@ -83,9 +84,9 @@ public final class WritableSnapshot extends Snapshot {
     }
   }
 
-  /** Returns the operations on the map whose root is {@code rootOid}. */
-  public MapChanges getMapChanges(long rootOid, int maxNodeBytes) {
-    return maps.getChanges(checkOid(rootOid), maxNodeBytes);
+  /** Returns the operations on a map. */
+  public MapChanges getMapChanges(MapHandle handle) {
+    return maps.getChanges(handle);
   }
 
   /** Throws unless {@code changes} may get another operation. */
@@ -99,9 +100,9 @@ public final class WritableSnapshot extends Snapshot {
    *
    * @param readTid {@link Write#CREATE}, or {@link #AS_READ} to replace a plain object
    */
-  public void createMap(long rootOid, int maxNodeBytes, long readTid) {
+  public void createMap(MapHandle handle, long readTid) {
     checkWritable();
-    maps.createMap(checkOid(rootOid), maxNodeBytes, resolveCondition(rootOid, readTid));
+    maps.createMap(handle, resolveCondition(handle.rootOid(), readTid));
   }
 
   /** Adds a read check against {@code readTid}, which may be {@link #AS_READ}. */

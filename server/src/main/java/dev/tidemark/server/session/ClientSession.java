@@ -8,6 +8,7 @@ import dev.tidemark.protocol.Message.AllocateOids;
 import dev.tidemark.protocol.Message.Audit;
 import dev.tidemark.protocol.Message.Barrier;
 import dev.tidemark.protocol.Message.Changes;
+import dev.tidemark.protocol.Message.Fetch;
 import dev.tidemark.protocol.Message.FindTid;
 import dev.tidemark.protocol.Message.FoundTid;
 import dev.tidemark.protocol.Message.Hello;
@@ -97,6 +98,12 @@ final class ClientSession extends Session {
   private void onRequest(long requestId, Message message, long sentTid) {
     switch (message) {
       case Load load -> startLoad(requestId, load, sentTid);
+      case Fetch fetch -> {
+        Refused refusal = FetchTask.start(requestId, fetch, sentTid, context, loads);
+        if (refusal != null) {
+          connection.send(requestId, refusal);
+        }
+      }
       case ListOids request -> answerOn(context.loadExecutor(), requestId, () -> listOids(request));
       case Audit audit ->
           answerOn(

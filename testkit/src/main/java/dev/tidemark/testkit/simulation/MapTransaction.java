@@ -2,6 +2,7 @@ package dev.tidemark.testkit.simulation;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tidemark.client.MapHandle;
 import dev.tidemark.client.core.WritableSnapshot;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Write;
@@ -65,7 +66,7 @@ final class MapTransaction {
     this.serializable = serializable;
     nodes = new LoadedNodes(transaction, thread);
     map = new MapAttempt(rootOid, attempt.history.maps.getEntries(rootOid, attempt.snapshotTid));
-    changes = transaction.getMapChanges(rootOid, NODE_BYTES);
+    changes = transaction.getMapChanges(new MapHandle(rootOid, NODE_BYTES));
     attempt.maps.add(map);
   }
 
@@ -76,7 +77,7 @@ final class MapTransaction {
     if (plain) {
       entries.reset(MapWrite.Action.CREATE);
     } else {
-      transaction.createMap(map.rootOid, NODE_BYTES, Write.CREATE);
+      transaction.createMap(new MapHandle(map.rootOid, NODE_BYTES), Write.CREATE);
     }
     map.writesEveryKey = true;
     for (int count = random.nextInt(30); count > 0; count--) {

@@ -1,0 +1,298 @@
+package dev.tidemark.client;
+
+import dev.tidemark.client.core.LeafBudget;
+import dev.tidemark.protocol.Message.Fetch;
+import dev.tidemark.tree.EntryCursor;
+import dev.tidemark.tree.IntersectionCursor;
+import dev.tidemark.tree.KeyIntersection;
+import dev.tidemark.tree.KeyInterval;
+import dev.tidemark.tree.MapQuery;
+import dev.tidemark.tree.NodeLimits;
+import dev.tidemark.tree.NodeSource;
+import dev.tidemark.tree.TreeCursor;
+import dev.tidemark.tree.TreeEntry;
+import dev.tidemark.tree.TreeNode;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entries of one map at one transaction's snapshot, without its own operations.
+ *
+ * <p>A read follows cached nodes as far as it can. At the first miss it sends its key or range, and
+ * one reply brings either the remaining nodes (M6) or a page of entries, which stands in for the
+ * missing node. An uncached map is read by pages only (M8).
+ */
+final class StoredEntries {
+  private static final int DEFAULT_ENTRY_COUNT = 16;
+  private static final int MAX_REMEMBERED_KEYS = 4096;
+  private static final int MAX_PRELOADED_ENTRIES = 256;
+
+  private final MapHandle handle;
+  private final BlockingReadTransaction transaction;
+  private final SnapshotNodes nodes;
+  private final LeafBudget leafBudget;
+
+  /** The lookups that pages answered. A write usually follows the read of its key. */
+  private final NavigableMap<byte[], Optional<TreeEntry>> rememberedKeys =
+      new TreeMap<>(Arrays::compareUnsigned);
+
+  StoredEntries(MapHandle handle, BlockingReadTransaction transaction, SnapshotNodes nodes) {
+    this.handle = handle;
+    this.transaction = transaction;
+    this.nodes = nodes;
+    this.leafBudget = nodes.getLeafBudget(handle.rootOid());
+  }
+
+  @Nullable TreeEntry findEntry(byte[] key, int referenceDepth) {
+    Optional<TreeEntry> remembered = rememberedKeys.isEmpty() ? null : rememberedKeys.get(key);
+    if (remembered != null || !isStorable(key)) {
+      transaction.awaitLease();
+      return preloadReferences(remembered == null ? null : remembered.orElse(null), referenceDepth);
+    }
+    boolean missed = false;
+    long oid = handle.rootOid();
+    for (int level = Integer.MAX_VALUE; ; ) {
+      TreeNode node = findLocalNode(oid);
+      if (node == null) {
+        missed = true;
+        MapQuery query = new MapQuery.Keys(List.of(key));
+        if (isReadByPage()) {
+          forgetKeysIfFull();
+          return rememberKey(key, fetchPage(query, referenceDepth));
+        }
+        node = fetchNode(oid, level, query, referenceDepth);
+      }
+      if (node.isLeaf()) {
+        recordLeafRead(missed);
+        TreeEntry entry = node.findEntry(key);
+        return missed ? entry : preloadReferences(entry, referenceDepth);
+      }
+      oid = node.getChildOid(node.findChildIndex(key));
+      level = node.level() - 1;
+    }
+  }
+
+  EntryCursor openCursor(KeyInterval interval, boolean descending, FetchHint hint) {
+    return new QueryCursor(interval, null, descending, hint);
+  }
+
+  EntryCursor openIntersection(
+      KeyIntersection intersection, KeyInterval suffixes, boolean descending, FetchHint hint) {
+    if (!isStorable(intersection.prefix()) || !isStorable(intersection.otherPrefix())) {
+      return () -> null;
+    }
+    return new QueryCursor(intersection.getKeys(suffixes), intersection, descending, hint);
+  }
+
+  /** Makes the lookups of {@code keys} that follow need no round trip. */
+  void loadKeys(List<byte[]> keys) {
+    if (handle.uncached()) {
+      rememberKeys(keys);
+      return;
+    }
+    TreeNode root = nodes.getNode(handle.rootOid());
+    List<TreeNode> parents = Collections.nCopies(keys.size(), root);
+    for (int level = root.level(); level > 0; level--) {
+      long[] childOids = new long[keys.size()];
+      for (int index = 0; index < childOids.length; index++) {
+        TreeNode parent = parents.get(index);
+        childOids[index] = parent.getChildOid(parent.findChildIndex(keys.get(index)));
+      }
+      parents = nodes.getNodes(childOids);
+    }
+  }
+
+  private void rememberKeys(List<byte[]> keys) {
+    forgetKeysIfFull();
+    TreeSet<byte[]> unknownKeys = new TreeSet<>(Arrays::compareUnsigned);
+    keys.stream()
+        .filter(key -> isStorable(key) && !rememberedKeys.containsKey(key))
+        .forEach(unknownKeys::add);
+    while (!unknownKeys.isEmpty()) {
+      List<byte[]> batch = new ArrayList<>();
+      int sizeBytes = 0;
+      for (byte[] key : unknownKeys) {
+        sizeBytes += key.length;
+        if (sizeBytes > MapQuery.MAX_KEY_BYTES || batch.size() == MapQuery.MAX_PAGE_ENTRIES) {
+          break;
+        }
+        batch.add(key);
+      }
+      TreeNode page = fetchPage(new MapQuery.Keys(batch), 0);
+      KeyInterval covered = new KeyInterval(page.lowKey(), page.highKey());
+      while (!unknownKeys.isEmpty() && covered.contains(unknownKeys.first())) {
+        rememberKey(unknownKeys.removeFirst(), page);
+      }
+    }
+  }
+
+  private @Nullable TreeEntry rememberKey(byte[] key, TreeNode page) {
+    TreeEntry entry = page.findEntry(key);
+    rememberedKeys.put(key, Optional.ofNullable(entry));
+    return entry;
+  }
+
+  private void forgetKeysIfFull() {
+    if (rememberedKeys.size() >= MAX_REMEMBERED_KEYS) {
+      rememberedKeys.clear();
+    }
+  }
+
+  private static boolean isStorable(byte[] key) {
+    return NodeLimits.isStorableKey(key, NodeLimits.MAX_NODE_BYTES);
+  }
+
+  private @Nullable TreeNode findLocalNode(long oid) {
+    return handle.uncached() ? null : nodes.findLocalNode(oid);
+  }
+
+  private boolean isReadByPage() {
+    return handle.uncached() || !leafBudget.allowsTransfer();
+  }
+
+  private void recordLeafRead(boolean missed) {
+    if (missed) {
+      leafBudget.recordTransfer(nodes.getLastStartTid());
+    } else {
+      leafBudget.recordHit();
+    }
+  }
+
+  private TreeNode fetchPage(MapQuery query, int referenceDepth) {
+    byte[] page = transaction.fetchQuery(handle.rootOid(), query, Fetch.PAGE, referenceDepth);
+    return nodes.decodePage(handle.rootOid(), page);
+  }
+
+  /** Returns the missing node {@code oid}, and fetches what {@code query} reads below it. */
+  private TreeNode fetchNode(long oid, int level, MapQuery query, int referenceDepth) {
+    // A load of a single leaf can share the request of another transaction.
+    if (level > 0 || referenceDepth > 0 || !(query instanceof MapQuery.Keys)) {
+      transaction.fetchQuery(handle.rootOid(), query, level, referenceDepth);
+    }
+    return nodes.getNode(oid);
+  }
+
+  private @Nullable TreeEntry preloadReferences(@Nullable TreeEntry entry, int referenceDepth) {
+    if (entry != null && referenceDepth > 0) {
+      transaction.preload(referenceDepth - 1, entry.referencedOids());
+    }
+    return entry;
+  }
+
+  /** A cursor that supplies its own nodes, since a miss must know how much is still to be read. */
+  private final class QueryCursor implements EntryCursor, NodeSource {
+    private final @Nullable KeyIntersection intersection;
+    private final boolean descending;
+    private final int expectedCount;
+    private final int referenceDepth;
+    private final EntryCursor entries;
+    private final Queue<TreeEntry> preloadedEntries = new ArrayDeque<>(0);
+    private long readCount;
+    private boolean missed;
+
+    QueryCursor(
+        KeyInterval interval,
+        @Nullable KeyIntersection intersection,
+        boolean descending,
+        FetchHint hint) {
+      this.intersection = intersection;
+      this.descending = descending;
+      expectedCount = hint.entryCount() == 0 ? DEFAULT_ENTRY_COUNT : hint.entryCount();
+      referenceDepth = hint.referenceDepth();
+      KeyInterval keys = interval.truncateBounds();
+      entries =
+          intersection == null || handle.uncached()
+              ? new TreeCursor(this, handle.rootOid(), keys, descending)
+              : new IntersectionCursor(nodes, handle.rootOid(), intersection, keys, descending);
+    }
+
+    @Override
+    public @Nullable TreeEntry readNext() {
+      if (referenceDepth == 0) {
+        return readStored();
+      }
+      if (preloadedEntries.isEmpty()) {
+        preloadEntries();
+      }
+      return preloadedEntries.poll();
+    }
+
+    @Override
+    public TreeNode getPathNode(long oid, int level, KeyInterval unread) {
+      TreeNode node = findLocalNode(oid);
+      boolean expected = readCount < expectedCount;
+      if (node == null) {
+        missed = true;
+        if (handle.uncached() || (expected && isReadByPage())) {
+          MapQuery.Range range = new MapQuery.Range(unread, descending, getPageSize());
+          return fetchPage(
+              intersection == null ? range : new MapQuery.Intersection(range, intersection),
+              referenceDepth);
+        }
+        // Beyond what was expected, the tree cursor prefetches only the leaves that are missing.
+        node =
+            expected || level > 0
+                ? fetchNode(
+                    oid,
+                    level,
+                    new MapQuery.Range(unread, descending, expected ? getPageSize() : 1),
+                    referenceDepth)
+                : nodes.getNode(oid);
+      }
+      if (node.isLeaf() && readCount == 0) {
+        recordLeafRead(missed);
+      }
+      return node;
+    }
+
+    @Override
+    public TreeNode getNode(long oid) {
+      return nodes.getNode(oid);
+    }
+
+    @Override
+    public void prefetchNodes(long[] oids) {
+      if (readCount >= expectedCount) {
+        nodes.prefetchNodes(oids);
+      }
+    }
+
+    /** Returns what the caller still expects, and after that a multiple of what it has read. */
+    private int getPageSize() {
+      long count =
+          readCount < expectedCount
+              ? expectedCount - readCount
+              : Math.max(DEFAULT_ENTRY_COUNT, 3 * readCount);
+      return Math.clamp(count, 1, MapQuery.MAX_PAGE_ENTRIES);
+    }
+
+    private @Nullable TreeEntry readStored() {
+      TreeEntry entry = entries.readNext();
+      readCount++;
+      return entry;
+    }
+
+    private void preloadEntries() {
+      LongArrayList oids = new LongArrayList();
+      for (int count = Math.min(getPageSize(), MAX_PRELOADED_ENTRIES); count > 0; count--) {
+        TreeEntry entry = readStored();
+        if (entry == null) {
+          break;
+        }
+        preloadedEntries.add(entry);
+        oids.addElements(oids.size(), entry.referencedOids());
+      }
+      transaction.preload(referenceDepth - 1, oids.toLongArray());
+    }
+  }
+}

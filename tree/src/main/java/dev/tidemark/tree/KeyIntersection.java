@@ -1,0 +1,44 @@
+package dev.tidemark.tree;
+
+import java.util.Arrays;
+
+/**
+ * Selects each key {@code prefix + suffix} of a map that also has the key {@code otherPrefix +
+ * suffix}. In a word index the prefixes are two words, and a suffix names a document.
+ */
+public record KeyIntersection(byte[] prefix, byte[] otherPrefix) {
+  /** Returns the keys of {@link #prefix} whose suffixes are in {@code suffixes}. */
+  public KeyInterval getKeys(KeyInterval suffixes) {
+    return prependPrefix(prefix, suffixes);
+  }
+
+  KeyInterval getOtherKeys(KeyInterval suffixes) {
+    return prependPrefix(otherPrefix, suffixes);
+  }
+
+  /** Returns {@code key}, which starts with {@link #prefix}, with the other prefix instead. */
+  byte[] toOtherKey(byte[] key) {
+    return concatenate(otherPrefix, key, prefix.length);
+  }
+
+  /** The inverse of {@link #toOtherKey}. */
+  byte[] toKey(byte[] otherKey) {
+    return concatenate(prefix, otherKey, otherPrefix.length);
+  }
+
+  private static KeyInterval prependPrefix(byte[] prefix, KeyInterval suffixes) {
+    byte[] highSuffix = suffixes.highKey();
+    return new KeyInterval(
+        concatenate(prefix, suffixes.lowKey(), 0),
+        highSuffix == null
+            ? KeyInterval.ofPrefix(prefix).highKey()
+            : concatenate(prefix, highSuffix, 0));
+  }
+
+  /** Returns {@code head}, followed by {@code tail} from {@code tailOffset}. */
+  private static byte[] concatenate(byte[] head, byte[] tail, int tailOffset) {
+    byte[] key = Arrays.copyOf(head, head.length + tail.length - tailOffset);
+    System.arraycopy(tail, tailOffset, key, head.length, tail.length - tailOffset);
+    return key;
+  }
+}

@@ -1,0 +1,178 @@
+package dev.tidemark.tree;
+
+import dev.tidemark.protocol.Varints;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A read of one map that a server evaluates, with bounded work (M6, M8).
+ *
+ * <p>Its result is a <i>page</i>: a leaf that is not stored, whose range is the part of the query
+ * that was answered and whose entries are the matches in that range. A cursor therefore continues
+ * from a page's bound as it does from a stored leaf's, and the server keeps no state in between.
+ *
+ * <pre>
+ * keys:          0  count:varint  key:bytes ...
+ * range:         1  descending:1  maxEntries:varint  lowKey:bytes  highKey:bytes
+ * intersection:  2  the fields of a range  prefix:bytes  otherPrefix:bytes
+ * bytes:         as in {@link MapWrite}
+ * </pre>
+ */
+public sealed interface MapQuery {
+  int MAX_PAGE_ENTRIES = 4096;
+
+  /** The keys of one query total at most this, so that it fits in a frame. */
+  int MAX_KEY_BYTES = 64 << 10;
+
+  /** Returns the page. It covers at least one key, so that every continuation makes progress. */
+  TreeNode readPage(NodeSource nodes, long rootOid);
+
+  /** The entries of {@code keys}, which ascend strictly. A page covers the first one or more. */
+  record Keys(List<byte[]> keys) implements MapQuery {
+    public Keys {
+      if (keys.isEmpty() || keys.size() > MAX_PAGE_ENTRIES) {
+        throw new IllegalArgumentException(
+            "A query takes 1 to %s keys, not %s".formatted(MAX_PAGE_ENTRIES, keys.size()));
+      }
+      for (int index = 1; index < keys.size(); index++) {
+        if (Arrays.compareUnsigned(keys.get(index - 1), keys.get(index)) >= 0) {
+          throw new IllegalArgumentException("The keys of a query must ascend strictly");
+        }
+      }
+    }
+
+    @Override
+    public TreeNode readPage(NodeSource nodes, long rootOid) {
+      KeyInterval interval =
+          new KeyInterval(keys.getFirst(), KeyInterval.createSuccessor(keys.getLast()));
+      PageBuilder page = new PageBuilder(interval, false, MAX_PAGE_ENTRIES);
+      TreeNode leaf = null;
+      int leafCount = 0;
+      for (byte[] key : keys) {
+        if (leaf == null || !KeyInterval.isBelow(key, leaf.highKey())) {
+          leaf = TreeCursor.findLeaf(nodes, rootOid, key);
+          leafCount++;
+        }
+        page.addEntry(leaf.findEntry(key));
+        if (page.isFull(leafCount)) {
+          return page.buildThrough(key);
+        }
+      }
+      return page.buildComplete();
+    }
+  }
+
+  /** The first {@code maxEntries} entries of {@code interval}, in the given order. */
+  record Range(KeyInterval interval, boolean descending, int maxEntries) implements MapQuery {
+    public Range {
+      if (interval.isEmpty() || maxEntries < 1 || maxEntries > MAX_PAGE_ENTRIES) {
+        throw new IllegalArgumentException(
+            "A query needs a non-empty range and maxEntries from 1 to %s, not %s"
+                .formatted(MAX_PAGE_ENTRIES, maxEntries));
+      }
+    }
+
+    @Override
+    public TreeNode readPage(NodeSource nodes, long rootOid) {
+      TreeCursor cursor = new TreeCursor(nodes, rootOid, interval, descending);
+      PageBuilder page = new PageBuilder(interval, descending, maxEntries);
+      for (TreeEntry entry = cursor.readNext(); entry != null; entry = cursor.readNext()) {
+        page.addEntry(entry);
+        if (page.isFull(cursor.getLeafCount())) {
+          return page.buildThrough(entry.key());
+        }
+      }
+      return page.buildComplete();
+    }
+  }
+
+  /** Those entries of {@code range} that belong to {@code intersection}. */
+  record Intersection(Range range, KeyIntersection intersection) implements MapQuery {
+    @Override
+    public TreeNode readPage(NodeSource nodes, long rootOid) {
+      IntersectionCursor cursor =
+          new IntersectionCursor(nodes, rootOid, intersection, range.interval, range.descending);
+      PageBuilder page = new PageBuilder(range.interval, range.descending, range.maxEntries);
+      for (byte[] key = cursor.peekCandidate(); key != null; key = cursor.peekCandidate()) {
+        page.addEntry(cursor.testCandidate(key));
+        if (page.isFull(cursor.getLeafCount())) {
+          return page.buildThrough(key);
+        }
+      }
+      return page.buildComplete();
+    }
+  }
+
+  default byte[] encode() {
+    List<byte @Nullable []> fields = new ArrayList<>();
+    ByteBuffer header = ByteBuffer.allocate(2 + Varints.MAX_BYTES);
+    switch (this) {
+      case Keys(List<byte[]> keys) -> {
+        Varints.put(header.put((byte) 0), keys.size());
+        fields.addAll(keys);
+      }
+      case Range range -> encodeRange(range, header.put((byte) 1), fields);
+      case Intersection(Range range, KeyIntersection intersection) -> {
+        encodeRange(range, header.put((byte) 2), fields);
+        fields.add(intersection.prefix());
+        fields.add(intersection.otherPrefix());
+      }
+    }
+    int maxBytes = header.position();
+    for (byte[] field : fields) {
+      maxBytes += MapWrite.getMaxBytes(field);
+    }
+    ByteBuffer output = ByteBuffer.allocate(maxBytes).put(header.flip());
+    fields.forEach(field -> MapWrite.putBytes(output, field));
+    return Arrays.copyOf(output.array(), output.position());
+  }
+
+  /** Decodes bytes from a client, or throws an {@link IllegalArgumentException}. */
+  static MapQuery decode(byte[] bytes) {
+    ByteBuffer input = ByteBuffer.wrap(bytes);
+    try {
+      MapQuery query =
+          switch (input.get()) {
+            case 0 -> decodeKeys(input);
+            case 1 -> decodeRange(input);
+            case 2 ->
+                new Intersection(
+                    decodeRange(input),
+                    new KeyIntersection(MapWrite.getBytes(input), MapWrite.getBytes(input)));
+            default -> throw new IllegalArgumentException("The query has an unknown kind");
+          };
+      if (input.hasRemaining()) {
+        throw new IllegalArgumentException("The query has trailing bytes");
+      }
+      return query;
+    } catch (BufferUnderflowException | ArithmeticException e) {
+      throw new IllegalArgumentException("The query is truncated, or has an invalid number", e);
+    }
+  }
+
+  private static void encodeRange(Range range, ByteBuffer header, List<byte @Nullable []> fields) {
+    Varints.put(header.put((byte) (range.descending ? 1 : 0)), range.maxEntries);
+    fields.add(range.interval.lowKey());
+    fields.add(range.interval.highKey());
+  }
+
+  private static Keys decodeKeys(ByteBuffer input) {
+    List<byte[]> keys = new ArrayList<>();
+    for (long count = Varints.get(input); count > 0; count--) {
+      keys.add(MapWrite.getBytes(input));
+    }
+    return new Keys(keys);
+  }
+
+  private static Range decodeRange(ByteBuffer input) {
+    boolean descending = input.get() != 0;
+    int maxEntries = Math.toIntExact(Varints.get(input));
+    KeyInterval interval =
+        new KeyInterval(MapWrite.getBytes(input), MapWrite.getOptionalBytes(input));
+    return new Range(interval, descending, maxEntries);
+  }
+}
