@@ -106,6 +106,9 @@ final class BlockingClient implements TidemarkClient {
   }
 
   @Override
+  public boolean containsTid(long tid) { return Futures.await(core.containsTid(tid)); }
+
+  @Override
   public long allocateOids(int count) {
     return Futures.await(core.allocateOids(count));
   }

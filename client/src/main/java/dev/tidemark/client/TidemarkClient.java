@@ -123,6 +123,13 @@ public interface TidemarkClient extends AutoCloseable {
   long findEquivalentTid(long tid);
 
   /**
+   * Returns whether the TID of an earlier commit or snapshot belongs to this history. It does not
+   * if a restore or the rollback of a standalone server's disk has discarded it. A TID from before
+   * the retained change log counts as contained.
+   */
+  boolean containsTid(long tid);
+
+  /**
    * Issues {@code count} consecutive OIDs that were never issued before, and returns the first.
    * {@link Transaction#create(long, byte[], long...)} gives them objects.
    */

@@ -68,6 +68,11 @@ public final class ClientCore {
         .thenCompose(point -> TidCheck.findEquivalentTid(session, point, tid));
   }
 
+  /** See {@code TidemarkClient.containsTid}. */
+  public CompletableFuture<Boolean> containsTid(long tid) {
+    return (tid > getWatermark() ? chooseLatestSnapshot() : chooseSnapshot()).thenCompose(point -> TidCheck.containsTid(session, point, tid));
+  }
+
   private CompletableFuture<SnapshotPoint> awaitWatermark(long tid) {
     if (tid < 0 || tid == SnapshotChoice.LATEST) {
       throw new IllegalArgumentException(tid + " is not a TID");

@@ -46,4 +46,13 @@ final class TidCheck {
               return equivalentTid;
             });
   }
+
+  /** Returns whether a commit or an epoch of the history of {@code point} has exactly this TID. */
+  static CompletableFuture<Boolean> containsTid(Session session, SnapshotPoint point, long tid) {
+    return tid >= point.tid()
+        ? CompletableFuture.completedFuture(tid == point.tid())
+        : session
+            .submit(new Call<>(session, new FindTid(tid), FoundTid.class, point.generation()))
+            .thenApply(found -> found.tid() == tid);
+  }
 }
