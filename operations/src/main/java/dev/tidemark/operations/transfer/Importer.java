@@ -1,5 +1,7 @@
 package dev.tidemark.operations.transfer;
 
+import java.util.stream.Stream;
+import dev.tidemark.client.Change;
 import dev.tidemark.client.ConflictException;
 import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.ReadTransaction;
@@ -28,12 +30,12 @@ import org.roaringbitmap.longlong.Roaring64Bitmap;
 
 /**
  * Creates the objects of an export under their own OIDs, between the creation and the deletion of
- * the {@link ImportMarker}. The marker names the export, and only its import can write meanwhile,
- * so a resumed run skips the objects that exist.
+ * the {@link ImportMarker}. Only an import can write meanwhile. The marker names the export once it is certain that the database has no other objects, so a resumed run skips the objects that exist.
  */
 final class Importer {
   private static final int BATCH_BYTES = 400 << 10;
   private static final int BATCH_OBJECTS = 2000;
+private static final byte[] UNCONFIRMED = "unconfirmed".getBytes(StandardCharsets.UTF_8);
 
   /**
    * What one run did.
@@ -70,8 +72,13 @@ final class Importer {
     byte[] source =
         ("export " + UUID.nameUUIDFromBytes(Json.encode(manifest)))
             .getBytes(StandardCharsets.UTF_8);
+    if (Arrays.equals(loadMarker().data(), UNCONFIRMED)) {
+      deleteMarker();
+    }
     ObjectVersion marker;
+    long listedTid;
     try (Transaction transaction = client.beginLatest()) {
+      listedTid = transaction.getSnapshotTid();
       marker = transaction.loadVersion(ImportMarker.OID);
       client.listOids(transaction.getSnapshotTid(), 0, ImportMarker.OID).forEach(presentOids::add);
     }
@@ -83,19 +90,40 @@ final class Importer {
     }
     if (resumed || presentOids.isEmpty() || !compareWithPresentObjects()) {
       client.claimOids(manifest.nextOid() - 1);
-      long markerTid =
-          resumed
-              ? marker.startTid()
-              : client
-                  .begin()
-                  .setLabel("import")
-                  .storeIfCurrent(ImportMarker.OID, marker.startTid(), source, References.of())
-                  .commit();
+long markerTid = resumed ? marker.startTid() : createMarker(marker.startTid(), listedTid, source);
       forEachBatch("Importing", batch -> createObjects(batch, markerTid, resumed));
-      client.begin().setLabel("import").delete(ImportMarker.OID).commit();
+      deleteMarker();
     }
     referencedOids.andNot(exportedOids);
     return new Result(createdCount.sum(), referencedOids.getLongCardinality());
+  }
+
+  /** Returns the marker's TID, or refuses a database that was written after {@code listedTid}. */
+  private long createMarker(long readTid, long listedTid, byte[] source) {
+    long unconfirmedTid = storeMarker(readTid, UNCONFIRMED);
+    Change first;
+    try (Stream<Change> changes = client.changesSince(listedTid)) {
+      first = changes.findFirst().orElseThrow();
+    }
+    if (first.tid() != unconfirmedTid) {
+      deleteMarker();
+      throw createOtherDataError(first.oids()[0]);
+    }
+    return storeMarker(unconfirmedTid, source);
+  }
+
+  private ObjectVersion loadMarker() {
+    try (Transaction transaction = client.beginLatest()) {
+      return transaction.loadVersion(ImportMarker.OID);
+    }
+  }
+
+  private long storeMarker(long readTid, byte[] data) {
+    return client.begin().setLabel("import").storeIfCurrent(ImportMarker.OID, readTid, data, References.of()).commit();
+  }
+
+  private void deleteMarker() {
+    client.begin().setLabel("import").delete(ImportMarker.OID).commit();
   }
 
   /** Refuses a database with objects that are not the export's. Returns whether it has them all. */

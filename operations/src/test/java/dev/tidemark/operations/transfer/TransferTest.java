@@ -104,8 +104,8 @@ class TransferTest {
     long firstOid = createObjects(5000);
     runExport().assertSuccess();
     try (Archive archive = Archive.openForReading(getExport())) {
-      // The first transaction stores the marker, and the second the first batch.
-      Importer importer = new Importer(createFailingClient(3), archive, 1);
+      // Two transactions store the marker, and the third the first batch.
+      Importer importer = new Importer(createFailingClient(4), archive, 1);
       assertThatThrownBy(importer::importObjects).hasMessageContaining("interrupted");
     }
     long partialTid = reader.getLastTid();
@@ -145,7 +145,19 @@ class TransferTest {
   }
 
   @Test
-  void changedManifestIsRefused() throws IOException {
+  void commitJustBeforeTheMarkerIsNeverTakenForAnImportedObject() throws IOException {
+    long oid = createObjects(1);
+    runExport().assertSuccess();
+    try (Archive archive = Archive.openForReading(getExport())) {
+      TidemarkClient racing = interceptBegin(1, () -> reader.begin().create(oid, new byte[] {9}).commit());
+      assertThatThrownBy(new Importer(racing, archive, 1)::importObjects).hasMessageContaining("other data");
+    }
+
+    runImport().assertFailure(ExitCode.IN_USE, "needs a new database");
+    assertThat(reader.beginLatest().load(oid)).containsExactly(9);
+  }
+
+  @Test void changedManifestIsRefused() throws IOException {
     createObjects(1);
     runExport().assertSuccess();
     Path manifest = getExport().resolve("manifest.json");
@@ -154,16 +166,20 @@ class TransferTest {
     runImport().assertFailure(ExitCode.CORRUPTION, "manifest.json", "checksum");
   }
 
-  /** Returns {@link #reader}, except that call number {@code failingCall} of begin() throws. */
   private TidemarkClient createFailingClient(int failingCall) {
+    return interceptBegin(failingCall, () -> { throw new IllegalStateException("The import was interrupted"); });
+  }
+
+  /** Returns a client that runs {@code action} before the given call of {@code begin}. */
+  private TidemarkClient interceptBegin(int callNumber, Runnable action) {
     AtomicInteger callCount = new AtomicInteger();
     return (TidemarkClient)
         Proxy.newProxyInstance(
             getClass().getClassLoader(),
             new Class<?>[] {TidemarkClient.class},
             (_, method, arguments) -> {
-              if (method.getName().equals("begin") && callCount.incrementAndGet() == failingCall) {
-                throw new IllegalStateException("The import was interrupted");
+              if (method.getName().equals("begin") && callCount.incrementAndGet() == callNumber) {
+                action.run();
               }
               return method.invoke(reader, arguments);
             });
