@@ -38,7 +38,7 @@ class Deployment:
         self._directory = directory
         self._server_count = server_count
         self._settings = settings
-        self._cluster_directory = directory / "cluster"
+        self.cluster_directory = directory / "cluster"
         self._port_reservation = _reserve_ports()
         self._first_port = self._port_reservation.getsockname()[1] + 1 - _PORT_COUNT
         self._agent: subprocess.Popen[bytes] | None = None
@@ -66,13 +66,13 @@ class Deployment:
 
     def start_servers(self) -> None:
         self.run(
-            *("cluster", "start", "--directory", self._cluster_directory),
+            *("cluster", "start", "--directory", self.cluster_directory),
             *("--servers", self._server_count, "--port", self._first_port),
             *(f"--set={setting}" for setting in self._settings),
         )
 
     def stop_servers(self) -> None:
-        self.run("cluster", "stop", "--directory", self._cluster_directory)
+        self.run("cluster", "stop", "--directory", self.cluster_directory)
 
     def create_backup(self) -> None:
         self.run("backup", "--servers", self.servers, "--output", self._directory / "backup")
@@ -80,9 +80,9 @@ class Deployment:
     def restore_backup(self) -> None:
         """Replace the cluster with a restored one on the same addresses."""
         self.stop_servers()
-        self._cluster_directory = self._directory / "restored"
+        self.cluster_directory = self._directory / "restored"
         backup = self._directory / "backup"
-        self.run("restore", "--input", backup, "--directory", self._cluster_directory)
+        self.run("restore", "--input", backup, "--directory", self.cluster_directory)
         self.start_servers()
 
     def kill_primary(self) -> None:
@@ -90,7 +90,7 @@ class Deployment:
         self.kill_server(self.servers.split(",").index(status["primary"]))
 
     def kill_server(self, index: int) -> None:
-        pid_path = self._cluster_directory / f"server-{index}" / "pid"
+        pid_path = self.cluster_directory / f"server-{index}" / "pid"
         os.kill(int(pid_path.read_text()), signal.SIGKILL)
 
     def start_agent(self) -> None:

@@ -4,6 +4,7 @@ import contextlib
 import io
 import os
 import resource
+import shutil
 import signal
 import socket
 import threading
@@ -233,6 +234,28 @@ def test_restore_ends_transactions_and_oid_blocks(deployment, restarts_agent, tm
         assert "new" not in database.open(before=root["new"]._p_serial).root()
         assert len(database.history(root["page"]._p_oid, 9)) == 1
         assert export_file_storage(database.storage, str(tmp_path / "Copy.fs")) == 4
+
+
+def test_rolled_back_server_and_new_agent_end_an_open_transaction(deployment, tmp_path):
+    with open_database(deployment) as database:
+        store_values(database, page=PersistentMapping(title="kept"))
+        deployment.stop_servers()
+        shutil.copytree(deployment.cluster_directory, tmp_path / "image")
+        deployment.start_servers()
+        manager, root = open_connection(database)
+        manager.run(lambda: root["page"].update(title="lost"))
+        root["page"]._p_invalidate()
+
+        deployment.kill_agent()
+        deployment.stop_servers()
+        shutil.rmtree(deployment.cluster_directory)
+        shutil.copytree(tmp_path / "image", deployment.cluster_directory)
+        deployment.start_servers()
+        deployment.start_agent()
+        with pytest.raises(UnavailableError, match="rolled back"):
+            root["page"]._p_activate()
+        with manager:
+            assert root["page"]["title"] == "kept"
 
 
 def test_storages_are_identified_by_their_database(create_deployment, tmp_path):

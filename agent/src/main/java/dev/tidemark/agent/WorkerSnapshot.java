@@ -81,7 +81,8 @@ final class WorkerSnapshot implements AutoCloseable {
   /** Refuses to combine {@code token} with another history's reads or commits. */
   void checkContinuation(SnapshotToken token, ReadTransaction transaction) {
     // No generation tells whether a standalone server was rolled back between two agents.
-if (!token.isContinuedBy(createToken(transaction)) || (token.agentId() != agentId && !client.containsTid(token.tid()))) {
+    if (!token.isContinuedBy(createToken(transaction))
+        || (token.agentId() != agentId && !client.containsTid(token.tid()))) {
       throw new UnavailableException(
           "The database was restored or rolled back, or the cache was discarded after snapshot "
               + token.tid()

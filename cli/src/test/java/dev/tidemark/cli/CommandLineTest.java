@@ -50,6 +50,29 @@ class CommandLineTest {
   }
 
   @Test
+  void aServerWaitsForItsHostNameToResolve() throws Exception {
+    String address = initializeServer();
+    Path config = root.resolve("server-0/tidemark.toml");
+    Files.writeString(config, Files.readString(config).replace("127.0.0.1", "db1.test"));
+    Path hosts = Files.writeString(root.resolve("hosts"), "127.0.0.1 localhost\n");
+    Process server =
+        CommandResult.startProcess(
+            List.of("-Djdk.net.hosts.file=" + hosts, "-Dsun.net.inetaddr.negative.ttl=0"),
+            "server",
+            "--config",
+            config,
+            "--stop-on-eof");
+    try {
+      assertThat(server.errorReader().readLine()).contains("db1.test", "unknown host");
+      Files.writeString(hosts, "127.0.0.1 localhost db1.test\n");
+      assertThat(server.inputReader().readLine())
+          .endsWith(address.replace("127.0.0.1", "ready on db1.test"));
+    } finally {
+      server.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
   void aPortInUseGivesOneMessage() throws Exception {
     initializeServer();
     try (ServerSocket taken = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {

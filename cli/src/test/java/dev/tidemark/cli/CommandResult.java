@@ -27,6 +27,10 @@ record CommandResult(int exitCode, String output, String errors) {
 
   /** Starts a command in a JVM of its own. */
   static Process startProcess(Object... arguments) throws IOException {
+    return startProcess(List.of(), arguments);
+  }
+
+  static Process startProcess(List<String> jvmOptions, Object... arguments) throws IOException {
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -37,6 +41,7 @@ record CommandResult(int exitCode, String output, String errors) {
                 "-cp",
                 System.getProperty("java.class.path"),
                 Main.class.getName()));
+    command.addAll(1, jvmOptions);
     Stream.of(arguments).map(Object::toString).forEach(command::add);
     ProcessBuilder builder = new ProcessBuilder(command);
     // The JVM announces these options on standard error, which the tests compare.

@@ -106,7 +106,9 @@ final class BlockingClient implements TidemarkClient {
   }
 
   @Override
-  public boolean containsTid(long tid) { return Futures.await(core.containsTid(tid)); }
+  public boolean containsTid(long tid) {
+    return Futures.await(core.containsTid(tid));
+  }
 
   @Override
   public long allocateOids(int count) {

@@ -70,7 +70,8 @@ public final class ClientCore {
 
   /** See {@code TidemarkClient.containsTid}. */
   public CompletableFuture<Boolean> containsTid(long tid) {
-    return (tid > getWatermark() ? chooseLatestSnapshot() : chooseSnapshot()).thenCompose(point -> TidCheck.containsTid(session, point, tid));
+    return (tid > getWatermark() ? chooseLatestSnapshot() : chooseSnapshot())
+        .thenCompose(point -> TidCheck.containsTid(session, point, tid));
   }
 
   private CompletableFuture<SnapshotPoint> awaitWatermark(long tid) {

@@ -1,6 +1,5 @@
 package dev.tidemark.operations.transfer;
 
-import java.util.stream.Stream;
 import dev.tidemark.client.Change;
 import dev.tidemark.client.ConflictException;
 import dev.tidemark.client.ObjectVersion;
@@ -26,16 +25,18 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.roaringbitmap.longlong.Roaring64Bitmap;
 
 /**
  * Creates the objects of an export under their own OIDs, between the creation and the deletion of
- * the {@link ImportMarker}. Only an import can write meanwhile. The marker names the export once it is certain that the database has no other objects, so a resumed run skips the objects that exist.
+ * the {@link ImportMarker}. Only an import can write meanwhile. The marker names the export once it
+ * is certain that the database has no other objects, so a resumed run skips the objects that exist.
  */
 final class Importer {
   private static final int BATCH_BYTES = 400 << 10;
   private static final int BATCH_OBJECTS = 2000;
-private static final byte[] UNCONFIRMED = "unconfirmed".getBytes(StandardCharsets.UTF_8);
+  private static final byte[] UNCONFIRMED = "unconfirmed".getBytes(StandardCharsets.UTF_8);
 
   /**
    * What one run did.
@@ -90,7 +91,8 @@ private static final byte[] UNCONFIRMED = "unconfirmed".getBytes(StandardCharset
     }
     if (resumed || presentOids.isEmpty() || !compareWithPresentObjects()) {
       client.claimOids(manifest.nextOid() - 1);
-long markerTid = resumed ? marker.startTid() : createMarker(marker.startTid(), listedTid, source);
+      long markerTid =
+          resumed ? marker.startTid() : createMarker(marker.startTid(), listedTid, source);
       forEachBatch("Importing", batch -> createObjects(batch, markerTid, resumed));
       deleteMarker();
     }
@@ -119,7 +121,11 @@ long markerTid = resumed ? marker.startTid() : createMarker(marker.startTid(), l
   }
 
   private long storeMarker(long readTid, byte[] data) {
-    return client.begin().setLabel("import").storeIfCurrent(ImportMarker.OID, readTid, data, References.of()).commit();
+    return client
+        .begin()
+        .setLabel("import")
+        .storeIfCurrent(ImportMarker.OID, readTid, data, References.of())
+        .commit();
   }
 
   private void deleteMarker() {

@@ -149,15 +149,18 @@ class TransferTest {
     long oid = createObjects(1);
     runExport().assertSuccess();
     try (Archive archive = Archive.openForReading(getExport())) {
-      TidemarkClient racing = interceptBegin(1, () -> reader.begin().create(oid, new byte[] {9}).commit());
-      assertThatThrownBy(new Importer(racing, archive, 1)::importObjects).hasMessageContaining("other data");
+      TidemarkClient racing =
+          interceptBegin(1, () -> reader.begin().create(oid, new byte[] {9}).commit());
+      assertThatThrownBy(new Importer(racing, archive, 1)::importObjects)
+          .hasMessageContaining("other data");
     }
 
     runImport().assertFailure(ExitCode.IN_USE, "needs a new database");
     assertThat(reader.beginLatest().load(oid)).containsExactly(9);
   }
 
-  @Test void changedManifestIsRefused() throws IOException {
+  @Test
+  void changedManifestIsRefused() throws IOException {
     createObjects(1);
     runExport().assertSuccess();
     Path manifest = getExport().resolve("manifest.json");
@@ -167,7 +170,11 @@ class TransferTest {
   }
 
   private TidemarkClient createFailingClient(int failingCall) {
-    return interceptBegin(failingCall, () -> { throw new IllegalStateException("The import was interrupted"); });
+    return interceptBegin(
+        failingCall,
+        () -> {
+          throw new IllegalStateException("The import was interrupted");
+        });
   }
 
   /** Returns a client that runs {@code action} before the given call of {@code begin}. */

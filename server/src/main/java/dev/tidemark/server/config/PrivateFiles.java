@@ -4,21 +4,29 @@ import dev.tidemark.protocol.io.DurableFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 
 /** Durable files and directories that only their owner can read. */
 public final class PrivateFiles {
   private PrivateFiles() {}
 
-  /** Creates {@code directory} and its missing parents, or restricts it if it exists. */
+  /**
+   * Creates {@code directory} and its missing parents, or restricts it if it exists. Only its owner
+   * can do that, so a volume of another user stays as it is.
+   */
   public static void createDirectory(Path directory) throws IOException {
     Path parent = directory.toAbsolutePath().getParent();
     if (parent != null) {
       createDirectoryIfMissing(parent);
     }
     DurableFiles.createDirectories(directory);
-    Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+    if (Files.getOwner(directory).equals(Files.getOwner(Path.of("/proc/self/")))) {
+      Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+    }
   }
 
   /** Like {@link #createDirectory}, but leaves the permissions of an existing directory alone. */
@@ -28,14 +36,28 @@ public final class PrivateFiles {
     }
   }
 
-  /** Creates or atomically replaces {@code file}. */
+  /**
+   * Creates or atomically replaces {@code file}. A replacement keeps the owner, group and
+   * permissions, so that whoever could read the file still can after root has written it.
+   */
   public static void writeText(Path file, String text) throws IOException {
     DurableFiles.replaceFile(
         file,
         channel -> {
-          Files.setPosixFilePermissions(
-              file.resolveSibling(file.getFileName() + DurableFiles.TEMPORARY_SUFFIX),
-              PosixFilePermissions.fromString("rw-------"));
+          PosixFileAttributeView replacement =
+              Files.getFileAttributeView(
+                  file.resolveSibling(file.getFileName() + DurableFiles.TEMPORARY_SUFFIX),
+                  PosixFileAttributeView.class,
+                  LinkOption.NOFOLLOW_LINKS);
+          replacement.setPermissions(PosixFilePermissions.fromString("rw-------"));
+          if (Files.exists(file)) {
+            PosixFileAttributes replaced = Files.readAttributes(file, PosixFileAttributes.class);
+            if (!replaced.group().equals(replacement.readAttributes().group())) {
+              replacement.setGroup(replaced.group());
+            }
+            replacement.setPermissions(replaced.permissions());
+            replacement.setOwner(replaced.owner());
+          }
           DurableFiles.writeFully(channel, StandardCharsets.UTF_8.encode(text), 0);
         });
   }

@@ -112,14 +112,16 @@ public final class ServerConfig {
     return values.find(Settings.METRICS_LISTEN);
   }
 
+  public List<String> listListenAddresses() {
+    return Stream.concat(
+            Stream.of(getListenAddress(), getPeerListenAddress()), findMetricsAddress().stream())
+        .toList();
+  }
+
   /** Refuses to listen beyond loopback without TLS, unless that was asked for. Looks hosts up. */
   public void checkListenAddresses() {
     boolean loopbackOnly = findCertificateDirectory().isEmpty() && !get(Settings.INSECURE);
-    for (String address :
-        Stream.concat(
-                Stream.of(getListenAddress(), getPeerListenAddress()),
-                findMetricsAddress().stream())
-            .toList()) {
+    for (String address : listListenAddresses()) {
       InetAddress host = Addresses.resolve(address).getAddress();
       if (host == null) {
         throw createError("cannot listen on " + address + ": unknown host");

@@ -1,5 +1,6 @@
 package dev.tidemark.server.node;
 
+import dev.tidemark.protocol.transport.Addresses;
 import dev.tidemark.server.command.Commands;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.QueuedOutput;
@@ -27,6 +28,8 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init")
 public final class ServerCommand implements Callable<Integer> {
   private static final Duration READINESS_POLL_INTERVAL = Duration.ofMillis(10);
+
+  private static final Duration LOOKUP_INTERVAL = Duration.ofSeconds(5);
 
   @Spec private CommandSpec spec;
 
@@ -76,6 +79,7 @@ public final class ServerCommand implements Callable<Integer> {
       Thread.ofPlatform().name("tidemark-stdin").daemon().start(ServerCommand::exitAtEndOfInput);
     }
     QueuedOutput diagnostics = QueuedOutput.wrapStandardError();
+    awaitHostNames(config);
     TidemarkServer server = TidemarkServer.start(config);
     Thread.setDefaultUncaughtExceptionHandler(
         (_, failure) -> server.getFailure().complete(failure));
@@ -89,6 +93,17 @@ public final class ServerCommand implements Callable<Integer> {
     // After a failed fsync or a broken invariant, nothing more may be written.
     Runtime.getRuntime().halt(exitCode);
     return exitCode;
+  }
+
+  /** After a power failure, the name service may start later than this server. */
+  private static void awaitHostNames(ServerConfig config) throws InterruptedException {
+    for (String address : config.listListenAddresses()) {
+      while (Addresses.resolve(address).isUnresolved()) {
+        LoggerFactory.getLogger(ServerCommand.class)
+            .warn("Cannot listen on {} yet: unknown host; trying again", address);
+        Thread.sleep(LOOKUP_INTERVAL);
+      }
+    }
   }
 
   private void awaitReadiness(TidemarkServer server, ServerConfig config)
