@@ -1,27 +1,17 @@
 package dev.tidemark.client;
 
+import dev.tidemark.client.core.ReplyFuture;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
 
-/** Waits for the core's futures on an application thread. */
+/** Waits for the core's futures on an application thread, which reads its own reply if it can. */
 final class Futures {
-  /**
-   * How long a caller polls before it parks, which saves a wake-up in each cache miss and a quarter
-   * of the render p99. It is off because it burns CPU unless replies come that quickly; set it with
-   * a server on the same host and pinned threads (journal/scheduling.md).
-   */
-  private static final long POLL_NANOS =
-      TimeUnit.MICROSECONDS.toNanos(Long.getLong("tidemark.client.callerPollMicros", 0));
-
   private Futures() {}
 
   /** Waits for {@code future}. An interrupt ends the wait and leaves the interrupt status set. */
   static <T> T await(CompletableFuture<T> future) {
-    if (POLL_NANOS > 0) {
-      pollUntilDone(future);
-    }
+    pollUntilDone(future, false);
     try {
       return future.isDone() ? awaitUninterruptibly(future) : future.get();
     } catch (ExecutionException e) {
@@ -32,20 +22,15 @@ final class Futures {
     }
   }
 
-  @SuppressWarnings("ThreadPriorityCheck") // The yield only lends the carrier to other threads.
-  private static void pollUntilDone(CompletableFuture<?> future) {
-    long startNanos = System.nanoTime();
-    while (!future.isDone() && System.nanoTime() - startNanos < POLL_NANOS) {
-      if (Thread.currentThread().isVirtual()) {
-        Thread.yield();
-      } else {
-        Thread.onSpinWait();
-      }
+  private static void pollUntilDone(CompletableFuture<?> future, boolean durable) {
+    if (future instanceof ReplyFuture<?> reply) {
+      reply.pollUntilDone(durable);
     }
   }
 
   /** Waits for a result that the caller must learn, such as a commit's outcome. */
   static <T> T awaitUninterruptibly(CompletableFuture<T> future) {
+    pollUntilDone(future, true);
     try {
       return future.join();
     } catch (CompletionException e) {

@@ -4,15 +4,20 @@ import dev.tidemark.client.core.SessionObserver;
 import dev.tidemark.protocol.Message.Invalidations;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Passes the session's events to the watermark observer and the listeners. Thread-safe. */
 final class Listeners implements SessionObserver {
-  private final LongConsumer watermarkObserver;
+  private final @Nullable LongConsumer watermarkObserver;
+  private final Executor observerExecutor;
   private final Map<InvalidationListener, ListenerQueue> queues = new ConcurrentHashMap<>();
 
-  Listeners(LongConsumer watermarkObserver) {
+  /** The observer is application code, so it runs on an executor outside the session's lock. */
+  Listeners(@Nullable LongConsumer watermarkObserver, Executor observerExecutor) {
+    this.observerExecutor = observerExecutor;
     this.watermarkObserver = watermarkObserver;
   }
 
@@ -51,7 +56,10 @@ final class Listeners implements SessionObserver {
   }
 
   private void publish(long watermark, Consumer<ListenerQueue> event) {
-    watermarkObserver.accept(watermark);
+    LongConsumer observer = watermarkObserver;
+    if (observer != null) {
+      observerExecutor.execute(() -> observer.accept(watermark));
+    }
     if (!queues.isEmpty()) {
       queues.values().forEach(event);
     }

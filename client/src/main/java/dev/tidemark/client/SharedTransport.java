@@ -1,27 +1,26 @@
 package dev.tidemark.client;
 
-import dev.tidemark.protocol.transport.NettyTransport;
+import dev.tidemark.protocol.transport.SocketTransport;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The event loops that all clients in this JVM share. They run while any client is open. The system
- * property {@code tidemark.client.threads} sets their number. Thread-safe.
- */
+/** The event loops that all clients in this JVM share. They run while any is open. Thread-safe. */
 final class SharedTransport {
-  private static final int MAX_DEFAULT_THREADS = 16;
+  /** Callers read their own replies, which leaves the loops little work. */
+  private static final int CPUS_PER_LOOP = 4;
 
-  private static @Nullable NettyTransport transport;
+  private static final int MAX_LOOP_COUNT = 16;
+
+  private static @Nullable SocketTransport transport;
   private static int userCount;
 
   private SharedTransport() {}
 
-  static synchronized NettyTransport acquire() {
+  static synchronized SocketTransport acquire() {
     if (transport == null) {
-      int defaultCount =
-          Math.clamp(Runtime.getRuntime().availableProcessors(), 1, MAX_DEFAULT_THREADS);
+      int cpuCount = Runtime.getRuntime().availableProcessors();
       transport =
-          new NettyTransport(
-              "tidemark-client", Integer.getInteger("tidemark.client.threads", defaultCount));
+          new SocketTransport(
+              "tidemark-client", Math.min(Math.ceilDiv(cpuCount, CPUS_PER_LOOP), MAX_LOOP_COUNT));
     }
     userCount++;
     return transport;

@@ -7,7 +7,9 @@ import dev.tidemark.client.core.ClientCore;
 import dev.tidemark.client.core.SessionOptions;
 import dev.tidemark.protocol.tls.TlsCredentials;
 import dev.tidemark.protocol.transport.Addresses;
-import dev.tidemark.protocol.transport.NettyTransport;
+import dev.tidemark.protocol.transport.InlineScheduler;
+import dev.tidemark.protocol.transport.SocketTransport;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -39,7 +41,7 @@ public final class TidemarkClientBuilder {
   private Duration checkpointInterval = Duration.ofMinutes(1);
   private Duration auditInterval = Duration.ofSeconds(30);
   private Duration rebalanceInterval = Duration.ofMinutes(1);
-  private LongConsumer watermarkObserver = _ -> {};
+  private @Nullable LongConsumer watermarkObserver;
 
   TidemarkClientBuilder() {}
 
@@ -203,14 +205,27 @@ public final class TidemarkClientBuilder {
     TlsCredentials credentials =
         certificateDirectory == null ? null : TlsCredentials.load(certificateDirectory);
     ObjectCache cache = openCache();
-    NettyTransport transport =
-        dedicatedThread ? new NettyTransport("tidemark-dedicated", 1) : SharedTransport.acquire();
+    SocketTransport transport =
+        dedicatedThread ? new SocketTransport("tidemark-dedicated", 1) : SharedTransport.acquire();
     Runnable releaseTransport = dedicatedThread ? transport::close : SharedTransport::release;
-    Listeners listeners = new Listeners(watermarkObserver);
+    Runnable releaseResources =
+        () -> {
+          try (cache) {
+            releaseTransport.run();
+          }
+        };
+    InlineScheduler scheduler;
+    try {
+      scheduler = transport.createScheduler();
+    } catch (UncheckedIOException e) {
+      releaseResources.run();
+      throw new UnavailableException(e.getMessage() + "; try again");
+    }
+    Listeners listeners = new Listeners(watermarkObserver, scheduler.getLoopExecutor());
     ClientCore core =
         new ClientCore(
             sessionOptions,
-            transport.getNextScheduler(),
+            scheduler,
             transport.createConnector(credentials),
             new SecureRandom(),
             cache,
@@ -220,11 +235,7 @@ public final class TidemarkClientBuilder {
             core,
             new BlockingClient.Options(isolation, retryTimeout, reservations),
             listeners,
-            () -> {
-              try (cache) {
-                releaseTransport.run();
-              }
-            });
+            releaseResources);
     try {
       Futures.await(core.chooseSnapshot());
       return client;

@@ -17,8 +17,6 @@ import dev.tidemark.protocol.transport.Addresses;
 import dev.tidemark.protocol.transport.ControlClient;
 import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.protocol.wire.FrameWriter;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.UnpooledByteBufAllocator;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
@@ -159,18 +157,13 @@ class MisbehavingClientsTest {
   }
 
   private static FrameWriter createWriter() {
-    FrameWriter writer = new FrameWriter(new UnpooledByteBufAllocator(false));
+    FrameWriter writer = new FrameWriter();
     writer.write(0, new ControlHello("misbehaving", null));
     return writer;
   }
 
   private static void sendFrames(FrameWriter writer, OutputStream output) throws IOException {
-    ByteBuf frames = writer.takeBuffer();
-    try {
-      frames.readBytes(output, frames.readableBytes());
-    } finally {
-      frames.release();
-    }
+    output.write(writer.takeBytes());
   }
 
   private Socket openSocket() throws IOException {

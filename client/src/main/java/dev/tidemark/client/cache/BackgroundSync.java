@@ -18,8 +18,7 @@ final class BackgroundSync {
 
   // Shared by all files of this JVM, each of which has at most one task in the queue.
   private static final Semaphore SHARED_BUDGET = new Semaphore(MAX_UNSYNCED_BYTES, true);
-  private static final Executor SHARED_EXECUTOR =
-      ObjectCaches.createExecutor("tidemark-cache-sync-", 1);
+  static final SharedThreads SHARED_THREADS = new SharedThreads("tidemark-cache-sync", 1);
 
   private final DiskOperation sync;
   private final Executor executor;
@@ -33,8 +32,8 @@ final class BackgroundSync {
     this.budget = budget;
   }
 
-  static BackgroundSync create(DiskOperation sync) {
-    return new BackgroundSync(sync, SHARED_EXECUTOR, SHARED_BUDGET);
+  static BackgroundSync create(DiskOperation sync, Executor executor) {
+    return new BackgroundSync(sync, executor, SHARED_BUDGET);
   }
 
   /**

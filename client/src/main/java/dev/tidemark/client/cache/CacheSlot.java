@@ -40,6 +40,7 @@ final class CacheSlot implements CacheFiles {
   private final Path directory;
   private final SlotLock lock;
   private final RandomAccessFile recordFile;
+  private final SharedThreads.Handle syncThread;
   private final BackgroundSync backgroundSync;
 
   @SuppressWarnings("MustBeClosedChecker") // close() closes it.
@@ -52,7 +53,13 @@ final class CacheSlot implements CacheFiles {
     openPrivateFile(recordPath).close();
     recordFile = new RandomAccessFile(recordPath.toFile(), "rw");
     FileChannel recordChannel = recordFile.getChannel();
-    backgroundSync = BackgroundSync.create(() -> recordChannel.force(false));
+    try {
+      syncThread = BackgroundSync.SHARED_THREADS.acquire();
+    } catch (IOException e) {
+      recordFile.close();
+      throw e;
+    }
+    backgroundSync = BackgroundSync.create(() -> recordChannel.force(false), syncThread);
   }
 
   /** Locks the free slot with the largest checkpoint, or a new slot if none is free and usable. */
@@ -167,7 +174,8 @@ final class CacheSlot implements CacheFiles {
   @Override
   public void close() throws IOException {
     try (lock;
-        recordFile) {
+        recordFile;
+        syncThread) {
       NativeMemory.closeArena(arena);
     }
   }

@@ -41,6 +41,7 @@ final class LogStructuredCache implements ObjectCache {
 
   private final @Nullable CacheFiles files;
   private final LogLayout layout;
+  private final Executor executor;
   private final BackgroundQueue background;
   private final RandomGenerator random;
   private final FrequencySketch sketch;
@@ -53,11 +54,15 @@ final class LogStructuredCache implements ObjectCache {
   private long writeBudgetBytes;
   private @Nullable HistoryPosition deferredPosition;
 
-  /** Recovers from {@code files}, if there are any. Waits for the disk. */
+  /**
+   * Recovers from {@code files}, if there are any. Waits for the disk. Owns a shared executor's
+   * handle.
+   */
   LogStructuredCache(
       @Nullable CacheFiles files, CacheLimits limits, Executor executor, RandomGenerator random)
       throws IOException {
     this.files = files;
+    this.executor = executor;
     this.random = random;
     long capacityBytes = limits.capacityBytes();
     layout = LogLayout.compute(capacityBytes, files == null ? capacityBytes : limits.memoryBytes());
@@ -286,6 +291,16 @@ final class LogStructuredCache implements ObjectCache {
     if (closed.getAndSet(true)) {
       return;
     }
+    if (executor instanceof SharedThreads.Handle threads) {
+      try (threads) {
+        threads.runUninterruptibly(this::flushAndRelease);
+      }
+    } else {
+      flushAndRelease();
+    }
+  }
+
+  private void flushAndRelease() {
     if (files != null && deferredPosition != null) {
       var _ = queueCheckpoint(files, deferredPosition);
     }

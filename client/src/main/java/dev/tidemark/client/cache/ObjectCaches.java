@@ -6,9 +6,6 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -17,14 +14,18 @@ public final class ObjectCaches {
   private static final int DISK_THREAD_COUNT = 4;
 
   /** Shared by all caches of this JVM, each of which has at most one task in its queue. */
-  private static final Executor DISK_EXECUTOR =
-      createExecutor("tidemark-cache-", DISK_THREAD_COUNT);
+  private static final SharedThreads DISK_THREADS =
+      new SharedThreads("tidemark-cache", DISK_THREAD_COUNT);
 
   private ObjectCaches() {}
 
   /** Opens an empty cache that keeps all of its capacity off-heap in memory. */
   public static ObjectCache openInMemory(CacheLimits limits) {
-    return open(null, limits, DISK_EXECUTOR, createRandom());
+    try {
+      return openOnSharedThreads(null, limits);
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot open a cache in memory: " + e, e);
+    }
   }
 
   /**
@@ -36,7 +37,7 @@ public final class ObjectCaches {
     try {
       CacheSlot slot = CacheSlot.lockWarmestSlot(directory);
       try {
-        return new LogStructuredCache(slot, limits, DISK_EXECUTOR, createRandom());
+        return openOnSharedThreads(slot, limits);
       } catch (IOException | RuntimeException e) {
         try (slot) {
           throw e;
@@ -65,20 +66,18 @@ public final class ObjectCaches {
     }
   }
 
-  private static RandomGenerator createRandom() {
-    return new SplittableRandom(new SecureRandom().nextLong());
+  private static ObjectCache openOnSharedThreads(@Nullable CacheFiles files, CacheLimits limits)
+      throws IOException {
+    SharedThreads.Handle threads = DISK_THREADS.acquire();
+    try {
+      return new LogStructuredCache(files, limits, threads, createRandom());
+    } catch (IOException | RuntimeException | Error e) {
+      threads.close();
+      throw e;
+    }
   }
 
-  static Executor createExecutor(String threadNamePrefix, int threadCount) {
-    ThreadPoolExecutor executor =
-        new ThreadPoolExecutor(
-            threadCount,
-            threadCount,
-            30,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name(threadNamePrefix, 0).daemon().factory());
-    executor.allowCoreThreadTimeOut(true);
-    return executor;
+  private static RandomGenerator createRandom() {
+    return new SplittableRandom(new SecureRandom().nextLong());
   }
 }

@@ -18,7 +18,7 @@ abstract class Operation<T> {
   private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   final Session session;
-  final CompletableFuture<T> result = new CompletableFuture<>();
+  final CompletableFuture<T> result;
   long deadlineNanos;
   private long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
   private boolean retryScheduled;
@@ -26,6 +26,7 @@ abstract class Operation<T> {
 
   Operation(Session session, Duration timeout) {
     this.session = session;
+    this.result = new ReplyFuture<>(session.scheduler);
     this.deadlineNanos = session.getNanos() + timeout.toNanos();
   }
 

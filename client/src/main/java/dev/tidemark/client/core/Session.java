@@ -45,9 +45,10 @@ import org.slf4j.LoggerFactory;
  * The client's attachment to the cluster: connection, verification and lease, as the state machine
  * in {@link SessionState}.
  *
- * <p>The scheduler's thread owns all state. It reads the socket, applies invalidations and installs
- * replies, with no queue between them (I4). Other threads only read the lease and the watermark,
- * and {@link #submit} operations.
+ * <p>The scheduler owns all state; in production it is a lock, whose holder may be a caller. It
+ * reads the socket, applies invalidations and installs replies, with no queue between them (I4). It
+ * never blocks or runs application code. Other threads only read the lease and the watermark, and
+ * {@link #submit} operations.
  */
 final class Session {
   private static final Logger LOG = LoggerFactory.getLogger(Session.class);
@@ -166,7 +167,7 @@ final class Session {
     drainInbox();
   }
 
-  // The scheduler's thread.
+  // On the scheduler.
 
   private synchronized void drainInbox() {
     drainScheduled.set(false);

@@ -4,12 +4,16 @@ import dev.tidemark.protocol.transport.Role;
 import java.net.Socket;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.Collection;
+import java.util.List;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedTrustManager;
 
 /** Validates a chain against the current authorities, then requires a role of it. */
 final class RoleTrustManager extends X509ExtendedTrustManager {
+  private static final int DNS_NAME_TYPE = 2;
+
   private final Supplier<TlsMaterial> source;
   private final Role minimumClientRole;
 
@@ -42,7 +46,14 @@ final class RoleTrustManager extends X509ExtendedTrustManager {
   @Override
   public void checkServerTrusted(X509Certificate[] chain, String authType, SSLEngine engine)
       throws CertificateException {
-    source.get().trustManager().checkServerTrusted(chain, authType, engine);
+    String host = engine.getPeerHost();
+    if (host != null && host.contains("_")) {
+      // The JDK refuses every host name with an underscore, which is usual for containers.
+      source.get().trustManager().checkServerTrusted(chain, authType);
+      checkExactHostName(chain[0], host);
+    } else {
+      source.get().trustManager().checkServerTrusted(chain, authType, engine);
+    }
     checkRole(chain, Role.SERVER);
   }
 
@@ -64,6 +75,17 @@ final class RoleTrustManager extends X509ExtendedTrustManager {
   @Override
   public X509Certificate[] getAcceptedIssuers() {
     return new X509Certificate[0];
+  }
+
+  private static void checkExactHostName(X509Certificate certificate, String host)
+      throws CertificateException {
+    Collection<List<?>> names = certificate.getSubjectAlternativeNames();
+    if (names == null
+        || names.stream()
+            .filter(name -> name.getFirst().equals(DNS_NAME_TYPE))
+            .noneMatch(name -> host.equalsIgnoreCase((String) name.get(1)))) {
+      throw new CertificateException("No subject alternative DNS name matching " + host + " found");
+    }
   }
 
   private static void checkRole(X509Certificate[] chain, Role requiredRole)

@@ -9,10 +9,13 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLParameters;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509ExtendedKeyManager;
 import javax.net.ssl.X509ExtendedTrustManager;
@@ -34,11 +37,14 @@ public final class TlsCredentials {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(TlsCredentials.class);
   private static final long RELOAD_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final List<String> CIPHER_SUITES =
+      List.of("TLS_AES_128_GCM_SHA256", "TLS_AES_256_GCM_SHA384");
 
   private final Path directory;
   private TlsMaterial material;
   private long lastReloadNanos = System.nanoTime();
   private String lastReloadError = "";
+  private @Nullable SSLContext engineContext;
   private @Nullable SslContext clientContext;
   private @Nullable SslContext serverContext;
 
@@ -82,6 +88,36 @@ public final class TlsCredentials {
    */
   public X509ExtendedTrustManager getTrustManager(Role minimumClientRole) {
     return new RoleTrustManager(this::getMaterial, minimumClientRole);
+  }
+
+  /** Returns the engine for a connection to {@code host}, whose name it verifies. */
+  public SSLEngine createClientEngine(String host, int port) {
+    SSLEngine engine = getEngineContext().createSSLEngine(host, port);
+    engine.setUseClientMode(true);
+    SSLParameters parameters = engine.getSSLParameters();
+    parameters.setProtocols(new String[] {PROTOCOL});
+    parameters.setCipherSuites(CIPHER_SUITES.toArray(String[]::new));
+    parameters.setEndpointIdentificationAlgorithm("HTTPS");
+    engine.setSSLParameters(parameters);
+    return engine;
+  }
+
+  /** Returns the engine for an accepted connection, which requires a certificate. */
+  public SSLEngine createServerEngine() {
+    SSLEngine engine = getEngineContext().createSSLEngine();
+    engine.setUseClientMode(false);
+    engine.setEnabledProtocols(new String[] {PROTOCOL});
+    engine.setEnabledCipherSuites(CIPHER_SUITES.toArray(String[]::new));
+    engine.setNeedClientAuth(true);
+    return engine;
+  }
+
+  private synchronized SSLContext getEngineContext() {
+    reloadIfDue();
+    if (engineContext == null) {
+      engineContext = createJdkContext();
+    }
+    return engineContext;
   }
 
   /** Returns the context for outgoing connections, which also verifies host names. */
@@ -146,6 +182,7 @@ public final class TlsCredentials {
       if (!files.equals(material.files())) {
         material = TlsMaterial.parse(files);
         // A new context forgets the sessions that the old authorities admitted.
+        engineContext = null;
         clientContext = null;
         serverContext = null;
         LOGGER.info("Reloaded the certificates in {}", directory);

@@ -56,10 +56,10 @@ public final class ControlClient implements AutoCloseable {
       @Nullable UUID clusterId,
       @Nullable TlsCredentials credentials,
       Duration timeout) {
-    NettyTransport transport = new NettyTransport("tidemark-control", 1);
+    SocketTransport transport = new SocketTransport("tidemark-control", 1);
     return new ControlClient(
         transport.createConnector(credentials),
-        transport.getNextScheduler(),
+        transport.createScheduler(),
         address,
         clusterId,
         timeout,
@@ -197,7 +197,7 @@ public final class ControlClient implements AutoCloseable {
 
     @Override
     public void onClosed(String reason) {
-      boolean refusedByTls = reason.startsWith(NettyTransport.TLS_FAILURE_PREFIX);
+      boolean refusedByTls = reason.startsWith(TLS_FAILURE_PREFIX);
       failRequests(
           new Refused(refusedByTls ? ErrorCode.PERMISSION_DENIED : ErrorCode.UNAVAILABLE, reason));
     }

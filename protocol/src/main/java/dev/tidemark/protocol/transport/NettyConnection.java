@@ -21,6 +21,7 @@ import io.netty.handler.ssl.SslClosedEngineException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.handler.ssl.SslHandshakeTimeoutException;
+import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.Objects;
@@ -90,7 +91,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     this.scheduler = scheduler;
     this.remoteAddress = remoteAddress;
     this.reader = reader;
-    this.writer = new FrameWriter(channel.alloc());
+    this.writer = new FrameWriter();
     this.acceptor = acceptor;
     this.stallTimeoutNanos = stallTimeoutNanos;
   }
@@ -276,13 +277,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
             ? failure.getCause()
             : failure;
     if (cause instanceof NotSslRecordException) {
-      return NettyTransport.TLS_FAILURE_PREFIX + "the remote end does not use TLS";
+      return ConnectionHandler.TLS_FAILURE_PREFIX + "the remote end does not use TLS";
     }
     String message = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
     if (cause instanceof SSLException
         && !(cause instanceof SslHandshakeTimeoutException
             || cause instanceof SslClosedEngineException)) {
-      return NettyTransport.TLS_FAILURE_PREFIX
+      return ConnectionHandler.TLS_FAILURE_PREFIX
           + (cause.getCause() == null ? message : describeFailure(cause.getCause()));
     }
     return message;
@@ -291,23 +292,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   /** Until the channel is active, its pipeline may still lack the TLS handler. */
   private void writeBufferedFrames() {
     if (writer.getBufferedBytes() > 0 && channel.isActive()) {
-      channel.write(trimIfQueued(writer.takeBuffer()), channel.voidPromise());
-    }
-  }
-
-  /**
-   * The water marks count bytes, not capacity, so a queue of mostly empty buffers would evade them.
-   */
-  private ByteBuf trimIfQueued(ByteBuf frames) {
-    boolean queued =
-        channel.bytesBeforeUnwritable() < channel.config().getWriteBufferHighWaterMark();
-    if (!queued || frames.readableBytes() >= frames.capacity() / 2) {
-      return frames;
-    }
-    try {
-      return channel.alloc().ioBuffer(frames.readableBytes()).writeBytes(frames);
-    } finally {
-      frames.release();
+      channel.write(Unpooled.wrappedBuffer(writer.takeBytes()), channel.voidPromise());
     }
   }
 
@@ -336,8 +321,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   private void deliverMessages() {
+    ByteBuffer bytes = input.nioBuffer().slice();
     try {
-      if (!preambleReceived && closeReason == null && FrameReader.readPreamble(input)) {
+      if (!preambleReceived && closeReason == null && FrameReader.readPreamble(bytes)) {
         SslHandler tls = channel.pipeline().get(SslHandler.class);
         remoteRole =
             tls == null ? Role.SERVER : CertificateRoles.getRemoteRole(tls.engine().getSession());
@@ -345,7 +331,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         createHandler();
       }
       while (preambleReceived && handler != null && reading && closeReason == null) {
-        Message message = reader.read(input);
+        Message message = reader.read(bytes);
         if (message == null) {
           break;
         }
@@ -361,7 +347,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
           "Closing the connection with {} after an unexpected failure", remoteAddress, failure);
       closeWithGoodbye(ErrorCode.UNAVAILABLE, "Unexpected " + failure.getClass().getSimpleName());
     }
-    if (input.isReadable()) {
+    if (input.skipBytes(bytes.position()).isReadable()) {
       input.discardSomeReadBytes();
     } else {
       releaseInput();
@@ -428,7 +414,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     writer.discard();
     if (handler != null) {
       handler.onClosed(reason);
-    } else if (reason.startsWith(NettyTransport.TLS_FAILURE_PREFIX)) {
+    } else if (reason.startsWith(ConnectionHandler.TLS_FAILURE_PREFIX)) {
       logRefusal(reason);
     }
   }

@@ -56,11 +56,6 @@ public final class NettyTransport implements Connector, AutoCloseable {
     void close();
   }
 
-  /**
-   * Starts the reason of {@link ConnectionHandler#onClosed} if either end refused a certificate.
-   */
-  public static final String TLS_FAILURE_PREFIX = "TLS failed: ";
-
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyTransport.class);
   private static final boolean EPOLL = Epoll.isAvailable();
   private static final WriteBufferWaterMark WRITE_BUFFER_LIMIT =

@@ -1,10 +1,12 @@
 package dev.tidemark.protocol.transport;
 
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 
 /**
- * One logical thread with a monotonic clock: an event loop in production, a seeded queue in
- * simulation. Tasks run one at a time, and those from one submitter run in submission order.
+ * One logical thread with a monotonic clock: an event loop or a lock in production, a seeded queue
+ * in simulation. Tasks run one at a time, and those from one submitter run in submission order. A
+ * task may run on the thread that submits it, but never inside another task of its scheduler.
  */
 public interface Scheduler extends Executor {
   /** Returns monotonic time. Any thread may call it. */
@@ -29,4 +31,12 @@ public interface Scheduler extends Executor {
   default void executeAfterInput(Runnable task) {
     schedule(0, task);
   }
+
+  /**
+   * Lends the calling thread to the scheduler for a bounded time, to read the reply that completes
+   * {@code result}. The caller waits for {@code result} afterwards. Never call it from a task.
+   *
+   * @param durable whether the reply follows a write to a server's disk, which takes longer
+   */
+  default void pollUntilDone(Future<?> result, boolean durable) {}
 }

@@ -1,8 +1,7 @@
 package dev.tidemark.protocol.wire;
 
 import dev.tidemark.protocol.Message.Bulk;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 
 /**
@@ -15,31 +14,30 @@ final class ChunkedMessage extends FieldWriter {
 
   final long requestId;
   final int totalBytes;
-  private final ArrayDeque<ByteBuf> parts = new ArrayDeque<>();
+  private final ArrayDeque<ByteBuffer> parts = new ArrayDeque<>();
   private int remainingBytes;
 
   ChunkedMessage(long requestId, Bulk message) {
     this.requestId = requestId;
-    buffer = Unpooled.buffer();
     MessageEncoder.encode(message, this);
-    addPart(buffer);
+    addPart(buffer.flip());
     totalBytes = remainingBytes;
   }
 
   @Override
   void appendArray(byte[] array) {
     if (array.length < MIN_SHARED_ARRAY_BYTES) {
-      buffer.writeBytes(array);
-      // Netty grows a large buffer by 4 MiB at a time, which would make the copying quadratic.
-      if (buffer.readableBytes() >= MAX_COPIED_PART_BYTES) {
-        addPart(buffer);
-        buffer = Unpooled.buffer(MAX_COPIED_PART_BYTES + 2 * MIN_SHARED_ARRAY_BYTES);
+      // Parts of a bounded size need no copy when they grow.
+      if (buffer.position() >= MAX_COPIED_PART_BYTES) {
+        addPart(buffer.flip());
+        buffer = ByteBuffer.allocate(MAX_COPIED_PART_BYTES + 2 * MIN_SHARED_ARRAY_BYTES);
       }
+      super.appendArray(array);
       return;
     }
-    addPart(buffer);
-    addPart(Unpooled.wrappedBuffer(array));
-    buffer = Unpooled.buffer(64);
+    addPart(buffer.flip());
+    addPart(ByteBuffer.wrap(array));
+    buffer = ByteBuffer.allocate(64);
   }
 
   int getRemainingBytes() {
@@ -47,21 +45,19 @@ final class ChunkedMessage extends FieldWriter {
   }
 
   /** Moves the next {@code byteCount} bytes to {@code destination}. */
-  void transferTo(ByteBuf destination, int byteCount) {
+  void transferTo(ByteBuffer destination, int byteCount) {
     remainingBytes -= byteCount;
     for (int missingBytes = byteCount; missingBytes > 0; ) {
-      ByteBuf part = parts.element();
-      int length = Math.min(missingBytes, part.readableBytes());
-      destination.writeBytes(part, length);
-      missingBytes -= length;
-      if (!part.isReadable()) {
-        parts.remove().release();
+      ByteBuffer part = parts.element();
+      missingBytes -= ByteBuffers.transferBytes(part, destination, missingBytes);
+      if (!part.hasRemaining()) {
+        parts.remove();
       }
     }
   }
 
-  private void addPart(ByteBuf part) {
+  private void addPart(ByteBuffer part) {
     parts.add(part);
-    remainingBytes = Math.addExact(remainingBytes, part.readableBytes());
+    remainingBytes = Math.addExact(remainingBytes, part.remaining());
   }
 }

@@ -2,8 +2,10 @@ package dev.tidemark.protocol.wire;
 
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.HistoryPosition;
-import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -14,12 +16,22 @@ import org.jspecify.annotations.Nullable;
 final class FieldReader {
   private static final int MAX_STRING_BYTES = 16 << 10;
 
-  private final ByteBuf buffer;
+  private final @Nullable Queue<byte[]> chunks;
+  private ByteBuffer buffer;
   private int remainingBytes;
 
-  FieldReader(ByteBuf buffer, int messageBytes) {
+  /** Reads the next {@code messageBytes} of {@code buffer}. */
+  FieldReader(ByteBuffer buffer, int messageBytes) {
+    this.chunks = null;
     this.buffer = buffer;
     this.remainingBytes = messageBytes;
+  }
+
+  /** Reads the concatenation of {@code chunks}, and removes each so that it can be collected. */
+  FieldReader(Queue<byte[]> chunks) {
+    this.chunks = chunks;
+    this.remainingBytes = chunks.stream().mapToInt(chunk -> chunk.length).sum();
+    this.buffer = ByteBuffer.wrap(chunks.remove());
   }
 
   int getRemainingBytes() {
@@ -27,19 +39,19 @@ final class FieldReader {
   }
 
   long getLong() {
-    return consume(Long.BYTES).readLong();
+    return consume(Long.BYTES).getLong();
   }
 
   int getInt() {
-    return consume(Integer.BYTES).readInt();
+    return consume(Integer.BYTES).getInt();
   }
 
   int getUnsignedByte() {
-    return consume(1).readUnsignedByte();
+    return Byte.toUnsignedInt(consume(1).get());
   }
 
   boolean getBoolean() {
-    return consume(1).readBoolean();
+    return consume(1).get() != 0;
   }
 
   <E extends Enum<E>> E getEnum(E[] constants) {
@@ -114,9 +126,17 @@ final class FieldReader {
   }
 
   byte[] readArray(int length) {
-    consume(length);
+    checkRemaining(length);
+    remainingBytes -= length;
     byte[] array = new byte[length];
-    buffer.readBytes(array);
+    int offset = 0;
+    while (buffer.remaining() < length - offset) {
+      int partBytes = buffer.remaining();
+      buffer.get(array, offset, partBytes);
+      offset += partBytes;
+      buffer = ByteBuffer.wrap(Objects.requireNonNull(chunks).remove());
+    }
+    buffer.get(array, offset, length - offset);
     return array;
   }
 
@@ -135,11 +155,19 @@ final class FieldReader {
     }
   }
 
-  private ByteBuf consume(int byteCount) {
+  /** Returns a buffer whose next {@code byteCount} bytes are the field. */
+  private ByteBuffer consume(int byteCount) {
+    if (buffer.remaining() < byteCount) {
+      return ByteBuffer.wrap(readArray(byteCount));
+    }
+    checkRemaining(byteCount);
+    remainingBytes -= byteCount;
+    return buffer;
+  }
+
+  private void checkRemaining(int byteCount) {
     if (byteCount > remainingBytes) {
       throw new MalformedFrameException("The message ends inside a field");
     }
-    remainingBytes -= byteCount;
-    return buffer;
   }
 }

@@ -2,42 +2,55 @@ package dev.tidemark.protocol.wire;
 
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.HistoryPosition;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the fields of a message, big-endian. {@link FieldReader} is its inverse. */
 class FieldWriter {
-  /** The destination, which the owner may replace between fields. */
-  ByteBuf buffer = Unpooled.EMPTY_BUFFER;
+  static final int INITIAL_BUFFER_BYTES = 256;
+
+  /** The destination, filled up to its position. The owner may replace it between fields. */
+  ByteBuffer buffer = ByteBuffer.allocate(INITIAL_BUFFER_BYTES);
+
+  /** Returns the destination, with room for {@code byteCount} more bytes. */
+  final ByteBuffer reserveBytes(int byteCount) {
+    if (buffer.remaining() < byteCount) {
+      int capacity = Math.max(2 * buffer.capacity(), Math.addExact(buffer.position(), byteCount));
+      buffer = ByteBuffer.allocate(capacity).put(buffer.flip());
+    }
+    return buffer;
+  }
 
   /** Appends the contents of an array. Overridden to refer to large arrays instead. */
   void appendArray(byte[] array) {
-    buffer.writeBytes(array);
+    reserveBytes(array.length).put(array);
   }
 
   final FieldWriter putLong(long value) {
-    buffer.writeLong(value);
+    reserveBytes(Long.BYTES).putLong(value);
     return this;
   }
 
   final FieldWriter putInt(int value) {
-    buffer.writeInt(value);
+    reserveBytes(Integer.BYTES).putInt(value);
     return this;
   }
 
   final FieldWriter putBoolean(boolean value) {
-    buffer.writeBoolean(value);
+    return putUnsignedByte(value ? 1 : 0);
+  }
+
+  final FieldWriter putUnsignedByte(int value) {
+    reserveBytes(1).put((byte) value);
     return this;
   }
 
   // The wire enums are documented as append-only.
   @SuppressWarnings("EnumOrdinal")
   final FieldWriter putEnum(Enum<?> value) {
-    buffer.writeByte(value.ordinal());
-    return this;
+    return putUnsignedByte(value.ordinal());
   }
 
   /** Writes the length, or -1 for null, and the contents. */

@@ -2,10 +2,10 @@ package dev.tidemark.protocol.wire;
 
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 public final class FrameReader {
   private final int maxFrameBytes;
   private final ReassemblyBudget budget;
-  private final List<List<byte[]>> lanes =
-      Stream.<List<byte[]>>generate(ArrayList::new).limit(Frames.LANE_COUNT).toList();
+  private final List<Queue<byte[]>> lanes =
+      Stream.<Queue<byte[]>>generate(ArrayDeque::new).limit(Frames.LANE_COUNT).toList();
   private long reassemblyBytes;
   private long chunkCount;
   private long requestId;
@@ -28,15 +28,15 @@ public final class FrameReader {
   }
 
   /** Consumes and checks the preamble; returns false if it has not arrived completely. */
-  public static boolean readPreamble(ByteBuf input) {
-    if (input.readableBytes() < Frames.PREAMBLE_BYTES) {
+  public static boolean readPreamble(ByteBuffer input) {
+    if (input.remaining() < Frames.PREAMBLE_BYTES) {
       return false;
     }
-    if (input.readInt() != Frames.MAGIC) {
+    if (input.getInt() != Frames.MAGIC) {
       throw new MalformedFrameException(
           "The remote end does not speak the Tidemark protocol, or only one end uses TLS");
     }
-    int version = input.readUnsignedShort();
+    int version = Short.toUnsignedInt(input.getShort());
     if (version != Frames.VERSION) {
       throw new MalformedFrameException(
           ErrorCode.UNSUPPORTED_VERSION,
@@ -51,9 +51,9 @@ public final class FrameReader {
    *
    * @throws MalformedFrameException after which the reader must be discarded
    */
-  public @Nullable Message read(ByteBuf input) {
-    while (input.readableBytes() >= Integer.BYTES) {
-      int length = input.getInt(input.readerIndex());
+  public @Nullable Message read(ByteBuffer input) {
+    while (input.remaining() >= Integer.BYTES) {
+      int length = input.getInt(input.position());
       if (length < 0 || length > maxFrameBytes) {
         throw new MalformedFrameException(
             "Frame length "
@@ -62,10 +62,10 @@ public final class FrameReader {
                 + maxFrameBytes
                 + " bytes");
       }
-      if (input.readableBytes() - Integer.BYTES < length) {
+      if (input.remaining() - Integer.BYTES < length) {
         return null;
       }
-      FieldReader fields = new FieldReader(input.skipBytes(Integer.BYTES), length);
+      FieldReader fields = new FieldReader(input, input.getInt());
       requestId = fields.getLong();
       MessageType type = MessageDecoder.decodeType(fields);
       Message message =
@@ -97,7 +97,7 @@ public final class FrameReader {
 
   /** Drops partly received messages. */
   public void discard() {
-    lanes.forEach(List::clear);
+    lanes.forEach(Queue::clear);
     releaseBytes(reassemblyBytes);
   }
 
@@ -116,19 +116,17 @@ public final class FrameReader {
     budget.acquire(byteCount, reassemblyBytes);
     reassemblyBytes += byteCount;
     chunkCount++;
-    List<byte[]> chunks = lanes.get(lane);
+    Queue<byte[]> chunks = lanes.get(lane);
     chunks.add(fields.readArray(byteCount));
     if (!last) {
       return null;
     }
-    ByteBuf joined = Unpooled.wrappedBuffer(chunks.size(), chunks.toArray(byte[][]::new));
-    chunks.clear();
-    releaseBytes(joined.readableBytes());
+    FieldReader message = new FieldReader(chunks);
+    releaseBytes(message.getRemainingBytes());
     try {
-      FieldReader message = new FieldReader(joined, joined.readableBytes());
       return MessageDecoder.decode(MessageDecoder.decodeType(message), message);
     } finally {
-      joined.release();
+      chunks.clear();
     }
   }
 

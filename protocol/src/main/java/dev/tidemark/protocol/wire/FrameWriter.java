@@ -2,9 +2,9 @@ package dev.tidemark.protocol.wire;
 
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Bulk;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.WritableByteChannel;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -14,19 +14,21 @@ import org.jspecify.annotations.Nullable;
  * flush is one system call. Confined to the connection's thread.
  */
 public final class FrameWriter {
-  private static final int INITIAL_BUFFER_BYTES = 16 << 10;
+  /** A larger buffer is dropped when it is empty. A chunk beside some frames fits this size. */
+  private static final int MAX_RETAINED_BYTES = 192 << 10;
 
-  private final ByteBufAllocator allocator;
   private final FieldWriter fields = new FieldWriter();
   private final @Nullable ChunkedMessage[] lanes = new ChunkedMessage[Frames.LANE_COUNT];
   private final ArrayDeque<ChunkedMessage> waitingForLane = new ArrayDeque<>();
   private long chunkedBytes;
   private int nextLane;
 
+  /** The bytes at the start of the buffer that have been sent. */
+  private int sentBytes;
+
   /** Creates a writer whose first bytes are the preamble. */
-  public FrameWriter(ByteBufAllocator allocator) {
-    this.allocator = allocator;
-    getBuffer().writeInt(Frames.MAGIC).writeShort(Frames.VERSION);
+  public FrameWriter() {
+    fields.buffer.putInt(Frames.MAGIC).putShort((short) Frames.VERSION);
   }
 
   /** Appends a frame, or queues a large bulk message for {@link #writeChunk}. */
@@ -54,21 +56,16 @@ public final class FrameWriter {
     int byteCount = Math.min(Frames.CHUNK_BYTES, message.getRemainingBytes());
     boolean last = byteCount == message.getRemainingBytes();
     int frameIndex = beginFrame(message.requestId);
-    fields
-        .putEnum(MessageType.CHUNK)
-        .buffer
-        .writeByte(lane)
-        .writeBoolean(last)
-        .ensureWritable(byteCount);
-    message.transferTo(fields.buffer, byteCount);
+    fields.putEnum(MessageType.CHUNK).putUnsignedByte(lane).putBoolean(last);
+    message.transferTo(fields.reserveBytes(byteCount), byteCount);
     endFrame(frameIndex);
     chunkedBytes -= byteCount;
     lanes[lane] = last ? null : message;
   }
 
-  /** Returns the size of the frames that {@link #takeBuffer} would return. */
+  /** Returns the size of the frames that have not been sent. */
   public int getBufferedBytes() {
-    return fields.buffer.readableBytes();
+    return fields.buffer.position() - sentBytes;
   }
 
   /** Returns the bytes of large messages that are not framed yet. */
@@ -76,16 +73,36 @@ public final class FrameWriter {
     return chunkedBytes;
   }
 
-  /** Hands the buffered frames to the caller, who must release them. */
-  public ByteBuf takeBuffer() {
-    ByteBuf frames = fields.buffer;
-    fields.buffer = Unpooled.EMPTY_BUFFER;
-    return frames;
+  /** Removes as many of the buffered bytes as {@code channel} accepts in one write. */
+  public void drainTo(WritableByteChannel channel) throws IOException {
+    ByteBuffer buffer = fields.buffer;
+    int endIndex = buffer.position();
+    try {
+      sentBytes += channel.write(buffer.flip().position(sentBytes));
+    } finally {
+      buffer.clear().position(endIndex);
+    }
+    if (sentBytes == endIndex && buffer.capacity() > MAX_RETAINED_BYTES) {
+      fields.buffer = ByteBuffer.allocate(FieldWriter.INITIAL_BUFFER_BYTES);
+      sentBytes = 0;
+    } else if (sentBytes >= endIndex - sentBytes) {
+      buffer.flip().position(sentBytes).compact();
+      sentBytes = 0;
+    }
+  }
+
+  /** Removes and returns all buffered bytes. */
+  public byte[] takeBytes() {
+    byte[] bytes = Arrays.copyOfRange(fields.buffer.array(), sentBytes, fields.buffer.position());
+    fields.buffer.clear();
+    sentBytes = 0;
+    return bytes;
   }
 
   /** Drops everything unsent. */
   public void discard() {
-    takeBuffer().release();
+    fields.buffer = ByteBuffer.allocate(0);
+    sentBytes = 0;
     waitingForLane.clear();
     Arrays.fill(lanes, null);
     chunkedBytes = 0;
@@ -106,20 +123,12 @@ public final class FrameWriter {
   }
 
   private int beginFrame(long requestId) {
-    ByteBuf buffer = getBuffer();
-    int frameIndex = buffer.writerIndex();
-    buffer.writeInt(0).writeLong(requestId);
+    int frameIndex = fields.buffer.position();
+    fields.putInt(0).putLong(requestId);
     return frameIndex;
   }
 
   private void endFrame(int frameIndex) {
-    fields.buffer.setInt(frameIndex, fields.buffer.writerIndex() - frameIndex - Integer.BYTES);
-  }
-
-  private ByteBuf getBuffer() {
-    if (fields.buffer.maxCapacity() == 0) {
-      fields.buffer = allocator.ioBuffer(INITIAL_BUFFER_BYTES);
-    }
-    return fields.buffer;
+    fields.buffer.putInt(frameIndex, fields.buffer.position() - frameIndex - Integer.BYTES);
   }
 }

@@ -10,10 +10,8 @@ import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.AdminReply;
 import dev.tidemark.protocol.Message.Pong;
 import dev.tidemark.protocol.Version;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.netty.buffer.UnpooledByteBufAllocator;
 import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -26,7 +24,7 @@ import org.junit.jupiter.api.Test;
 class FrameCodecTest {
   private final ReassemblyBudget budget = new ReassemblyBudget(4 << 20);
   private final FrameReader reader = new FrameReader(Frames.MAX_FRAME_BYTES_TO_SERVER, budget);
-  private final FrameWriter writer = new FrameWriter(new UnpooledByteBufAllocator(false));
+  private final FrameWriter writer = new FrameWriter();
 
   @Test
   void samplesCoverEveryMessageType() {
@@ -39,11 +37,11 @@ class FrameCodecTest {
   void everyMessageSurvivesDeliveryInSingleBytes() {
     List<Message> sent = SampleMessages.createAll();
     sent.forEach(message -> writer.write(-42, message));
-    ByteBuf frames = takeFrames();
-    ByteBuf input = Unpooled.buffer();
+    ByteBuffer frames = takeFrames();
+    ByteBuffer input = frames.slice().limit(0);
     List<Message> received = new ArrayList<>();
-    while (frames.isReadable()) {
-      received.addAll(readMessages(input.writeBytes(frames, 1)));
+    while (input.limit() < input.capacity()) {
+      received.addAll(readMessages(input.limit(input.limit() + 1)));
     }
     assertThat(received)
         .usingRecursiveFieldByFieldElementComparator()
@@ -71,6 +69,18 @@ class FrameCodecTest {
   }
 
   @Test
+  void fieldsMayCrossChunkBoundaries() {
+    for (int envelopeBytes = 0; envelopeBytes < 32; envelopeBytes++) {
+      Version version = new Version(-2, -3, -4, new byte[envelopeBytes]);
+      byte[] encoded =
+          FrameFuzzer.encodeMessage(new Message.Loaded(Collections.nCopies(5_000, version)));
+      assertThat(encoded).hasSizeGreaterThan(Frames.CHUNK_BYTES);
+      Message decoded = readMessages(ByteBuffer.wrap(encoded)).getFirst();
+      assertThat(FrameFuzzer.encodeMessage(decoded)).isEqualTo(encoded);
+    }
+  }
+
+  @Test
   void reassemblyStopsAtTheSharedBudget() {
     writer.write(1, createReply(6 << 20));
     assertThatThrownBy(() -> readMessages(takeFrames()))
@@ -84,8 +94,8 @@ class FrameCodecTest {
   @Test
   void anArrayLengthBeyondTheFrameIsRefused() {
     writer.write(1, new AdminReply(new byte[4]));
-    ByteBuf frames = takeFrames();
-    frames.setInt(frames.writerIndex() - 8, Integer.MAX_VALUE);
+    ByteBuffer frames = takeFrames();
+    frames.putInt(frames.limit() - 8, Integer.MAX_VALUE);
     assertThatThrownBy(() -> reader.read(frames)).hasMessage("Length 2147483647 is outside 0 to 4");
   }
 
@@ -106,7 +116,7 @@ class FrameCodecTest {
     Version version = new Version(1, 1, Version.OPEN, new byte[256]);
     Message message = new Message.Loaded(Collections.nCopies(250_000, version));
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    FrameWriter writer = new FrameWriter(UnpooledByteBufAllocator.DEFAULT);
+    FrameWriter writer = new FrameWriter();
     long startBytes = threads.getCurrentThreadAllocatedBytes();
 
     writer.write(1, message);
@@ -122,16 +132,16 @@ class FrameCodecTest {
     return new AdminReply(body);
   }
 
-  private ByteBuf takeFrames() {
+  private ByteBuffer takeFrames() {
     while (writer.getChunkedBytes() > 0) {
       writer.writeChunk();
     }
-    ByteBuf frames = writer.takeBuffer();
+    ByteBuffer frames = ByteBuffer.wrap(writer.takeBytes());
     assertThat(FrameReader.readPreamble(frames)).isTrue();
     return frames;
   }
 
-  private List<Message> readMessages(ByteBuf input) {
+  private List<Message> readMessages(ByteBuffer input) {
     return Stream.generate(() -> reader.read(input)).takeWhile(Objects::nonNull).toList();
   }
 }

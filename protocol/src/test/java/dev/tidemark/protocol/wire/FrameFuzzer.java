@@ -2,11 +2,8 @@ package dev.tidemark.protocol.wire;
 
 import dev.tidemark.protocol.Invariant;
 import dev.tidemark.protocol.Message;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
-import io.netty.buffer.UnpooledByteBufAllocator;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -44,23 +41,19 @@ public final class FrameFuzzer {
   }
 
   static byte[] encodeMessage(Message message) {
-    FrameWriter writer = new FrameWriter(new UnpooledByteBufAllocator(false));
+    FrameWriter writer = new FrameWriter();
     writer.write(1, message);
     while (writer.getChunkedBytes() > 0) {
       writer.writeChunk();
     }
-    ByteBuf frames = writer.takeBuffer();
-    try {
-      return ByteBufUtil.getBytes(frames.skipBytes(Frames.PREAMBLE_BYTES));
-    } finally {
-      frames.release();
-    }
+    byte[] frames = writer.takeBytes();
+    return Arrays.copyOfRange(frames, Frames.PREAMBLE_BYTES, frames.length);
   }
 
   private static List<Message> decodeUntilMalformed(byte[] input) {
     ReassemblyBudget budget = new ReassemblyBudget(1 << 20);
     FrameReader reader = new FrameReader(Frames.MAX_FRAME_BYTES_TO_SERVER, budget);
-    ByteBuf buffer = Unpooled.wrappedBuffer(input);
+    ByteBuffer buffer = ByteBuffer.wrap(input);
     List<Message> messages = new ArrayList<>();
     try {
       Stream.generate(() -> reader.read(buffer)).takeWhile(Objects::nonNull).forEach(messages::add);

@@ -1,0 +1,137 @@
+package dev.tidemark.protocol.transport;
+
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A daemon thread that runs timers and reports the readiness of sockets. It sleeps whenever it has
+ * nothing to do. Tasks submitted after its close are dropped. Thread-safe.
+ */
+final class EventLoop implements Executor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(EventLoop.class);
+  private static final long NANOS_PER_MILLI = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final int MAX_TASKS_PER_ITERATION = 256;
+
+  private record Timer(long deadlineNanos, long sequence, Runnable task) {}
+
+  private final Poller poller;
+  private final Thread thread;
+  private final long originNanos = System.nanoTime();
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean sleeping = new AtomicBoolean();
+  private volatile boolean closed;
+
+  // Confined to the thread.
+  private final Queue<Timer> timers =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Timer::deadlineNanos).thenComparingLong(Timer::sequence));
+  private long timerSequence;
+
+  /** Starts the thread, which closes {@code poller} when it ends. */
+  EventLoop(String threadName, Poller poller) throws IOException {
+    this.poller = poller;
+    thread = DaemonThreads.createThread(threadName, this::runUntilClosed);
+    try {
+      thread.start();
+    } catch (OutOfMemoryError failure) {
+      poller.close();
+      throw new IOException(failure.getMessage(), failure);
+    }
+  }
+
+  Poller getPoller() {
+    return poller;
+  }
+
+  Thread getThread() {
+    return thread;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    if (!closed) {
+      tasks.add(task);
+      if (sleeping.get() && sleeping.compareAndSet(true, false) && !isCurrentThread()) {
+        poller.wakeUp();
+      }
+    }
+  }
+
+  /** Runs {@code task} after {@code delayNanos}, and not before the sockets have been polled. */
+  void schedule(long delayNanos, Runnable task) {
+    long deadlineNanos = getElapsedNanos() + Math.min(delayNanos, Long.MAX_VALUE / 2);
+    if (isCurrentThread()) {
+      addTimer(deadlineNanos, task);
+    } else {
+      execute(() -> addTimer(deadlineNanos, task));
+    }
+  }
+
+  /** Makes the thread close its sockets and end. */
+  void requestClose() {
+    closed = true;
+    poller.wakeUp();
+  }
+
+  private boolean isCurrentThread() {
+    return Thread.currentThread().equals(thread);
+  }
+
+  private long getElapsedNanos() {
+    return System.nanoTime() - originNanos;
+  }
+
+  private void addTimer(long deadlineNanos, Runnable task) {
+    timers.add(new Timer(deadlineNanos, timerSequence++, task));
+  }
+
+  private void runUntilClosed() {
+    try (poller) {
+      while (!closed) {
+        try {
+          runIteration();
+        } catch (RuntimeException | Error failure) {
+          LOGGER.error("A task of {} failed", thread.getName(), failure);
+        }
+      }
+    } catch (IOException failure) {
+      LOGGER.error("{} cannot poll its sockets", thread.getName(), failure);
+    }
+  }
+
+  private void runIteration() throws IOException {
+    // An interrupt would keep a selector from sleeping.
+    var _ = Thread.interrupted();
+    long endSequence = timerSequence;
+    sleeping.set(true);
+    poller.poll(tasks.isEmpty() ? computeTimeoutMillis() : 0);
+    sleeping.set(false);
+    for (int count = 0; count < MAX_TASKS_PER_ITERATION && !tasks.isEmpty(); count++) {
+      tasks.remove().run();
+    }
+    long nowNanos = getElapsedNanos();
+    for (Timer timer = timers.peek();
+        timer != null && timer.deadlineNanos() <= nowNanos && timer.sequence() < endSequence;
+        timer = timers.peek()) {
+      timers.remove().task().run();
+    }
+  }
+
+  private int computeTimeoutMillis() {
+    Timer next = timers.peek();
+    return next == null
+        ? Integer.MAX_VALUE
+        : Math.clamp(
+            Math.ceilDiv(next.deadlineNanos() - getElapsedNanos(), NANOS_PER_MILLI),
+            0,
+            Integer.MAX_VALUE);
+  }
+}

@@ -1,0 +1,89 @@
+package dev.tidemark.protocol.transport;
+
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A scheduler that is a lock instead of a thread. A caller runs its own task, and so writes its own
+ * request; it then reads its own reply through a {@link ReplyPoller}. An event loop takes the same
+ * lock for timers, and for input that arrives while no caller polls (journal/caller-reads.md).
+ */
+public final class InlineScheduler implements Scheduler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(InlineScheduler.class);
+
+  /** Bounds the work that one caller does for others. */
+  private static final int MAX_TASKS_PER_CALL = 16;
+
+  private final EventLoop loop;
+  private final SerialExecutor lock;
+  private final ReplyPoller replyPoller;
+
+  InlineScheduler(EventLoop loop) {
+    this.loop = loop;
+    lock = new SerialExecutor(MAX_TASKS_PER_CALL, loop);
+    replyPoller = new ReplyPoller(lock);
+  }
+
+  /** Returns an executor that runs tasks in order on the event loop's thread, outside the lock. */
+  public Executor getLoopExecutor() {
+    return loop;
+  }
+
+  @Override
+  public long getNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long getWallOffsetNanos() {
+    while (true) {
+      long startNanos = System.nanoTime();
+      long wallNanos = TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis());
+      // A pause between the readings would pass for a change of the offset.
+      if (System.nanoTime() - startNanos < TimeUnit.MILLISECONDS.toNanos(1)) {
+        return wallNanos - startNanos;
+      }
+    }
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    lock.execute(() -> runTask(task));
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    loop.schedule(
+        delayNanos,
+        () -> {
+          replyPoller.revokeIfStalled();
+          execute(task);
+        });
+  }
+
+  @Override
+  public void pollUntilDone(Future<?> result, boolean durable) {
+    replyPoller.pollUntilDone(result, durable);
+  }
+
+  Poller getPoller() {
+    return loop.getPoller();
+  }
+
+  /** Notes that the next reply will arrive on {@code connection}. */
+  void recordRequest(SocketConnection connection) {
+    replyPoller.setConnection(connection);
+  }
+
+  /** A failure must not reach the submitter of another task. */
+  private static void runTask(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | Error failure) {
+      LOGGER.error("A scheduler task failed", failure);
+    }
+  }
+}
