@@ -13,7 +13,9 @@ public enum ObjectKind {
   /** A {@link #NODE} of an uncached map (M8). No invalidation names its changes. */
   UNCACHED_NODE,
   UNCACHED_ROOT,
-  UNCACHED_MAP_WRITE;
+  UNCACHED_MAP_WRITE,
+  /** Operations on the previous version of a leaf. Only backups hold them in an envelope. */
+  PATCH;
 
   private static final ObjectKind[] KINDS = values();
 

@@ -3,9 +3,9 @@ package dev.tidemark.server;
 import dev.tidemark.protocol.transport.Connector;
 import dev.tidemark.protocol.transport.Scheduler;
 import dev.tidemark.replication.ReplicatedLog;
+import dev.tidemark.server.state.NodeCachingStore;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.ChangeLog;
-import dev.tidemark.storage.ObjectStore;
 import java.time.InstantSource;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -26,7 +26,7 @@ import java.util.random.RandomGenerator;
  */
 public record ServerEnvironment(
     int memberId,
-    ObjectStore store,
+    NodeCachingStore store,
     ChangeLog changeLog,
     ReplicatedLog log,
     Consumer<ReplicatedState> checkpointWriter,

@@ -19,6 +19,7 @@ import dev.tidemark.replication.LogListener;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.ReplicatedLog;
+import dev.tidemark.server.state.NodeCachingStore;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.MemoryChangeLog;
 import dev.tidemark.storage.MemoryObjectStore;
@@ -53,7 +54,7 @@ final class ScriptedServer {
     ServerEnvironment environment =
         new ServerEnvironment(
             0,
-            new MemoryObjectStore(),
+            new NodeCachingStore(new MemoryObjectStore()),
             new MemoryChangeLog(0),
             new Log(),
             checkpoints::add,

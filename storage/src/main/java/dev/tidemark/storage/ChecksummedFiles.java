@@ -36,7 +36,7 @@ public final class ChecksummedFiles {
   }
 
   /** Reads a file whose content has the same layout from {@code oldestFormat} to {@code format}. */
-  static ByteBuffer readFile(Path file, int oldestFormat, int format) throws IOException {
+  public static ByteBuffer readFile(Path file, int oldestFormat, int format) throws IOException {
     ByteBuffer buffer = ByteBuffer.wrap(Files.readAllBytes(file));
     if (buffer.remaining() < HEADER_BYTES || buffer.getInt() != computeChecksum(buffer.array())) {
       throw new DamagedRecordException("File " + file + " fails its checksum");

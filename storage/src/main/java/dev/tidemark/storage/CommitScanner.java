@@ -10,9 +10,9 @@ import java.util.List;
 public interface CommitScanner {
   /**
    * Returns those writes of the commit {@code tid} that are cheap to find, usually all. The caller
-   * loads the others.
+   * loads the others. A write may hold a {@linkplain Patch#wrapInEnvelope patch}.
    *
-   * @param writtenOid any object that the commit wrote
+   * @param writtenOid an object that the commit wrote, and that no earlier call returned
    */
   List<Write> scanCommit(long tid, long writtenOid);
 }

@@ -26,8 +26,8 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   }
 
   @Override
-  public void apply(long tid, List<Write> writes) {
-    store.apply(tid, writes);
+  public void apply(long tid, List<Write> writes, List<Patch> patches) {
+    store.apply(tid, writes, patches);
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
@@ -37,13 +38,18 @@ public final class MemoryObjectStore implements ObjectStore {
   }
 
   @Override
-  public synchronized void apply(long tid, List<Write> writes) {
+  public synchronized void apply(long tid, List<Write> wholeWrites, List<Patch> patches) {
     Invariant.check(tid > lastTid, "TIDs increase", lastTid, tid);
+    List<Write> writes = new ArrayList<>(wholeWrites);
+    for (Patch patch : patches) {
+      patch.checkBase(getCurrentTid(patch.oid()));
+      writes.add(new Write(patch.oid(), Write.BLIND, patch.createEnvelope(this)));
+    }
     for (Write write : writes) {
       getVersions(write.oid()).put(tid, write);
       sizeBytes += getLength(write);
     }
-    recentCommits.add(new Commit(tid, List.copyOf(writes)));
+    recentCommits.add(new Commit(tid, writes));
     unsyncedCommitCount++;
     lastTid = tid;
   }

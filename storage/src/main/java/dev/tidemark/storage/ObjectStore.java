@@ -22,8 +22,15 @@ public interface ObjectStore extends AutoCloseable {
   /** Returns the TID of the last applied commit, or 0. */
   long getLastTid();
 
-  /** Adds a commit above {@link #getLastTid}. Its versions are loadable when the call returns. */
-  void apply(long tid, List<Write> writes);
+  /**
+   * Adds a commit above {@link #getLastTid}. Its versions are loadable when the call returns. Loads
+   * return whole versions, however the store keeps {@code patches}.
+   */
+  void apply(long tid, List<Write> writes, List<Patch> patches);
+
+  default void apply(long tid, List<Write> writes) {
+    apply(tid, writes, List.of());
+  }
 
   /**
    * Returns the version at {@code snapshotTid}. Its end is the next version's start if that was

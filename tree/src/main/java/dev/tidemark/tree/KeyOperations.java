@@ -1,7 +1,9 @@
 package dev.tidemark.tree;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +60,44 @@ public record KeyOperations(byte[] data, int[] offsets) {
     return new KeyOperations(data, TreeEntry.findOffsets(data, 1));
   }
 
+  /**
+   * Returns operations with the effect of {@code sequence}, which holds checked operations on any
+   * keys in the order of their application.
+   */
+  public static KeyOperations combineSequence(byte[] sequence) {
+    int[] starts = TreeEntry.findOffsets(sequence, 1);
+    int count = starts.length - 1;
+    IntArrays.mergeSort(
+        starts,
+        0,
+        count,
+        (first, second) -> TreeEntry.compareKeys(sequence, first + 1, sequence, second + 1));
+    ByteBuffer output = ByteBuffer.allocate(sequence.length);
+    int[] offsets = new int[count + 1];
+    int outputCount = 0;
+    for (int index = 0; index < count; index++) {
+      int start = starts[index];
+      boolean sameKey =
+          index > 0
+              && TreeEntry.compareKeys(sequence, starts[index - 1] + 1, sequence, start + 1) == 0;
+      if (sameKey) {
+        output.position(offsets[--outputCount]);
+      }
+      if (sameKey && KINDS[sequence[start]] == Kind.ADD) {
+        Kind earlierKind = KINDS[output.get(output.position())];
+        TreeEntry earlier = TreeEntry.read(output.array(), output.position() + 1);
+        addCounts(earlier, TreeEntry.read(sequence, start + 1))
+            .write(output.put(encodeKind(earlierKind == Kind.ADD ? Kind.ADD : Kind.PUT)));
+      } else {
+        output.put(sequence, start, TreeEntry.getEndOffset(sequence, start + 1) - start);
+      }
+      offsets[++outputCount] = output.position();
+    }
+    return outputCount == count
+        ? new KeyOperations(output.array(), offsets)
+        : wrapBytes(Arrays.copyOf(output.array(), output.position()));
+  }
+
   public int getCount() {
     return offsets.length - 1;
   }
@@ -99,6 +139,16 @@ public record KeyOperations(byte[] data, int[] offsets) {
       index++;
     }
     return index;
+  }
+
+  /** Returns whether one of the operations in {@code [start, end)} is a {@link Kind#REMOVE}. */
+  boolean hasRemoval(int start, int end) {
+    for (int index = start; index < end; index++) {
+      if (getKind(index) == Kind.REMOVE) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public boolean hasKeyIn(KeyInterval interval) {

@@ -123,6 +123,10 @@ public record TreeEntry(byte[] key, byte[] value, long[] referencedOids) {
     return ByteBuffer.wrap(data, getEndOffset(data, offset) - length, length);
   }
 
+  static long getFirstReference(byte[] data, int offset) {
+    return Varints.get(viewReferences(data, offset));
+  }
+
   static void visitReferences(byte[] data, int offset, LongConsumer visitor) {
     for (ByteBuffer oids = viewReferences(data, offset); oids.hasRemaining(); ) {
       visitor.accept(Varints.get(oids));

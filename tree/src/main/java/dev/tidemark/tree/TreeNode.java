@@ -1,6 +1,5 @@
 package dev.tidemark.tree;
 
-import dev.tidemark.protocol.Varints;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -41,6 +40,14 @@ public record TreeNode(
     return data.length;
   }
 
+  public int computeMaxEntryBytes() {
+    int maxBytes = 0;
+    for (int index = 0; index < getEntryCount(); index++) {
+      maxBytes = Math.max(maxBytes, offsets[index + 1] - offsets[index]);
+    }
+    return maxBytes;
+  }
+
   public TreeEntry getEntry(int index) {
     return TreeEntry.read(data, offsets[index]);
   }
@@ -55,7 +62,7 @@ public record TreeNode(
   }
 
   public long getChildOid(int index) {
-    return Varints.get(TreeEntry.viewReferences(data, offsets[index]));
+    return TreeEntry.getFirstReference(data, offsets[index]);
   }
 
   public long[] getChildOids(int start, int end) {
@@ -108,6 +115,24 @@ public record TreeNode(
   int search(KeyOperations operations, int operation) {
     int keyStart = operations.getKeyOffset(operation);
     return search(operations.data(), keyStart, keyStart + operations.getKeyLength(operation));
+  }
+
+  /**
+   * Returns the end of the operations in {@code [start, end)} that fall in a child, as the first
+   * does.
+   */
+  int skipChildOperations(int index, KeyOperations operations, int start, int end) {
+    if (index + 1 == getEntryCount()) {
+      return end;
+    }
+    int next = start + 1;
+    while (next < end
+        && TreeEntry.compareKeys(
+                operations.data(), operations.offsets()[next] + 1, data, offsets[index + 1])
+            < 0) {
+      next++;
+    }
+    return next;
   }
 
   static int toChildIndex(int searchResult) {

@@ -84,21 +84,28 @@ public final class TreeUpdate {
     for (int next = start; next < end; ) {
       TreeNode parent = changedParent == null ? node : changedParent;
       int index = TreeNode.toChildIndex(parent.search(operations, next));
-      TreeNode child = store.getNode(parent.getChildOid(index));
-      int childEnd = operations.skipBelow(next, child.highKey());
-      TreeNode changed = applyOperations(child, next, childEnd);
-      next = childEnd;
+      long childOid = parent.getChildOid(index);
+      int childStart = next;
+      next = parent.skipChildOperations(index, operations, childStart, end);
+      // Only a removal merges, so that a small leaf which takes puts need not be read.
+      int minBytes = operations.hasRemoval(childStart, next) ? maxNodeBytes / 4 : 0;
+      if (parent.level() == 1
+          && store.patchLeaf(childOid, operations, childStart, next, minBytes, maxNodeBytes)) {
+        continue;
+      }
+      TreeNode child = store.getNode(childOid);
+      TreeNode changed = applyOperations(child, childStart, next);
       if (changed == null) {
         continue;
       }
       int sizeBytes = changed.getSizeBytes();
-      boolean underfull = sizeBytes < maxNodeBytes / 4 && sizeBytes < child.getSizeBytes();
+      boolean underfull = sizeBytes < minBytes && sizeBytes < child.getSizeBytes();
       if (underfull && parent.getEntryCount() > 1) {
         changedParent = mergeChild(parent, index, changed);
       } else if (sizeBytes > maxNodeBytes) {
         changedParent = replaceChildren(parent, index, index + 1, splitNode(changed, next - 1));
       } else {
-        store.setNode(parent.getChildOid(index), changed);
+        store.setNode(childOid, changed);
       }
     }
     return changedParent;

@@ -57,7 +57,7 @@ class TreeUpdateTest {
                 crc.update(data);
               });
     }
-    assertThat(crc.getValue()).isEqualTo(1216280648L);
+    assertThat(crc.getValue()).isEqualTo(1990216241L);
   }
 
   @Test

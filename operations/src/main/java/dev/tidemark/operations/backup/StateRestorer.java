@@ -17,6 +17,7 @@ import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.node.StateDirectory;
 import dev.tidemark.server.state.DataEnd;
 import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.Patch;
 import dev.tidemark.storage.segment.SegmentObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -107,8 +108,13 @@ final class StateRestorer {
       return;
     }
     List<Write> writes = new ArrayList<>();
+    List<Patch> patches = new ArrayList<>();
     for (ArchivedObject object : commit.objects()) {
       byte[] data = object.data();
+      if (data != null && object.kind() == ObjectKind.PATCH.getCode()) {
+        patches.add(Patch.decode(object.oid(), commit.tid(), data));
+        continue;
+      }
       byte[] envelope =
           data == null
               ? null
@@ -120,7 +126,7 @@ final class StateRestorer {
                       object.referencesComplete()));
       writes.add(new Write(object.oid(), Write.BLIND, envelope));
     }
-    store.apply(commit.tid(), writes);
+    store.apply(commit.tid(), writes, patches);
   }
 
   private static String formatRange(long firstTid, long lastTid) {

@@ -14,6 +14,7 @@ import dev.tidemark.server.node.Replica;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.CommitScanner;
 import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.Patch;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
@@ -35,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  * item:  tid:8  oid:8  length:4 (-1 for a delete)  envelope
  * </pre>
  *
- * <p>A commit's items follow one with the OID -1, which holds its {@link CommitRecord}.
+ * <p>A commit's items follow one with the OID -1, which holds its {@link CommitRecord}. In an exact
+ * range, an envelope may be a patch of the object's previous version.
  */
 public final class CommitPages {
   static final String COMMAND = "history.commits";
@@ -45,6 +47,9 @@ public final class CommitPages {
 
   /** Each may wait for the disk, and a page must be answered within the request's timeout. */
   private static final int MAX_PAGE_LOADS = 1024;
+
+  /** A scan may find only the whole records of a commit, or only its patches. */
+  private static final int MAX_SCANS_PER_COMMIT = 3;
 
   private static final int CHANGE_BATCH_BYTES = 64 << 10;
   private static final int PAGE_HEADER_BYTES = 2 * Long.BYTES;
@@ -132,6 +137,7 @@ public final class CommitPages {
     private final List<Item> items = new ArrayList<>();
     private Long2ObjectMap<Write> scannedWrites = new Long2ObjectOpenHashMap<>();
     private long scannedTid;
+    private int scanCount;
     private int loadCount;
     private long oldestSnapshotTid = Long.MAX_VALUE;
     private int sizeBytes = PAGE_HEADER_BYTES;
@@ -182,11 +188,16 @@ public final class CommitPages {
       if (scannedTid != tid) {
         scannedTid = tid;
         scannedWrites = new Long2ObjectOpenHashMap<>();
+        scanCount = 0;
+      }
+      if (!scannedWrites.containsKey(oid) && scanCount++ < MAX_SCANS_PER_COMMIT) {
         for (Write write : scanner.scanCommit(tid, oid)) {
           scannedWrites.put(write.oid(), write);
         }
       }
-      return scannedWrites.get(oid);
+      Write write = scannedWrites.get(oid);
+      // An inexact range lacks the versions that a patch builds on.
+      return write != null && Patch.isWrapped(write.envelope()) && !request.exact() ? null : write;
     }
 
     private void addItem(Item item) {

@@ -7,8 +7,8 @@ import dev.tidemark.protocol.Message.PrimaryReply;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Write;
+import dev.tidemark.server.state.NodeCachingStore;
 import dev.tidemark.storage.DamagedRecordException;
-import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.tree.MalformedTreeException;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DiskValidation {
   private final CommitContext context;
-  private final ObjectStore store;
+  private final NodeCachingStore store;
   private final Footprint footprint;
   private final Vote vote;
   private final LongSet absentTargets;

@@ -4,9 +4,9 @@ import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
-import dev.tidemark.server.state.NodeEnvelopes;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.tree.MalformedTreeException;
+import dev.tidemark.tree.NodeEnvelopes;
 import dev.tidemark.tree.TreeChecker;
 import dev.tidemark.tree.TreeNode;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -89,7 +89,7 @@ final class MapHandover {
           version.startTid() == tid
               ? NodeEnvelopes.decodeNode(oid, version.envelope())
               : TreeNode.EMPTY; // Never stored, since this write conflicts.
-      byte[] envelope = NodeEnvelopes.encodeNode(oid, node, rootOid);
+      byte[] envelope = NodeEnvelopes.encodeNode(oid, node, rootOid, false);
       writes.add(new Write(oid, Write.toExplicit(tid), envelope));
       sizeBytes += envelope.length;
     }

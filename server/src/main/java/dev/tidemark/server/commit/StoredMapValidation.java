@@ -5,7 +5,7 @@ import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message.Conflict;
 import dev.tidemark.protocol.Message.PrimaryReply;
 import dev.tidemark.protocol.Message.Refused;
-import dev.tidemark.server.state.StoredNodes;
+import dev.tidemark.server.state.NodeCachingStore;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.KeyOperations;
@@ -31,9 +31,10 @@ final class StoredMapValidation {
   private final MapWrite write;
   private final long snapshotTid;
 
-  StoredMapValidation(ObjectStore store, long publishedTid, MapFootprint map, long snapshotTid) {
+  StoredMapValidation(
+      NodeCachingStore store, long publishedTid, MapFootprint map, long snapshotTid) {
     this.store = store;
-    this.nodes = new StoredNodes(store, publishedTid);
+    this.nodes = store.viewNodes(publishedTid);
     this.map = map;
     this.write = map.write();
     this.snapshotTid = snapshotTid;

@@ -7,6 +7,7 @@ import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.copy.RepairingStore;
 import dev.tidemark.server.copy.Scrubber;
+import dev.tidemark.server.state.NodeCachingStore;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.FileChangeLog;
@@ -47,7 +48,7 @@ public final class Replica implements AutoCloseable {
       ServerEnvironment environment =
           new ServerEnvironment(
               config.getSelf().id(),
-              repairingStore,
+              new NodeCachingStore(repairingStore),
               changeLog,
               node.log(),
               state::writeCheckpoint,

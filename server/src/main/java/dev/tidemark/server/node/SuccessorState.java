@@ -11,6 +11,7 @@ import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.state.DataEnd;
 import dev.tidemark.server.state.MapEvaluator;
+import dev.tidemark.server.state.NodeCachingStore;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.server.state.StateMachine;
 import dev.tidemark.storage.ChangeLog;
@@ -93,7 +94,7 @@ public final class SuccessorState {
               checkpoint,
               store,
               changeLog,
-              new MapEvaluator(store),
+              new MapEvaluator(new NodeCachingStore(store)),
               config.createServerSettings().changeTailBytes(),
               new ServerCounters(),
               (_, _) -> {});

@@ -2,6 +2,7 @@ package dev.tidemark.server.state;
 
 import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.Write;
+import dev.tidemark.storage.Patch;
 import java.util.List;
 import java.util.function.LongSupplier;
 
@@ -18,9 +19,15 @@ public interface CommitEvaluator {
   /**
    * The input of the store and the change log.
    *
-   * @param versions one or more, in ascending OID order
+   * @param versions the whole versions, in ascending OID order
+   * @param patches the other versions
+   * @param invalidatedOids one or more, in ascending order
    */
-  record Result(List<Write> versions, CommitRecord record) {}
+  record Result(
+      List<Write> versions, List<Patch> patches, long[] invalidatedOids, CommitRecord record) {}
+
+  /** Announces the checkpoint after which the commits follow. */
+  default void startAt(long lastCommitTid) {}
 
   /** {@code oidAllocator} issues the OIDs of the objects that the evaluation itself creates. */
   Result evaluateCommit(Command.Commit commit, long previousTid, LongSupplier oidAllocator);

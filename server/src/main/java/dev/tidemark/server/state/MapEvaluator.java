@@ -3,9 +3,9 @@ package dev.tidemark.server.state;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Write;
-import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.Patch;
+import dev.tidemark.tree.KeyOperations;
 import dev.tidemark.tree.MapWrite;
-import dev.tidemark.tree.NodeSource;
 import dev.tidemark.tree.NodeStore;
 import dev.tidemark.tree.TreeNode;
 import dev.tidemark.tree.TreeUpdate;
@@ -13,61 +13,110 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 
 /**
- * Replaces each write of map operations with ordinary versions of the nodes that it changes (M4).
- * The vote has checked the operations, and the servers own the nodes, so nothing here may refuse: a
- * node that can be neither read nor repaired stops the server.
+ * Replaces each write of map operations with versions of the nodes that it changes (M4), and keeps
+ * the node cache current. Whether a version is whole or a patch depends on that cache, and so
+ * differs between servers; its bytes do not.
+ *
+ * <p>The vote has checked the operations, and the servers own the nodes, so nothing here may
+ * refuse: a node that can be neither read nor repaired stops the server.
  */
 public final class MapEvaluator implements CommitEvaluator {
-  private final ObjectStore store;
+  private final NodeCachingStore store;
 
-  public MapEvaluator(ObjectStore store) {
+  public MapEvaluator(NodeCachingStore store) {
     this.store = store;
   }
 
   @Override
+  public void startAt(long lastCommitTid) {
+    store.startAt(lastCommitTid);
+  }
+
+  @Override
   public Result evaluateCommit(Command.Commit commit, long previousTid, LongSupplier oidAllocator) {
-    if (commit.writes().stream().noneMatch(Write::isMapWrite)) {
-      return new Result(commit.writes(), commit.record());
-    }
-    NodeSource storedNodes = new StoredNodes(store, previousTid);
-    List<Write> versions = new ArrayList<>();
+    return store.updateTable(
+        commit.tid(), table -> evaluateWrites(commit, previousTid, oidAllocator, table));
+  }
+
+  private Result evaluateWrites(
+      Command.Commit commit, long previousTid, LongSupplier oidAllocator, NodeTable table) {
+    List<Write> versions = new ArrayList<>(commit.writes().size());
+    List<Patch> patches = new ArrayList<>();
     for (Write write : commit.writes()) {
       if (write.isMapWrite()) {
         byte[] envelope = Compression.expand(Objects.requireNonNull(write.envelope()));
-        ChangedNodes nodes = new ChangedNodes(storedNodes, oidAllocator);
+        ChangedNodes nodes = new ChangedNodes(table, commit.tid(), previousTid, oidAllocator);
         TreeUpdate.applyWrite(
             nodes, write.oid(), MapWrite.decode(Envelope.viewData(ByteBuffer.wrap(envelope))));
-        nodes.addVersions(write.oid(), versions);
+        nodes.collectVersions(write, versions, patches);
       } else {
+        table.removeNode(write.oid());
         versions.add(write);
       }
     }
     versions.sort(Comparator.comparingLong(Write::oid));
-    return new Result(versions, commit.record());
+    return new Result(versions, patches, listOids(versions, patches), commit.record());
   }
 
-  /** One map's nodes during one commit. */
-  private static final class ChangedNodes implements NodeStore {
-    private final NodeSource storedNodes;
+  private static long[] listOids(List<Write> versions, List<Patch> patches) {
+    long[] oids = new long[versions.size() + patches.size()];
+    for (int index = 0; index < versions.size(); index++) {
+      oids[index] = versions.get(index).oid();
+    }
+    for (int index = 0; index < patches.size(); index++) {
+      oids[versions.size() + index] = patches.get(index).oid();
+    }
+    Arrays.sort(oids);
+    return oids;
+  }
+
+  /**
+   * One map's nodes during one commit. Patches go into the cache at once, and the rest at the end.
+   */
+  private final class ChangedNodes implements NodeStore {
+    private final NodeTable table;
+    private final long tid;
+    private final long previousTid;
     private final LongSupplier oidAllocator;
     private final Long2ObjectOpenHashMap<TreeNode> nodes = new Long2ObjectOpenHashMap<>(4);
     private final LongOpenHashSet deletedOids = new LongOpenHashSet(0);
+    private final List<Patch> leafPatches = new ArrayList<>();
 
-    ChangedNodes(NodeSource storedNodes, LongSupplier oidAllocator) {
-      this.storedNodes = storedNodes;
+    ChangedNodes(NodeTable table, long tid, long previousTid, LongSupplier oidAllocator) {
+      this.table = table;
+      this.tid = tid;
+      this.previousTid = previousTid;
       this.oidAllocator = oidAllocator;
     }
 
     @Override
     public TreeNode getNode(long oid) {
       TreeNode node = nodes.get(oid);
-      return node != null ? node : storedNodes.getNode(oid);
+      return node != null ? node : store.getCurrentNode(oid, previousTid).createLatestNode();
+    }
+
+    @Override
+    public boolean patchLeaf(
+        long oid, KeyOperations operations, int start, int end, int minBytes, int maxBytes) {
+      if (nodes.containsKey(oid)) {
+        return false;
+      }
+      CachedNode leaf = store.getCurrentNode(oid, previousTid);
+      int bufferBytes = leaf.getBufferBytes();
+      Patch patch = leaf.appendPatch(tid, operations, start, end, minBytes, maxBytes);
+      if (patch == null) {
+        return false;
+      }
+      table.addBytes(leaf.getBufferBytes() - bufferBytes);
+      leafPatches.add(patch);
+      return true;
     }
 
     @Override
@@ -88,12 +137,25 @@ public final class MapEvaluator implements CommitEvaluator {
       deletedOids.add(oid);
     }
 
-    void addVersions(long rootOid, List<Write> versions) {
+    void collectVersions(Write mapWrite, List<Write> versions, List<Patch> patches) {
+      for (Patch patch : leafPatches) {
+        // A merge with its neighbor may have replaced a leaf after it was patched.
+        if (!nodes.containsKey(patch.oid()) && !deletedOids.contains(patch.oid())) {
+          patches.add(patch);
+        }
+      }
+      boolean uncached = mapWrite.isUncachedMapWrite();
       nodes.forEach(
-          (oid, node) ->
-              versions.add(
-                  new Write(oid, Write.BLIND, NodeEnvelopes.encodeNode(oid, node, rootOid))));
-      deletedOids.forEach((long oid) -> versions.add(new Write(oid, Write.BLIND, null)));
+          (oid, node) -> {
+            CachedNode cached = new CachedNode(oid, mapWrite.oid(), uncached, tid, node);
+            table.putNode(cached);
+            versions.add(new Write(oid, Write.BLIND, cached.encodeEnvelope(node)));
+          });
+      deletedOids.forEach(
+          (long oid) -> {
+            table.removeNode(oid);
+            versions.add(new Write(oid, Write.BLIND, null));
+          });
     }
   }
 }

@@ -5,7 +5,6 @@ import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.InvalidationRecords;
 import dev.tidemark.protocol.Invariant;
 import dev.tidemark.protocol.Limits;
-import dev.tidemark.protocol.Write;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.server.ServerCounters;
 import dev.tidemark.storage.ChangeLog;
@@ -80,6 +79,7 @@ public final class StateMachine {
                   checkpoint.lastTid));
     }
     store.setHorizon(checkpoint.horizonTid);
+    evaluator.startAt(checkpoint.lastCommitTid);
   }
 
   /** Returns the latest state. It covers at least what {@link #getTail} has published. */
@@ -202,18 +202,16 @@ public final class StateMachine {
     long tid = commit.tid();
     CommitEvaluator.Result result =
         evaluator.evaluateCommit(commit, next.lastTid, () -> next.nextOid++);
-    List<Write> writes = result.versions();
     if (isMissing(tid, store.getLastTid(), next.lastCommitTid)) {
-      store.apply(tid, writes);
+      store.apply(tid, result.versions(), result.patches());
     }
     next.lastCommitTid = tid;
-    long[] oids = new long[writes.size()];
-    Arrays.setAll(oids, index -> writes.get(index).oid());
-    appendChange(
-        next, tid, commit.commitId(), InvalidationRecords.encodeCommit(tid, oids), result.record());
-    entryWriteCount += oids.length;
+    byte[] invalidation = InvalidationRecords.encodeCommit(tid, result.invalidatedOids());
+    appendChange(next, tid, commit.commitId(), invalidation, result.record());
+    int writeCount = result.versions().size() + result.patches().size();
+    entryWriteCount += writeCount;
     counters.appliedCommits.increment();
-    counters.appliedWrites.add(oids.length);
+    counters.appliedWrites.add(writeCount);
   }
 
   private void appendChange(

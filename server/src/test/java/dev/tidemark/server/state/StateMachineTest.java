@@ -29,7 +29,7 @@ class StateMachineTest {
 
   private final MemoryObjectStore store = new MemoryObjectStore();
   private final MemoryChangeLog changeLog = new MemoryChangeLog(0);
-  private CommitEvaluator evaluator = new MapEvaluator(store);
+  private CommitEvaluator evaluator = new MapEvaluator(new NodeCachingStore(store));
   private StateMachine machine = open(EMPTY);
   private long lastIndex;
 
@@ -156,6 +156,8 @@ class StateMachineTest {
           previousTids.add(previousTid);
           return new CommitEvaluator.Result(
               List.of(new Write(9, Write.BLIND, null)),
+              List.of(),
+              new long[] {9},
               commit.record().withClientName("evaluated"));
         };
     machine = open(EMPTY);

@@ -86,8 +86,7 @@ final class Checkpointer {
     try {
       store.checkFailure();
       if (seal) {
-        store.hotWriter.sealSegment();
-        store.coldWriter.sealSegment();
+        store.writers.forEach(SegmentWriter::sealSegment);
       } else if (store.lastTid == manifest.lastTid() && store.index.getUnsavedUpdateCount() == 0) {
         return null;
       }
@@ -108,8 +107,7 @@ final class Checkpointer {
   }
 
   private void writeSnapshot(Snapshot snapshot) throws IOException {
-    store.hotWriter.flushBytes();
-    store.coldWriter.flushBytes();
+    store.writers.forEach(SegmentWriter::flushBytes);
     snapshot.segments().forEach((segment, state) -> segment.syncBytes(state.sizeBytes()));
     List<IndexPage.State> pages =
         IndexCheckpoint.writeCheckpoint(store.indexFiles, snapshot.deltas());
@@ -137,8 +135,13 @@ final class Checkpointer {
       return false;
     }
     try {
+      // A chain counts in the segment of its first patch, and continues in any later one.
+      List<Segment> patchSegments = store.segments.listPatchSegments();
+      int oldestPatchSegmentId = patchSegments.isEmpty() ? 0 : patchSegments.getFirst().id;
       for (Segment segment : store.segments.getSegments()) {
-        if (segment.unreferenced && segment.supersededTid <= store.horizonTid) {
+        if (segment.unreferenced
+            && segment.supersededTid <= store.horizonTid
+            && (!segment.holdsPatches || segment.id == oldestPatchSegmentId)) {
           store.segments.deleteSegment(segment);
           return true;
         }

@@ -5,7 +5,6 @@ import dev.tidemark.storage.DamagedRecordException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -16,7 +15,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Empties segments by copying their current records to the cold stream. Superseded records stay
  * where their successors point, and the segment is deleted once the horizon passes the last of
- * them. Confined to the maintenance thread.
+ * them. Patches point to their base, so it is not copied but merged with them. Confined to the
+ * maintenance thread.
  */
 final class Compactor {
   private static final Logger logger = LoggerFactory.getLogger(Compactor.class);
@@ -34,20 +34,19 @@ final class Compactor {
   private record LiveRecord(RecordHeader header, long address, MemorySegment bytes) {}
 
   private final StoreState store;
+  private final ChainMerger merger;
   private final BooleanSupplier stopping;
 
-  Compactor(StoreState store, BooleanSupplier stopping) {
+  Compactor(StoreState store, ChainMerger merger, BooleanSupplier stopping) {
     this.store = store;
+    this.merger = merger;
     this.stopping = stopping;
   }
 
   /** Compacts one segment if there is too much garbage, and returns whether there was. */
   boolean compactSegment() throws IOException {
     Segment segment = selectSegment();
-    // On a nearly full disk, wait for earlier segments to be deleted instead of failing a write.
-    if (segment == null
-        || Files.getFileStore(store.directory).getUsableSpace()
-            < 2 * (segment.liveBytes + store.settings.minSegmentBytes())) {
+    if (segment == null || !store.hasSpaceFor(segment.liveBytes)) {
       return false;
     }
     try {
@@ -68,6 +67,9 @@ final class Compactor {
     Segment best = null;
     double bestScore = 0;
     for (Segment segment : store.segments.getSegments()) {
+      if (segment.holdsPatches) {
+        continue;
+      }
       long segmentLiveBytes = segment.liveBytes;
       long segmentGarbageBytes = segment.sizeBytes - segmentLiveBytes;
       liveBytes += segmentLiveBytes;
@@ -121,7 +123,9 @@ final class Compactor {
         }
         int recordBytes = header.getRecordBytes();
         long address = RecordAddress.encodeAddress(segment.id, offset + position, recordBytes);
-        if (store.index.getAddress(header.oid()) == address) {
+        if (store.index.getAddress(header.oid()) != address) {
+          mergeIfBase(header.oid(), address);
+        } else {
           MemorySegment bytes =
               position + recordBytes <= window.byteSize()
                   ? window.asSlice(position, recordBytes)
@@ -135,10 +139,18 @@ final class Compactor {
       for (int start = 0; start < batch.size(); start += MAX_BATCH_RECORDS) {
         relocateBatch(batch.subList(start, Math.min(batch.size(), start + MAX_BATCH_RECORDS)));
       }
+      // A commit may have patched a record before the index moved to its copy.
+      batch.forEach(record -> mergeIfBase(record.header().oid(), record.address()));
     }
     // The records after an unreadable block are found by the search for an intact header.
     long nextBlockOffset = ((offset + window.byteSize()) / Disk.BLOCK_BYTES + 1) * Disk.BLOCK_BYTES;
     return unreadable ? Math.max(position, nextBlockOffset - offset) : position;
+  }
+
+  private void mergeIfBase(long oid, long address) {
+    if (store.index.getWholeAddress(oid) == address) {
+      merger.mergeChain(oid);
+    }
   }
 
   /** Returns null for an unreadable record, which stays where it is until it is repaired. */

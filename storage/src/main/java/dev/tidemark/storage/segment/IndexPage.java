@@ -9,6 +9,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +40,7 @@ final class IndexPage {
   /**
    * The changes between two checkpoints.
    *
-   * @param updates slot, TID and address of each change, in order
+   * @param updates slot, TID and address of each changed entry
    */
   record Delta(IndexPage page, int entryCount, LongArrayList updates) {}
 
@@ -51,7 +52,7 @@ final class IndexPage {
   private State storedState;
   private boolean closed;
   private int entryCount;
-  private LongArrayList updates = new LongArrayList();
+  private final BitSet changedSlots = new BitSet(0);
 
   /**
    * Creates a page that is not loaded yet.
@@ -65,6 +66,10 @@ final class IndexPage {
     number = state.number();
     entryCount = state.entryCount();
     storedState = state;
+  }
+
+  static long encodeTidWord(long tid, ObjectKind kind) {
+    return tid | (long) kind.getCode() << TID_BITS;
   }
 
   boolean isLoaded() {
@@ -111,9 +116,9 @@ final class IndexPage {
 
   /**
    * Writes the address first, so that a reader who sees the TID also sees its record. A {@code tid}
-   * of 0 removes an existing entry.
+   * of 0 removes an existing entry. Returns whether it is the entry's first unsaved change.
    */
-  void putEntry(long oid, long tid, long address) {
+  boolean putEntry(long oid, long tid, long address) {
     if (getTid(oid) == 0) {
       entryCount++;
     } else if (tid == 0) {
@@ -121,20 +126,28 @@ final class IndexPage {
     }
     WORDS.setRelease(getEntries(), getEntryOffset(oid) + Long.BYTES, address);
     WORDS.setRelease(getEntries(), getEntryOffset(oid), tid);
-    updates.add(oid % SLOT_COUNT);
-    updates.add(tid);
-    updates.add(address);
+    int slot = (int) oid & (SLOT_COUNT - 1);
+    boolean first = !changedSlots.get(slot);
+    changedSlots.set(slot);
+    return first;
   }
 
   int getEntryCount() {
     return entryCount;
   }
 
-  /** Returns the changes since the last call. */
+  /** Returns the entries that changed since the last call, each once. */
   Delta takeDelta() {
-    Delta delta = new Delta(this, entryCount, updates);
-    updates = new LongArrayList();
-    return delta;
+    LongArrayList updates = new LongArrayList(3 * changedSlots.cardinality());
+    for (int slot = changedSlots.nextSetBit(0);
+        slot >= 0;
+        slot = changedSlots.nextSetBit(slot + 1)) {
+      updates.add(slot);
+      updates.add(getTidWord(slot));
+      updates.add(getAddress(slot));
+    }
+    changedSlots.clear();
+    return new Delta(this, entryCount, updates);
   }
 
   synchronized State getStoredState() {

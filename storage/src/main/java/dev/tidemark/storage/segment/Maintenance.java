@@ -10,7 +10,10 @@ import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The background threads of a store: they load the index, compact and delete segments. */
+/**
+ * The background threads of a store: they load the index, merge chains, compact and delete
+ * segments.
+ */
 final class Maintenance implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(Maintenance.class);
   private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -20,11 +23,13 @@ final class Maintenance implements AutoCloseable {
   private static final long MAX_UNSAVED_UPDATES = 4_000_000;
 
   private final StoreState store;
+  private final VersionReader reader;
   private final Checkpointer checkpointer;
   private final List<Thread> threads = new ArrayList<>();
   private volatile boolean stopping;
 
-  Maintenance(StoreState store, Checkpointer checkpointer) {
+  Maintenance(StoreState store, VersionReader reader, Checkpointer checkpointer) {
+    this.reader = reader;
     this.store = store;
     this.checkpointer = checkpointer;
     Queue<IndexPage> unloadedPages = new ConcurrentLinkedQueue<>(store.index.getPages());
@@ -50,15 +55,17 @@ final class Maintenance implements AutoCloseable {
   }
 
   private void reclaimSpace() {
-    Compactor compactor = new Compactor(store, () -> stopping);
+    ChainMerger merger = new ChainMerger(store, reader, () -> stopping);
+    Compactor compactor = new Compactor(store, merger, () -> stopping);
     try {
       while (!stopping) {
         store.segments.getSpareFiles().deleteExpiredFile(store.settings.spareLifetime());
         boolean deleted = checkpointer.deleteObsoleteSegment();
         boolean compacted = compactor.compactSegment();
+        boolean merged = merger.mergeOldestChains();
         if (store.index.getUnsavedUpdateCount() > MAX_UNSAVED_UPDATES) {
           checkpointer.writeCheckpoint();
-        } else if (!deleted && !compacted) {
+        } else if (!deleted && !compacted && !merged) {
           LockSupport.parkNanos(IDLE_NANOS);
         }
       }

@@ -28,7 +28,14 @@ record Manifest(
     Map<Long, Long> indexFileSizes,
     List<IndexPage.State> pages) {
   static final String FILE_NAME = "manifest";
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
+
+  /** It lacks patches and the index's kind bits, so its files are valid in format 2. */
+  private static final int OLDEST_FORMAT = 1;
+
+  /** Marks the ID of a segment of patches. */
+  private static final int PATCHES_BIT = 1 << 31;
+
   private static final int MAX_ENTRY_BYTES = 40;
 
   /** Reads or creates the manifest, and deletes the files written after it. */
@@ -62,7 +69,8 @@ record Manifest(
     ByteBuffer buffer = ByteBuffer.allocate(entryCount * MAX_ENTRY_BYTES);
     buffer.putLong(lastTid).putLong(historyBytes).putInt(lastSegmentId).putInt(segments.size());
     for (Segment.State segment : segments) {
-      buffer.putInt(segment.id()).putLong(segment.createdTid()).putLong(segment.sizeBytes());
+      buffer.putInt(segment.holdsPatches() ? segment.id() | PATCHES_BIT : segment.id());
+      buffer.putLong(segment.createdTid()).putLong(segment.sizeBytes());
       buffer.putLong(segment.liveBytes()).putLong(segment.supersededTid());
     }
     buffer.putInt(indexFileSizes.size());
@@ -77,15 +85,18 @@ record Manifest(
   }
 
   static Manifest readFrom(Path directory) throws IOException {
-    ByteBuffer buffer = ChecksummedFiles.readFile(directory.resolve(FILE_NAME), FORMAT);
+    ByteBuffer buffer =
+        ChecksummedFiles.readFile(directory.resolve(FILE_NAME), OLDEST_FORMAT, FORMAT);
     long lastTid = buffer.getLong();
     long historyBytes = buffer.getLong();
     int lastSegmentId = buffer.getInt();
     List<Segment.State> segments = new ArrayList<>();
     for (int count = buffer.getInt(); count > 0; count--) {
+      int idWord = buffer.getInt();
       segments.add(
           new Segment.State(
-              buffer.getInt(),
+              idWord & ~PATCHES_BIT,
+              (idWord & PATCHES_BIT) != 0,
               buffer.getLong(),
               buffer.getLong(),
               buffer.getLong(),

@@ -11,9 +11,16 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link IndexPage}s that have entries. Reads take no lock; the write lock guards changes. */
+/**
+ * The {@link IndexPage}s that have entries. Reads take no lock; the write lock guards changes.
+ *
+ * <p>An object whose current record is a patch has a second entry under the key {@code ~oid}, with
+ * the segment of its chain's first patch and the address of its base. So a checkpoint covers the
+ * chains, and ending one reads nothing.
+ */
 final class ObjectIndex {
   private final Map<Long, IndexPage> pages = new ConcurrentHashMap<>();
   private final NavigableSet<Long> pageNumbers = new ConcurrentSkipListSet<>();
@@ -33,7 +40,46 @@ final class ObjectIndex {
 
   /** Returns null if no object near {@code oid} has ever existed. */
   @Nullable IndexPage findPage(long oid) {
-    return pages.get(oid >>> IndexPage.SLOT_BITS);
+    return oid < 0 ? null : findPageOfKey(oid);
+  }
+
+  private @Nullable IndexPage findPageOfKey(long key) {
+    return pages.get(key >> IndexPage.SLOT_BITS);
+  }
+
+  /** Returns the address of the whole record that the current version is, or builds on. */
+  long getWholeAddress(long oid) {
+    long address = getAddress(oid);
+    return RecordAddress.isPatch(address) ? getChainPage(oid).getAddress(~oid) : address;
+  }
+
+  /** Returns the ID of the segment with the first patch of the current version's chain. */
+  int getChainSegmentId(long oid) {
+    return (int) getChainPage(oid).getTidWord(~oid);
+  }
+
+  private IndexPage getChainPage(long oid) {
+    return Objects.requireNonNull(findPageOfKey(~oid), "a patch has no chain entry");
+  }
+
+  /** A {@code segmentId} of 0 removes the entry. */
+  void putChain(long oid, int segmentId, long baseAddress) {
+    putEntry(~oid, segmentId, baseAddress);
+  }
+
+  /** Returns the objects whose chains start in a segment whose ID {@code filter} accepts. */
+  LongArrayList listChains(IntPredicate filter) {
+    LongArrayList oids = new LongArrayList();
+    for (long number : pageNumbers.headSet(0L)) {
+      IndexPage page = Objects.requireNonNull(pages.get(number));
+      for (int slot = 0; slot < IndexPage.SLOT_COUNT && page.getEntryCount() > 0; slot++) {
+        int segmentId = (int) page.getTidWord(slot);
+        if (segmentId != 0 && filter.test(segmentId)) {
+          oids.add(~((number << IndexPage.SLOT_BITS) + slot));
+        }
+      }
+    }
+    return oids;
   }
 
   long getTid(long oid) {
@@ -77,19 +123,24 @@ final class ObjectIndex {
     return oids.toLongArray();
   }
 
-  @SuppressWarnings("NonAtomicVolatileUpdate") // The write lock admits one writer.
   void putEntry(long oid, long tid, long address) {
-    IndexPage page = findPage(oid);
+    IndexPage page = findPageOfKey(oid);
     if (page == null) {
       IndexPage previous = findPage(oid - IndexPage.SLOT_COUNT);
       boolean dense = previous != null && previous.getEntryCount() > IndexPage.SLOT_COUNT / 2;
-      int number = (int) (oid >>> IndexPage.SLOT_BITS);
+      int number = (int) (oid >> IndexPage.SLOT_BITS);
       page = new IndexPage(new IndexPage.State(number, 0, 0, Pointer.NONE), dense, files, arena);
       pages.put((long) number, page);
       pageNumbers.add((long) number);
     }
-    page.putEntry(oid, tid, address);
-    unsavedUpdateCount++;
+    putEntry(page, oid, tid, address);
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // The write lock admits one writer.
+  void putEntry(IndexPage page, long oid, long tid, long address) {
+    if (page.putEntry(oid, tid, address)) {
+      unsavedUpdateCount++;
+    }
   }
 
   long getUnsavedUpdateCount() {

@@ -8,7 +8,10 @@ import dev.tidemark.protocol.Invariant;
  *
  * <pre>
  * bits: segmentId:24  offset:30  sizeExponent:5  sizeMantissa:5
+ * bits: segmentId:24  offset:30  111  chainLength:7                  (a patch)
  * </pre>
+ *
+ * <p>A patch is small, so its address holds its position in the chain instead of a size.
  */
 final class RecordAddress {
   static final long NONE = 0;
@@ -19,7 +22,29 @@ final class RecordAddress {
   static final int MAX_SEGMENT_ID = (1 << 24) - 1;
   static final int MAX_OFFSET = (1 << 30) - 1;
 
+  static final int MAX_PATCH_RECORD_BYTES = 1024;
+
+  private static final int PATCH_BITS = 7 << 7;
+
   private RecordAddress() {}
+
+  /** Encodes the address of a patch that builds on the record at {@code previousAddress}. */
+  static long encodePatchAddress(int segmentId, long offset, long previousAddress) {
+    Invariant.check(offset <= MAX_OFFSET, "a record offset fits its address", offset, MAX_OFFSET);
+    return (long) segmentId << 40
+        | offset << 10
+        | PATCH_BITS
+        | (getChainLength(previousAddress) + 1);
+  }
+
+  static boolean isPatch(long address) {
+    return (address & PATCH_BITS) == PATCH_BITS;
+  }
+
+  /** Returns the number of patches from the last whole record up to this one, inclusive. */
+  static int getChainLength(long address) {
+    return isPatch(address) ? (int) address & 127 : 0;
+  }
 
   /** Encodes the address of a record of at least 32 bytes. */
   static long encodeAddress(int segmentId, long offset, int sizeBytes) {
@@ -38,6 +63,8 @@ final class RecordAddress {
   }
 
   static long getRoundedBytes(long address) {
-    return (32 + (address & 31)) << ((address >>> 5) & 31);
+    return isPatch(address)
+        ? MAX_PATCH_RECORD_BYTES
+        : (32 + (address & 31)) << ((address >>> 5) & 31);
   }
 }

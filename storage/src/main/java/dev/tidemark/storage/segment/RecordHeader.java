@@ -51,17 +51,43 @@ record RecordHeader(
         hasSkip ? buffer.getLong() : RecordAddress.NONE);
   }
 
+  /**
+   * Returns the header of the payload that {@code bytes} holds in {@code [startOffset, endOffset)}.
+   */
+  static RecordHeader createHeader(
+      long oid,
+      long tid,
+      byte[] bytes,
+      int startOffset,
+      int endOffset,
+      long previousAddress,
+      long skipAddress) {
+    int checksum = computeChecksum(bytes, startOffset, endOffset);
+    return new RecordHeader(
+        checksum, endOffset - startOffset, oid, tid, previousAddress, skipAddress);
+  }
+
+  static int getHeaderBytes(long skipAddress) {
+    return skipAddress == RecordAddress.NONE ? MIN_BYTES : MAX_BYTES;
+  }
+
   byte[] encodeHeader() {
-    boolean hasSkip = skipAddress != RecordAddress.NONE;
     ByteBuffer buffer = ByteBuffer.allocate(getHeaderBytes());
-    buffer.putInt(0).putInt(payloadChecksum).putInt(length);
-    buffer.putLong(hasSkip ? oid | Long.MIN_VALUE : oid).putLong(tid).putLong(previousAddress);
+    writeHeader(buffer, 0);
+    return buffer.array();
+  }
+
+  /** Writes at {@code offset} of a heap buffer, without moving its position. */
+  void writeHeader(ByteBuffer buffer, int offset) {
+    boolean hasSkip = skipAddress != RecordAddress.NONE;
+    buffer.putInt(offset + 4, payloadChecksum).putInt(offset + 8, length);
+    buffer.putLong(offset + 12, hasSkip ? oid | Long.MIN_VALUE : oid);
+    buffer.putLong(offset + 20, tid).putLong(offset + 28, previousAddress);
     if (hasSkip) {
-      buffer.putLong(skipAddress);
+      buffer.putLong(offset + MIN_BYTES, skipAddress);
     }
-    byte[] bytes = buffer.array();
-    buffer.putInt(0, computeChecksum(bytes, Integer.BYTES, bytes.length));
-    return bytes;
+    int start = buffer.arrayOffset() + offset;
+    buffer.putInt(offset, computeChecksum(buffer.array(), start + 4, start + getHeaderBytes()));
   }
 
   boolean isDelete() {
@@ -69,15 +95,21 @@ record RecordHeader(
   }
 
   int getHeaderBytes() {
-    return skipAddress == RecordAddress.NONE ? MIN_BYTES : MAX_BYTES;
+    return getHeaderBytes(skipAddress);
   }
 
   int getRecordBytes() {
     return getHeaderBytes() + Math.max(0, length);
   }
 
-  boolean matchesPayload(byte[] payload) {
-    return payloadChecksum == computeChecksum(payload, 0, payload.length);
+  /** Returns the payload of the record at {@code offset}, or null if it is short or damaged. */
+  byte @Nullable [] readPayload(MemorySegment source, long offset) {
+    if (isDelete() || source.byteSize() - offset < getRecordBytes()) {
+      return null;
+    }
+    byte[] payload =
+        source.asSlice(offset + getHeaderBytes(), length).toArray(ValueLayout.JAVA_BYTE);
+    return payloadChecksum == computeChecksum(payload, 0, payload.length) ? payload : null;
   }
 
   private static int computeChecksum(byte[] bytes, int startOffset, int endOffset) {

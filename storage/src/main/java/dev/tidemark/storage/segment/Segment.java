@@ -16,13 +16,22 @@ final class Segment {
   /**
    * What a checkpoint stores about a segment.
    *
-   * @param liveBytes the rounded size of the records that the index points to
-   * @param supersededTid the last commit that superseded one of its records, and so points to it
+   * @param liveBytes the rounded size of the current records and of the bases of current patches;
+   *     in a segment of patches, the number of current chains that start here
+   * @param supersededTid the last commit that superseded one of its records or chains
    */
-  record State(int id, long createdTid, long sizeBytes, long liveBytes, long supersededTid) {}
+  record State(
+      int id,
+      boolean holdsPatches,
+      long createdTid,
+      long sizeBytes,
+      long liveBytes,
+      long supersededTid) {}
 
   final int id;
+  final boolean holdsPatches;
   final long createdTid;
+  final long openedNanos = System.nanoTime();
   volatile long sizeBytes;
   volatile boolean sealed;
   volatile long liveBytes;
@@ -52,6 +61,7 @@ final class Segment {
     this.writer = writer;
     this.streamPosition = streamPosition;
     id = state.id();
+    holdsPatches = state.holdsPatches();
     path = directory.resolve(formatName(id));
     createdTid = state.createdTid();
     sizeBytes = state.sizeBytes();
@@ -75,8 +85,14 @@ final class Segment {
     return streamPosition;
   }
 
+  /** Keeps the file until the horizon reaches {@code tid}. Requires the store's write lock. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // The write lock admits one writer.
+  void retainUntil(long tid) {
+    supersededTid = Math.max(supersededTid, tid);
+  }
+
   State getState() {
-    return new State(id, createdTid, sizeBytes, liveBytes, supersededTid);
+    return new State(id, holdsPatches, createdTid, sizeBytes, liveBytes, supersededTid);
   }
 
   /** Returns the file, which the first call opens or, for a new segment, creates. */

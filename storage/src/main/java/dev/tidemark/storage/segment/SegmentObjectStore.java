@@ -11,6 +11,7 @@ import dev.tidemark.protocol.Write;
 import dev.tidemark.storage.CommitScanner;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.Patch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * Each record points to its predecessor, so history takes no memory and nothing has to be rebuilt
  * at startup. {@link #apply} copies into a buffer and makes no system call.
  *
+ * <p>A leaf of a map may instead be a chain of {@link Patch}es on a whole record, which a load
+ * combines and the {@link ChainMerger} eventually replaces.
+ *
  * <p>The store always opens exactly at its last {@link Manifest}. Nothing that a manifest needs is
  * overwritten, or deleted before a newer one is durable, so recovery scans nothing.
  */
@@ -40,6 +44,7 @@ public final class SegmentObjectStore implements ObjectStore {
   private final Checkpointer checkpointer;
   private final Maintenance maintenance;
   private final SkipPointers skipPointers = new SkipPointers();
+  private final PatchAppender patchAppender;
   private final AtomicBoolean closed = new AtomicBoolean();
 
   /** Intact copies of superseded versions, which cannot be rewritten where successors point. */
@@ -54,7 +59,8 @@ public final class SegmentObjectStore implements ObjectStore {
     store = new StoreState(directory, settings, manifest);
     reader = new VersionReader(store);
     checkpointer = new Checkpointer(store, manifest);
-    maintenance = new Maintenance(store, checkpointer);
+    patchAppender = new PatchAppender(store, skipPointers);
+    maintenance = new Maintenance(store, reader, checkpointer);
   }
 
   /** Opens the store in {@code directory}, or creates an empty one. */
@@ -81,27 +87,23 @@ public final class SegmentObjectStore implements ObjectStore {
   }
 
   @Override
-  public void apply(long tid, List<Write> writes) {
+  public void apply(long tid, List<Write> writes, List<Patch> patches) {
     Invariant.check(tid > store.lastTid, "TIDs increase", store.lastTid, tid);
     store.writeLock.lock();
     try {
       store.checkFailure();
       long supersededBytes = 0;
       for (Write write : writes) {
-        long oid = write.oid();
-        Invariant.check(oid >= 0 && oid <= Limits.MAX_OID, "an OID is in range", oid, tid);
-        long previousAddress = store.index.getAddress(oid);
-        if (previousAddress != RecordAddress.NONE) {
-          store.segments.getSegment(previousAddress).supersededTid = tid;
-          supersededBytes += RecordAddress.getRoundedBytes(previousAddress);
-        } else if (store.index.getTid(oid) != 0) {
-          previousAddress = restoreTombstone(oid, tid);
-        }
-        long skipAddress = skipPointers.addVersion(oid, previousAddress);
-        appendRecord(
-            RecordHeader.createHeader(oid, tid, write.envelope(), previousAddress, skipAddress),
-            write.envelope());
+        supersededBytes += appendVersion(tid, write.oid(), write.envelope());
       }
+      // A patch counts as history at once, and its base when the chain ends.
+      supersededBytes +=
+          patchAppender.appendPatches(
+              tid,
+              patches,
+              patch ->
+                  store.history.addBytes(
+                      tid, appendVersion(tid, patch.oid(), patch.createEnvelope(this))));
       store.history.addBytes(tid, supersededBytes);
       store.lastTid = tid;
     } catch (RuntimeException | Error e) {
@@ -113,6 +115,24 @@ public final class SegmentObjectStore implements ObjectStore {
     }
   }
 
+  /** Returns the size of the whole record that the version supersedes. */
+  private long appendVersion(long tid, long oid, byte @Nullable [] envelope) {
+    Invariant.check(oid >= 0 && oid <= Limits.MAX_OID, "an OID is in range", oid, tid);
+    long previousAddress = store.index.getAddress(oid);
+    long supersededBytes = 0;
+    if (previousAddress != RecordAddress.NONE) {
+      long wholeAddress = store.index.getWholeAddress(oid);
+      store.segments.getSegment(wholeAddress).retainUntil(tid);
+      supersededBytes = RecordAddress.getRoundedBytes(wholeAddress);
+    } else if (store.index.getTid(oid) != 0) {
+      previousAddress = restoreTombstone(oid, tid);
+    }
+    long skipAddress = skipPointers.addVersion(oid, previousAddress);
+    appendRecord(
+        RecordHeader.createHeader(oid, tid, envelope, previousAddress, skipAddress), envelope);
+    return supersededBytes;
+  }
+
   /** Gives a compacted delete a record again, for its successor {@code tid} to point to. */
   private long restoreTombstone(long oid, long tid) {
     long deleteTid = -store.index.getTid(oid);
@@ -120,7 +140,7 @@ public final class SegmentObjectStore implements ObjectStore {
         RecordHeader.createHeader(oid, deleteTid, null, RecordAddress.LOST, RecordAddress.NONE),
         null);
     long address = store.index.getAddress(oid);
-    store.segments.getSegment(address).supersededTid = tid;
+    store.segments.getSegment(address).retainUntil(tid);
     return address;
   }
 
@@ -135,7 +155,7 @@ public final class SegmentObjectStore implements ObjectStore {
     long tidWord =
         payload == null
             ? -header.tid()
-            : header.tid() | (long) Envelope.getKind(payload).getCode() << IndexPage.TID_BITS;
+            : IndexPage.encodeTidWord(header.tid(), Envelope.getKind(payload));
     store.replaceEntry(header.oid(), tidWord, store.index.getAddress(header.oid()), address);
   }
 

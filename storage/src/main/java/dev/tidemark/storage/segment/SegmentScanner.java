@@ -3,6 +3,7 @@ package dev.tidemark.storage.segment;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.storage.CommitScanner;
 import dev.tidemark.storage.DamagedRecordException;
+import dev.tidemark.storage.Patch;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -11,8 +12,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a segment forward, in which each commit's records follow those of the previous one. The
- * position is only a hint: a record counts if it has the requested TID and its checksums match.
+ * Reads the streams of whole records and of patches forward, in which each commit's records follow
+ * those of the previous one. The positions are only hints: a record counts if it has the requested
+ * TID and its checksums match.
  */
 final class SegmentScanner implements CommitScanner {
   private static final int BUFFER_BYTES = 128 << 10;
@@ -20,11 +22,8 @@ final class SegmentScanner implements CommitScanner {
 
   private final StoreState store;
   private final VersionReader reader;
-  private @Nullable Segment segment;
-  private long offset;
-
-  /** The segment's bytes from {@link #offset} on, as far as they have been read. */
-  private MemorySegment buffer = MemorySegment.NULL;
+  private final Cursor wholeCursor = new Cursor();
+  private final Cursor patchCursor = new Cursor();
 
   SegmentScanner(StoreState store, VersionReader reader) {
     this.store = store;
@@ -33,65 +32,89 @@ final class SegmentScanner implements CommitScanner {
 
   @Override
   public List<Write> scanCommit(long tid, long writtenOid) {
-    RecordHeader next = peekHeader();
-    while (next != null && next.tid() < tid) {
-      skipRecord(next);
-      next = RecordHeader.parseHeader(buffer, 0);
-    }
-    if (next == null || next.tid() != tid) {
-      long address = reader.findAddress(writtenOid, tid);
-      segment = store.segments.findSegment(address);
-      offset = RecordAddress.getOffset(address);
-      buffer = MemorySegment.NULL;
-    }
     List<Write> writes = new ArrayList<>();
-    long endOffset = offset + MAX_COMMIT_BYTES;
-    for (RecordHeader header = peekHeader();
-        header != null && header.tid() == tid && offset < endOffset;
-        header = peekHeader()) {
-      Write write = readWrite(header);
-      if (write != null) {
-        writes.add(write);
-      }
-      skipRecord(header);
+    patchCursor.readCommit(tid, writes);
+    wholeCursor.readCommit(tid, writes);
+    if (writes.stream().noneMatch(write -> write.oid() == writtenOid)) {
+      long address = reader.findAddress(writtenOid, tid);
+      Cursor cursor = RecordAddress.isPatch(address) ? patchCursor : wholeCursor;
+      cursor.moveTo(store.segments.findSegment(address), RecordAddress.getOffset(address));
+      cursor.readCommit(tid, writes);
     }
     return writes;
   }
 
-  private void skipRecord(RecordHeader header) {
-    offset += header.getRecordBytes();
-    buffer = buffer.asSlice(Math.min(header.getRecordBytes(), buffer.byteSize()));
-  }
+  /** A position in one segment. */
+  private static final class Cursor {
+    private @Nullable Segment segment;
+    private long offset;
 
-  private @Nullable RecordHeader peekHeader() {
-    fillBuffer(RecordHeader.MAX_BYTES);
-    return RecordHeader.parseHeader(buffer, 0);
-  }
+    /** The segment's bytes from {@link #offset} on, as far as they have been read. */
+    private MemorySegment buffer = MemorySegment.NULL;
 
-  /** Returns null if the record is damaged or larger than the buffer. */
-  private @Nullable Write readWrite(RecordHeader header) {
-    if (header.isDelete()) {
-      return new Write(header.oid(), Write.BLIND, null);
+    void moveTo(@Nullable Segment segment, long offset) {
+      this.segment = segment;
+      this.offset = offset;
+      buffer = MemorySegment.NULL;
     }
-    fillBuffer(header.getRecordBytes());
-    if (buffer.byteSize() < header.getRecordBytes()) {
-      return null;
-    }
-    byte[] payload =
-        buffer.asSlice(header.getHeaderBytes(), header.length()).toArray(ValueLayout.JAVA_BYTE);
-    return header.matchesPayload(payload) ? new Write(header.oid(), Write.BLIND, payload) : null;
-  }
 
-  private void fillBuffer(int neededBytes) {
-    if (segment == null || neededBytes <= buffer.byteSize() || neededBytes > BUFFER_BYTES) {
-      return;
+    void readCommit(long tid, List<Write> writes) {
+      RecordHeader header = peekHeader();
+      while (header != null && header.tid() < tid) {
+        skipRecord(header);
+        header = RecordHeader.parseHeader(buffer, 0);
+      }
+      long endOffset = offset + MAX_COMMIT_BYTES;
+      for (; header != null && header.tid() == tid && offset < endOffset; header = peekHeader()) {
+        Write write = readWrite(header);
+        if (write != null) {
+          writes.add(write);
+        }
+        skipRecord(header);
+      }
+      if (header == null) {
+        moveTo(null, 0);
+      }
     }
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment bytes = arena.allocate(Math.clamp(segment.sizeBytes - offset, 0, BUFFER_BYTES));
-      long byteCount = segment.readBytes(bytes, offset, true);
-      buffer = MemorySegment.ofArray(bytes.asSlice(0, byteCount).toArray(ValueLayout.JAVA_BYTE));
-    } catch (DamagedRecordException _) {
-      buffer = MemorySegment.NULL; // The caller's load repairs or reports it.
+
+    private void skipRecord(RecordHeader header) {
+      offset += header.getRecordBytes();
+      buffer = buffer.asSlice(Math.min(header.getRecordBytes(), buffer.byteSize()));
+    }
+
+    private @Nullable RecordHeader peekHeader() {
+      fillBuffer(RecordHeader.MAX_BYTES);
+      return RecordHeader.parseHeader(buffer, 0);
+    }
+
+    /** Returns null if the record is damaged or larger than the buffer. */
+    private @Nullable Write readWrite(RecordHeader header) {
+      if (header.isDelete()) {
+        return new Write(header.oid(), Write.BLIND, null);
+      }
+      fillBuffer(header.getRecordBytes());
+      byte[] payload = header.readPayload(buffer, 0);
+      if (payload == null || segment == null) {
+        return null;
+      }
+      return new Write(
+          header.oid(),
+          Write.BLIND,
+          segment.holdsPatches ? Patch.wrapInEnvelope(payload) : payload);
+    }
+
+    private void fillBuffer(int neededBytes) {
+      if (segment == null || neededBytes <= buffer.byteSize() || neededBytes > BUFFER_BYTES) {
+        return;
+      }
+      try (Arena arena = Arena.ofConfined()) {
+        MemorySegment bytes =
+            arena.allocate(Math.clamp(segment.sizeBytes - offset, 0, BUFFER_BYTES));
+        long byteCount = segment.readBytes(bytes, offset, true);
+        buffer = MemorySegment.ofArray(bytes.asSlice(0, byteCount).toArray(ValueLayout.JAVA_BYTE));
+      } catch (DamagedRecordException _) {
+        buffer = MemorySegment.NULL; // The caller's load repairs or reports it.
+      }
     }
   }
 }

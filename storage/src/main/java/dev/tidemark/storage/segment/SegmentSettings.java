@@ -12,15 +12,18 @@ import java.time.Duration;
  * @param bufferBytes the size of each writer's ring buffer; a multiple of the memory page size
  * @param chunkBytes the unit of file writes and write-back
  * @param spareLifetime how long the file of a deleted segment is kept for reuse
+ * @param maxChainAge the age at which a chain of patches is replaced with a whole record
  */
 public record SegmentSettings(
     double garbageRatio,
     long minSegmentBytes,
     int bufferBytes,
     int chunkBytes,
-    Duration spareLifetime) {
+    Duration spareLifetime,
+    Duration maxChainAge) {
   public static final SegmentSettings DEFAULT =
-      new SegmentSettings(0.4, 32 << 20, 32 << 20, 512 << 10, Duration.ofSeconds(10));
+      new SegmentSettings(
+          0.4, 32 << 20, 32 << 20, 512 << 10, Duration.ofSeconds(10), Duration.ofMinutes(10));
 
   public SegmentSettings {
     if (!(garbageRatio >= 0.05 && garbageRatio <= 10)) {

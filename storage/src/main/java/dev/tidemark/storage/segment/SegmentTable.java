@@ -3,6 +3,8 @@ package dev.tidemark.storage.segment;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -36,11 +38,26 @@ final class SegmentTable {
   }
 
   Segment getSegment(long address) {
-    return Objects.requireNonNull(findSegment(address), "the index points to a deleted segment");
+    return getSegmentById(RecordAddress.getSegmentId(address));
+  }
+
+  Segment getSegmentById(int id) {
+    return Objects.requireNonNull(segments.get(id), "the index points to a deleted segment");
   }
 
   Collection<Segment> getSegments() {
     return segments.values();
+  }
+
+  /** Returns the segments of patches in the order of their creation. */
+  List<Segment> listPatchSegments() {
+    return segments.values().stream()
+        .filter(segment -> segment.holdsPatches)
+        .sorted(
+            Comparator.<Segment>comparingLong(segment -> segment.createdTid)
+                // The shift compares IDs of 24 bits across their wraparound.
+                .thenComparing((first, second) -> (first.id - second.id) << Byte.SIZE))
+        .toList();
   }
 
   SpareFiles getSpareFiles() {
@@ -65,7 +82,11 @@ final class SegmentTable {
       lastId = lastId % RecordAddress.MAX_SEGMENT_ID + 1;
     } while (segments.containsKey(lastId));
     Segment segment =
-        new Segment(directory, new Segment.State(lastId, tid, 0, 0, 0), writer, streamPosition);
+        new Segment(
+            directory,
+            new Segment.State(lastId, writer.writesPatches(), tid, 0, 0, 0),
+            writer,
+            streamPosition);
     segments.put(lastId, segment);
     return segment;
   }

@@ -21,10 +21,24 @@ import org.jspecify.annotations.Nullable;
  * <p>The caller serializes appends. The monitor is only for waiting.
  */
 final class SegmentWriter implements AutoCloseable {
+  /** What a writer's segments hold. */
+  enum Stream {
+    HOT("store-writer"),
+    /** Keeps at most one chunk in the device's queue. */
+    COLD("store-cold-writer"),
+    PATCHES("store-patch-writer");
+
+    private final String threadName;
+
+    Stream(String threadName) {
+      this.threadName = threadName;
+    }
+  }
+
   private final SegmentTable table;
   private final MemorySegment ring;
   private final long chunkBytes;
-  private final boolean waitForDevice;
+  private final Stream stream;
   private final Queue<Segment> unwrittenSegments = new ConcurrentLinkedQueue<>();
   private final Thread thread;
   private @Nullable Segment activeSegment;
@@ -35,27 +49,21 @@ final class SegmentWriter implements AutoCloseable {
   private long requestedPosition;
   private boolean closed;
 
-  /**
-   * Starts a writer.
-   *
-   * @param waitForDevice whether to keep at most one chunk in the device's queue
-   */
-  SegmentWriter(
-      String name,
-      SegmentTable table,
-      SegmentSettings settings,
-      boolean waitForDevice,
-      Arena arena) {
+  SegmentWriter(Stream stream, SegmentTable table, SegmentSettings settings, Arena arena) {
     this.table = table;
-    this.waitForDevice = waitForDevice;
+    this.stream = stream;
     ring = Libc.mapMemory(settings.bufferBytes(), true, arena);
     chunkBytes = settings.chunkBytes();
-    thread = Thread.ofPlatform().name(name).daemon().unstarted(this::writeChunks);
+    thread = Thread.ofPlatform().name(stream.threadName).daemon().unstarted(this::writeChunks);
     thread.start();
   }
 
-  /** Starts a new segment if the active one is full. {@code tid} dates it. */
-  void prepareSegment(long tid) {
+  boolean writesPatches() {
+    return stream == Stream.PATCHES;
+  }
+
+  /** Returns the active segment, which is new if the previous one is full. {@code tid} dates it. */
+  Segment prepareSegment(long tid) {
     if (activeSegment != null && activeSegment.sizeBytes >= targetSegmentBytes) {
       sealSegment();
     }
@@ -64,6 +72,7 @@ final class SegmentWriter implements AutoCloseable {
       activeSegment = table.createSegment(this, appendedPosition, tid);
       unwrittenSegments.add(activeSegment);
     }
+    return activeSegment;
   }
 
   void sealSegment() {
@@ -199,7 +208,9 @@ final class SegmentWriter implements AutoCloseable {
       position += length;
     }
     file.startWriteBack(
-        startPosition - segment.getStreamPosition(), endPosition - startPosition, waitForDevice);
+        startPosition - segment.getStreamPosition(),
+        endPosition - startPosition,
+        stream == Stream.COLD);
     writtenPosition = endPosition;
   }
 

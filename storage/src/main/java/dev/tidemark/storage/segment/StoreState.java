@@ -3,7 +3,9 @@ package dev.tidemark.storage.segment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +17,7 @@ final class StoreState implements AutoCloseable {
   /** Guards {@link #coldWriter}. Taken second. */
   final ReentrantLock relocationLock = new ReentrantLock();
 
-  /** Guards {@link #hotWriter} and changes to the index and space accounting. Taken last. */
+  /** Guards the other two writers and changes to the index and space accounting. Taken last. */
   final ReentrantLock writeLock = new ReentrantLock();
 
   final Path directory;
@@ -31,6 +33,11 @@ final class StoreState implements AutoCloseable {
   /** Receives the versions that survived a compaction, which tend to survive longer still. */
   final SegmentWriter coldWriter;
 
+  /** Receives patches. Its segments are never compacted, and are deleted oldest first. */
+  final SegmentWriter patchWriter;
+
+  final List<SegmentWriter> writers;
+
   volatile long lastTid;
   volatile long horizonTid;
 
@@ -45,20 +52,40 @@ final class StoreState implements AutoCloseable {
     segments = new SegmentTable(directory, settings.minSegmentBytes(), manifest);
     indexFiles = new IndexFiles(directory, manifest.indexFileSizes());
     index = new ObjectIndex(manifest.pages(), indexFiles, arena);
-    hotWriter = new SegmentWriter("store-writer", segments, settings, false, arena);
-    coldWriter = new SegmentWriter("store-cold-writer", segments, settings, true, arena);
+    hotWriter = new SegmentWriter(SegmentWriter.Stream.HOT, segments, settings, arena);
+    coldWriter = new SegmentWriter(SegmentWriter.Stream.COLD, segments, settings, arena);
+    patchWriter = new SegmentWriter(SegmentWriter.Stream.PATCHES, segments, settings, arena);
+    writers = List.of(hotWriter, coldWriter, patchWriter);
   }
 
-  /** Points the index at another record, and moves the live bytes. Requires the write lock. */
+  /** Points the index at a whole record, and moves the live bytes. Requires the write lock. */
   @SuppressWarnings("NonAtomicVolatileUpdate") // The write lock admits one writer.
   void replaceEntry(long oid, long tidWord, long oldAddress, long newAddress) {
     if (newAddress != RecordAddress.NONE) {
       segments.getSegment(newAddress).liveBytes += RecordAddress.getRoundedBytes(newAddress);
     }
+    long oldWholeAddress = index.getWholeAddress(oid);
+    long oldTid = index.getTid(oid);
     index.putEntry(oid, tidWord, newAddress);
-    if (oldAddress != RecordAddress.NONE) {
-      segments.getSegment(oldAddress).liveBytes -= RecordAddress.getRoundedBytes(oldAddress);
+    if (RecordAddress.isPatch(oldAddress)) {
+      // The versions before the new record still need the chain and its base.
+      long endTid = Math.max(oldTid, Math.abs(index.getTid(oid)));
+      segments.getSegment(oldWholeAddress).retainUntil(endTid);
+      Segment firstSegment = segments.getSegmentById(index.getChainSegmentId(oid));
+      firstSegment.retainUntil(endTid);
+      firstSegment.liveBytes--;
+      index.putChain(oid, 0, RecordAddress.NONE);
     }
+    if (oldWholeAddress != RecordAddress.NONE) {
+      segments.getSegment(oldWholeAddress).liveBytes -=
+          RecordAddress.getRoundedBytes(oldWholeAddress);
+    }
+  }
+
+  /** On a nearly full disk, maintenance waits for deletions instead of failing a write. */
+  boolean hasSpaceFor(long copiedBytes) throws IOException {
+    return Files.getFileStore(directory).getUsableSpace()
+        >= 2 * (copiedBytes + settings.minSegmentBytes());
   }
 
   long getHistoryBytes() {
@@ -85,16 +112,14 @@ final class StoreState implements AutoCloseable {
           new IOException(
               "The store in " + directory + " has stopped: " + cause.getMessage(), cause));
     }
-    hotWriter.checkFailure();
-    coldWriter.checkFailure();
+    writers.forEach(SegmentWriter::checkFailure);
   }
 
   /** Requires all three locks. */
   @Override
   public void close() {
     recordFailure(new IllegalStateException("it is closed"));
-    hotWriter.close();
-    coldWriter.close();
+    writers.forEach(SegmentWriter::close);
     segments.getSegments().forEach(Segment::closeFile);
     index.getPages().forEach(IndexPage::disableLoading);
     indexFiles.close();

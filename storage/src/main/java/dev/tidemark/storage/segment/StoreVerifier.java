@@ -4,7 +4,6 @@ import dev.tidemark.storage.DamagedRecordException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.function.BiPredicate;
@@ -27,10 +26,18 @@ public final class StoreVerifier {
         store.indexFiles.readPage(page, () -> scratchPage);
       }
       for (Segment segment : store.segments.getSegments()) {
-        if (segment.liveBytes > 0) {
+        if (segment.liveBytes > 0 && !segment.holdsPatches) {
           verifySegment(segment, store.index);
         }
       }
+      verifyChains(store);
+    }
+  }
+
+  private static void verifyChains(StoreState store) {
+    VersionReader reader = new VersionReader(store);
+    for (long oid : store.index.listChains(_ -> true)) {
+      var _ = reader.readVersion(oid, store.lastTid, true);
     }
   }
 
@@ -43,7 +50,7 @@ public final class StoreVerifier {
       MemorySegment file =
           channel.map(
               FileChannel.MapMode.READ_ONLY, 0, Math.min(channel.size(), segment.sizeBytes), arena);
-      BiPredicate<Long, Long> isCurrent = (oid, address) -> index.getAddress(oid) == address;
+      BiPredicate<Long, Long> isCurrent = (oid, address) -> index.getWholeAddress(oid) == address;
       if (scanRecords(segment, file, (_, _) -> true).intactBytes() < segment.sizeBytes
           && scanRecords(segment, file, isCurrent).roundedBytes() < segment.liveBytes) {
         throw new DamagedRecordException(
@@ -76,9 +83,6 @@ public final class StoreVerifier {
   }
 
   private static boolean isPayloadIntact(RecordHeader header, MemorySegment file, long offset) {
-    return header.isDelete()
-        || header.matchesPayload(
-            file.asSlice(offset + header.getHeaderBytes(), header.length())
-                .toArray(ValueLayout.JAVA_BYTE));
+    return header.isDelete() || header.readPayload(file, offset) != null;
   }
 }

@@ -7,13 +7,17 @@ import dev.tidemark.protocol.io.Disk.OpenFlag;
 import dev.tidemark.protocol.io.DiskFile;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.Patch;
+import dev.tidemark.tree.NodeLimits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,7 +74,7 @@ final class VersionReader {
     }
     long address = page.getAddress(oid);
     if (Math.abs(page.getTid(oid)) <= snapshotTid) {
-      return RecordAddress.getRoundedBytes(address);
+      return estimateRecordBytes(address);
     }
     for (long endTid = Version.OPEN; address != RecordAddress.NONE; ) {
       RecordHeader header = readHeader(address, oid, endTid);
@@ -78,13 +82,19 @@ final class VersionReader {
         return Limits.MAX_OBJECT_BYTES;
       }
       if (header.tid() <= snapshotTid) {
-        return header.getRecordBytes();
+        return estimateRecordBytes(address);
       }
       header = followSkipPointers(header, snapshotTid, true);
       endTid = header.tid();
       address = header.previousAddress();
     }
     return 0;
+  }
+
+  private static long estimateRecordBytes(long address) {
+    return RecordAddress.isPatch(address)
+        ? NodeLimits.MAX_NODE_BYTES
+        : RecordAddress.getRoundedBytes(address);
   }
 
   private Version reportUnreadable(long oid, long snapshotTid, long address) {
@@ -121,7 +131,8 @@ final class VersionReader {
           if (!whole && !header.isDelete()) {
             bytes = readRecord(address, true, blocking, arena);
           }
-          return decodeVersion(header, bytes, endTid);
+          return decodeVersion(
+              address, header, bytes, endTid, older -> readRecord(older, true, blocking, arena));
         }
       }
       header = followSkipPointers(header, snapshotTid, blocking);
@@ -152,7 +163,18 @@ final class VersionReader {
     }
   }
 
-  /** Returns whether the device, not the page cache, holds the current record of {@code oid}. */
+  /** Returns the whole envelope of the record at {@code address}, or null if it is unreadable. */
+  byte @Nullable [] readEnvelope(long address, RecordHeader header) {
+    try (Arena arena = Arena.ofConfined()) {
+      LongFunction<MemorySegment> records = other -> readRecord(other, true, true, arena);
+      return decodeEnvelope(address, header, records.apply(address), records);
+    }
+  }
+
+  /**
+   * Returns whether the device, not the page cache, holds the current version of {@code oid}: its
+   * record and, for a patch, the rest of its chain.
+   */
   boolean verifyOnDevice(long oid) {
     long address = store.index.getAddress(oid);
     Segment segment = store.segments.findSegment(address);
@@ -160,12 +182,26 @@ final class VersionReader {
       return true;
     }
     long tid = Math.abs(store.index.getTid(oid));
+    MemorySegment bytes = readFromDevice(address);
+    RecordHeader header = parseHeader(bytes, oid, Version.OPEN);
+    return (header != null
+            && header.tid() == tid
+            && decodeVersion(address, header, bytes, Version.OPEN, this::readFromDevice) != null)
+        || store.index.getAddress(oid) != address;
+  }
+
+  /** Returns as much of a synced record as the device has. */
+  private MemorySegment readFromDevice(long address) {
+    Segment segment = store.segments.findSegment(address);
+    if (segment == null) {
+      return MemorySegment.NULL;
+    }
     ByteBuffer buffer = ByteBuffer.allocate((int) RecordAddress.getRoundedBytes(address));
     DiskFile file;
     try {
       file = Disk.SYSTEM.openFile(segment.getPath(), OpenFlag.DIRECT);
     } catch (NoSuchFileException _) {
-      return store.index.getAddress(oid) != address;
+      return MemorySegment.NULL;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -174,12 +210,7 @@ final class VersionReader {
     } catch (IOException _) {
       // An unreadable sector leaves the record short.
     }
-    MemorySegment bytes = MemorySegment.ofBuffer(buffer.flip());
-    RecordHeader header = parseHeader(bytes, oid, Version.OPEN);
-    return (header != null
-            && header.tid() == tid
-            && decodeVersion(header, bytes, Version.OPEN) != null)
-        || store.index.getAddress(oid) != address;
+    return MemorySegment.ofBuffer(buffer.flip());
   }
 
   /** Returns the address of the version at {@code snapshotTid}, or NONE if it is unreadable. */
@@ -214,18 +245,40 @@ final class VersionReader {
     return header != null && header.oid() == oid && header.tid() < endTid ? header : null;
   }
 
+  /** {@code records} reads the older records that a patch builds on. */
   private static @Nullable Version decodeVersion(
-      RecordHeader header, MemorySegment bytes, long endTid) {
-    if (header.isDelete()) {
-      return new Version(header.oid(), header.tid(), endTid, null);
-    }
-    if (bytes.byteSize() < header.getRecordBytes()) {
-      return null;
-    }
-    byte[] payload =
-        bytes.asSlice(header.getHeaderBytes(), header.length()).toArray(ValueLayout.JAVA_BYTE);
-    return header.matchesPayload(payload)
-        ? new Version(header.oid(), header.tid(), endTid, payload)
+      long address,
+      RecordHeader header,
+      MemorySegment bytes,
+      long endTid,
+      LongFunction<MemorySegment> records) {
+    byte[] envelope = decodeEnvelope(address, header, bytes, records);
+    return envelope != null || header.isDelete()
+        ? new Version(header.oid(), header.tid(), endTid, envelope)
         : null;
+  }
+
+  private static byte @Nullable [] decodeEnvelope(
+      long address,
+      RecordHeader head,
+      MemorySegment headBytes,
+      LongFunction<MemorySegment> records) {
+    byte[] payload = head.readPayload(headBytes, 0);
+    if (!RecordAddress.isPatch(address)) {
+      return payload;
+    }
+    List<Patch> patches = new ArrayList<>(RecordAddress.getChainLength(address));
+    for (RecordHeader header = head; payload != null && RecordAddress.isPatch(address); ) {
+      Patch patch = Patch.decode(header.oid(), header.tid(), payload);
+      patches.add(patch);
+      address = header.previousAddress();
+      MemorySegment bytes = records.apply(address);
+      header = parseHeader(bytes, header.oid(), header.tid());
+      if (header == null || header.tid() != patch.baseTid()) {
+        return null;
+      }
+      payload = header.readPayload(bytes, 0);
+    }
+    return payload == null ? null : Patch.applyPatches(payload, patches.reversed());
   }
 }

@@ -30,7 +30,8 @@ import org.junit.jupiter.api.Test;
 final class SegmentObjectStoreTest extends ObjectStoreContract {
   /** Small enough that every test wraps the buffers, rolls segments and compacts. */
   static final SegmentSettings SETTINGS =
-      new SegmentSettings(0.2, 20_000, 64 << 10, 16 << 10, Duration.ofMillis(100));
+      new SegmentSettings(
+          0.2, 20_000, 64 << 10, 16 << 10, Duration.ofMillis(100), Duration.ofHours(1));
 
   @Override
   protected ObjectStore openStore(Path storeDirectory) {

@@ -1,7 +1,7 @@
 package dev.tidemark.testkit.simulation;
 
 import dev.tidemark.client.core.Snapshot;
-import dev.tidemark.server.state.NodeEnvelopes;
+import dev.tidemark.tree.NodeEnvelopes;
 import dev.tidemark.tree.NodeSource;
 import dev.tidemark.tree.TreeNode;
 import java.util.HashMap;

@@ -4,6 +4,9 @@ import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.storage.ForwardingObjectStore;
 import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.Patch;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,9 +24,13 @@ final class ObservedStore extends ForwardingObjectStore {
   }
 
   @Override
-  public void apply(long tid, List<Write> writes) {
+  public void apply(long tid, List<Write> wholeWrites, List<Patch> patches) {
+    List<Write> writes = new ArrayList<>(wholeWrites);
+    patches.forEach(
+        patch -> writes.add(new Write(patch.oid(), Write.BLIND, patch.createEnvelope(store))));
+    writes.sort(Comparator.comparingLong(Write::oid));
     List<Long> nodeOids = history.recordCommit(tid, writes);
-    store.apply(tid, writes);
+    store.apply(tid, wholeWrites, patches);
     history.maps.checkNodes(tid, nodeOids.stream().map(oid -> store.load(oid, tid)).toList());
   }
 

@@ -7,6 +7,7 @@ import dev.tidemark.server.ServerCore;
 import dev.tidemark.server.ServerEnvironment;
 import dev.tidemark.server.ServerSettings;
 import dev.tidemark.server.state.CheckpointCodec;
+import dev.tidemark.server.state.NodeCachingStore;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.MemoryChangeLog;
@@ -162,8 +163,12 @@ final class SimulatedServer {
   private ServerEnvironment createEnvironment(SimulatedProcess process, ReplicatedLog log) {
     return new ServerEnvironment(
         member.id(),
-        simulator.addPreemption(
-            ObjectStore.class, new ObservedStore(simulator, disk.store(), cluster.getHistory())),
+        // Servers must agree whatever their caches hold, from nothing to every node.
+        new NodeCachingStore(
+            simulator.addPreemption(
+                ObjectStore.class,
+                new ObservedStore(simulator, disk.store(), cluster.getHistory())),
+            1L << simulator.random.nextInt(8, 21)),
         simulator.addPreemption(ChangeLog.class, disk.changeLog()),
         log,
         state -> {

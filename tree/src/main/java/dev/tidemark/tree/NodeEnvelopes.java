@@ -1,11 +1,8 @@
-package dev.tidemark.server.state;
+package dev.tidemark.tree;
 
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.ObjectKind;
-import dev.tidemark.tree.MalformedTreeException;
-import dev.tidemark.tree.NodeCodec;
-import dev.tidemark.tree.TreeNode;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -16,14 +13,21 @@ public final class NodeEnvelopes {
   private NodeEnvelopes() {}
 
   /** Encodes the node {@code oid} of a map that the servers own. */
-  public static byte[] encodeNode(long oid, TreeNode node, long rootOid) {
+  public static byte[] encodeNode(long oid, TreeNode node, long rootOid, boolean uncached) {
     long[] references = node.collectReferencedOids();
     if (oid != rootOid) {
       references = Arrays.copyOf(references, references.length + 1);
       references[references.length - 1] = rootOid;
     }
-    ObjectKind kind = oid == rootOid ? ObjectKind.ROOT : ObjectKind.NODE;
+    ObjectKind kind = ObjectKind.getNodeKind(oid == rootOid, uncached);
     return Envelope.encode(kind, NodeCodec.encode(node), references, true);
+  }
+
+  /** Returns the envelope of a leaf below a root after {@code operations}. */
+  public static byte[] applyOperations(long oid, byte[] envelope, KeyOperations operations) {
+    byte[] plain = Compression.expand(envelope);
+    TreeNode leaf = decodeNode(oid, plain).applyOperations(operations, 0, operations.getCount());
+    return encodeNode(oid, leaf, getRootOid(plain), Envelope.getKind(plain).isUncached());
   }
 
   /** Decodes an intact envelope, or throws a {@link MalformedTreeException}. */
@@ -38,7 +42,7 @@ public final class NodeEnvelopes {
     }
   }
 
-  /** Returns the root of the map that owns a version of the kind {@link ObjectKind#NODE}. */
+  /** Returns the root of the map that owns a version of a node below it. */
   public static long getRootOid(byte[] envelope) {
     long[] references = Envelope.getReferencedOids(Compression.expand(envelope));
     return references[references.length - 1];

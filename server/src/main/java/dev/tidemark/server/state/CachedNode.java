@@ -1,0 +1,217 @@
+package dev.tidemark.server.state;
+
+import dev.tidemark.protocol.Version;
+import dev.tidemark.storage.Patch;
+import dev.tidemark.tree.KeyOperations;
+import dev.tidemark.tree.NodeEnvelopes;
+import dev.tidemark.tree.TreeNode;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Consecutive versions of one node: an immutable base, and for a leaf the operations of the commits
+ * that followed. The apply thread appends without reading the base. Any thread reads any of the
+ * versions without a lock, since appended bytes never change.
+ *
+ * <pre>
+ * patches: (tid:8  length:2  operations) ...
+ * </pre>
+ */
+final class CachedNode {
+  /**
+   * One of the versions.
+   *
+   * @param patchBytes the length of the prefix of the patches that it includes
+   */
+  record Selection(CachedNode node, long startTid, long endTid, int patchBytes) {}
+
+  private static final int PATCH_HEADER_BYTES = Long.BYTES + Short.BYTES;
+  private static final int MIN_BUFFER_BYTES = 240;
+  private static final int MAX_BUFFER_BYTES = 8192;
+
+  /** The objects and array headers of an entry, and its table slots. */
+  private static final int OVERHEAD_BYTES = 256;
+
+  private static final byte[] NO_PATCHES = {};
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle CHARS =
+      MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle PATCH_BYTES = findPatchBytesHandle();
+
+  final long oid;
+  final long rootOid;
+  final boolean uncached;
+  final long baseTid;
+  final TreeNode base;
+
+  /** The versions just before {@link #baseTid}, for as long as the cache keeps them. */
+  volatile @Nullable CachedNode previous;
+
+  /** The eviction clock's bit. A lost update costs nothing but a miss. */
+  boolean referenced;
+
+  private volatile byte[] patches = NO_PATCHES;
+
+  @SuppressWarnings("UnusedVariable") // Accessed through PATCH_BYTES.
+  private int patchBytes;
+
+  // Only the apply thread uses these.
+  private long lastTid;
+  private int patchCount;
+  private int minSizeBytes;
+  private int maxSizeBytes;
+  private int maxEntryBytes;
+
+  CachedNode(long oid, long rootOid, boolean uncached, long baseTid, TreeNode base) {
+    this.oid = oid;
+    this.rootOid = rootOid;
+    this.uncached = uncached;
+    this.baseTid = baseTid;
+    this.base = base;
+    lastTid = baseTid;
+    minSizeBytes = base.getSizeBytes();
+    maxSizeBytes = base.getSizeBytes();
+    maxEntryBytes = base.computeMaxEntryBytes();
+  }
+
+  void markReferenced() {
+    if (!referenced) {
+      referenced = true;
+    }
+  }
+
+  int getWeightBytes() {
+    return OVERHEAD_BYTES
+        + base.lowKey().length * 2
+        + base.getSizeBytes()
+        + base.getEntryCount() * Integer.BYTES
+        + patches.length;
+  }
+
+  int getBufferBytes() {
+    return patches.length;
+  }
+
+  /**
+   * Appends the operations in {@code [start, end)} as the version of {@code tid}. Returns null
+   * instead if the chain is full, or the leaf's size would leave {@code [minBytes, maxBytes]}.
+   */
+  @Nullable Patch appendPatch(
+      long tid, KeyOperations operations, int start, int end, int minBytes, int maxBytes) {
+    int length = operations.getSizeBytes(start, end);
+    int offset = (int) PATCH_BYTES.get(this);
+    int endOffset = offset + PATCH_HEADER_BYTES + length;
+    if (patchCount == Patch.MAX_CHAIN_LENGTH
+        || length > Patch.MAX_OPERATION_BYTES
+        || endOffset > MAX_BUFFER_BYTES
+        || !updateSizeBounds(operations, start, end, minBytes, maxBytes)) {
+      return null;
+    }
+    byte[] buffer = patches;
+    if (endOffset > buffer.length) {
+      int capacity = Math.clamp(3L * buffer.length, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
+      buffer = Arrays.copyOf(buffer, Math.max(endOffset, capacity));
+      patches = buffer;
+    }
+    int startOffset = operations.offsets()[start];
+    LONGS.set(buffer, offset, tid);
+    CHARS.set(buffer, offset + Long.BYTES, (char) length);
+    System.arraycopy(operations.data(), startOffset, buffer, offset + PATCH_HEADER_BYTES, length);
+    PATCH_BYTES.setRelease(this, endOffset);
+    Patch patch = new Patch(oid, lastTid, operations.data(), startOffset, startOffset + length);
+    lastTid = tid;
+    patchCount++;
+    return patch;
+  }
+
+  /**
+   * An operation adds at most its own entry and takes away at most one. Only if that leaves the
+   * answer open is the leaf built.
+   */
+  private boolean updateSizeBounds(
+      KeyOperations operations, int start, int end, int minBytes, int maxBytes) {
+    int lowBytes = Math.max(0, minSizeBytes - (end - start) * maxEntryBytes);
+    int highBytes = maxSizeBytes + operations.getSizeBytes(start, end) - (end - start);
+    if (lowBytes < minBytes || highBytes > maxBytes) {
+      lowBytes = createLatestNode().applyOperations(operations, start, end).getSizeBytes();
+      highBytes = lowBytes;
+      if (lowBytes < minBytes || highBytes > maxBytes) {
+        return false;
+      }
+    }
+    minSizeBytes = lowBytes;
+    maxSizeBytes = highBytes;
+    for (int index = start; index < end; index++) {
+      maxEntryBytes = Math.max(maxEntryBytes, operations.getSizeBytes(index, index + 1));
+    }
+    return true;
+  }
+
+  /** Returns the version at {@code tid}, or null if that is older than the cache keeps. */
+  @Nullable Selection selectVersion(long tid) {
+    long endTid = Version.OPEN;
+    CachedNode node = this;
+    for (; node != null && node.baseTid > tid; node = node.previous) {
+      endTid = node.baseTid;
+    }
+    return node == null ? null : node.selectPatches(tid, endTid);
+  }
+
+  private Selection selectPatches(long tid, long endTid) {
+    int endOffset = (int) PATCH_BYTES.getAcquire(this);
+    byte[] buffer = patches;
+    long startTid = baseTid;
+    for (int offset = 0;
+        offset < endOffset;
+        offset += PATCH_HEADER_BYTES + getLength(buffer, offset)) {
+      long patchTid = (long) LONGS.get(buffer, offset);
+      if (patchTid > tid) {
+        return new Selection(this, startTid, patchTid, offset);
+      }
+      startTid = patchTid;
+    }
+    return new Selection(this, startTid, endTid, endOffset);
+  }
+
+  TreeNode createLatestNode() {
+    return createNode((int) PATCH_BYTES.get(this));
+  }
+
+  /** Returns the node after the patches in the first {@code prefixBytes}. */
+  TreeNode createNode(int prefixBytes) {
+    if (prefixBytes == 0) {
+      return base;
+    }
+    byte[] buffer = patches;
+    ByteBuffer sequence = ByteBuffer.allocate(prefixBytes);
+    for (int offset = 0;
+        offset < prefixBytes;
+        offset += PATCH_HEADER_BYTES + getLength(buffer, offset)) {
+      sequence.put(buffer, offset + PATCH_HEADER_BYTES, getLength(buffer, offset));
+    }
+    KeyOperations operations =
+        KeyOperations.combineSequence(Arrays.copyOf(sequence.array(), sequence.position()));
+    return base.applyOperations(operations, 0, operations.getCount());
+  }
+
+  byte[] encodeEnvelope(TreeNode node) {
+    return NodeEnvelopes.encodeNode(oid, node, rootOid, uncached);
+  }
+
+  private static int getLength(byte[] buffer, int offset) {
+    return (char) CHARS.get(buffer, offset + Long.BYTES);
+  }
+
+  private static VarHandle findPatchBytesHandle() {
+    try {
+      return MethodHandles.lookup().findVarHandle(CachedNode.class, "patchBytes", int.class);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError(e.getMessage(), e);
+    }
+  }
+}

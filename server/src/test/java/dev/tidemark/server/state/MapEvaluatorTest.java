@@ -1,0 +1,268 @@
+package dev.tidemark.server.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.CommitRecord;
+import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.ObjectKind;
+import dev.tidemark.protocol.Version;
+import dev.tidemark.protocol.Write;
+import dev.tidemark.storage.ForwardingObjectStore;
+import dev.tidemark.storage.MemoryObjectStore;
+import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.tree.MapChanges;
+import dev.tidemark.tree.MapWrite;
+import dev.tidemark.tree.NodeCodec;
+import dev.tidemark.tree.NodeEnvelopes;
+import dev.tidemark.tree.NodeStore;
+import dev.tidemark.tree.TreeEntry;
+import dev.tidemark.tree.TreeNode;
+import dev.tidemark.tree.TreeUpdate;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Compares evaluation with a cache and patches against the plain algorithm on whole nodes. */
+class MapEvaluatorTest {
+  private static final long ROOT_OID = 1;
+
+  private final Random random = new Random(1);
+  private final Reference reference = new Reference();
+  private final List<MapWrite> log = new ArrayList<>();
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, 256, 0",
+    "2, 256, 20000",
+    "3, 512, 100000000",
+    "4, 4096, 100000000",
+    "5, 4096, 60000"
+  })
+  void versionsDoNotDependOnTheCache(long seed, int maxNodeBytes, long capacityBytes) {
+    random.setSeed(seed);
+    Server server = new Server(new MemoryObjectStore(), capacityBytes, 0, ROOT_OID + 1);
+    for (int count = 0; count < 1500; count++) {
+      long[] expectedOids = logRandomWrite(maxNodeBytes);
+      assertThat(server.applyNext().invalidatedOids()).isEqualTo(expectedOids);
+      for (long oid : expectedOids) {
+        assertVersionMatches(server, oid, server.lastTid);
+        assertVersionMatches(server, oid, Math.max(1, server.lastTid - random.nextInt(100)));
+      }
+    }
+    assertThat(server.patchCount).isGreaterThan(1000);
+  }
+
+  @Test
+  void aReplayBehindTheStoreReadsItsOwnTid() {
+    MemoryObjectStore store = new MemoryObjectStore();
+    Server crashed = new Server(store, 1 << 20, 0, ROOT_OID + 1);
+    long checkpointOid = 0;
+    for (int tid = 1; tid <= 400; tid++) {
+      logRandomWrite(256);
+      crashed.applyNext();
+      checkpointOid = tid == 200 ? crashed.nextOid : checkpointOid;
+    }
+    Server restarted = new Server(store, 1 << 20, 200, checkpointOid);
+    while (restarted.lastTid < 600) {
+      // A reader must not cache a version of a commit that is not replayed yet.
+      for (long oid = ROOT_OID; oid < restarted.nextOid; oid++) {
+        assertVersionMatches(restarted, oid, restarted.lastTid);
+      }
+      if (restarted.lastTid == log.size()) {
+        logRandomWrite(256);
+      }
+      restarted.applyNext();
+    }
+  }
+
+  @Test
+  void readersBesideApplyAndEvictionGetExactNodes() {
+    for (int count = 0; count < 4000; count++) {
+      logRandomWrite(512);
+    }
+    Server server = new Server(new MemoryObjectStore(), 30_000, 0, ROOT_OID + 1);
+    server.applyNext();
+    AtomicBoolean finished = new AtomicBoolean();
+    Runnable reader =
+        () -> {
+          for (long count = 0; !finished.get(); count++) {
+            long tid = Math.max(1, server.lastTid - count % 3);
+            assertNodeMatches(server, ROOT_OID + count % server.nextOid, tid);
+          }
+        };
+    List<CompletableFuture<Void>> readers =
+        List.of(
+            CompletableFuture.runAsync(reader, Thread.ofPlatform()::start),
+            CompletableFuture.runAsync(reader, Thread.ofPlatform()::start));
+    try {
+      while (server.lastTid < log.size()) {
+        server.applyNext();
+      }
+    } finally {
+      finished.set(true);
+    }
+    readers.forEach(CompletableFuture::join);
+  }
+
+  @Test
+  void aResidentViewWaitsForNoDiskAndUsesWhatAnotherReaderLoaded() {
+    AtomicInteger loadCount = new AtomicInteger();
+    ObjectStore coldStore =
+        new ForwardingObjectStore(new MemoryObjectStore()) {
+          @Override
+          public Version load(long oid, long snapshotTid) {
+            loadCount.incrementAndGet();
+            return store.load(oid, snapshotTid);
+          }
+
+          @Override
+          public Version loadIfResident(long oid, long snapshotTid) {
+            return null;
+          }
+        };
+    logRandomWrite(256);
+    new Server(coldStore, 1 << 20, 0, ROOT_OID + 1).applyNext();
+    NodeCachingStore restarted = new Server(coldStore, 1 << 20, 1, 100).store;
+
+    assertThatThrownBy(() -> restarted.viewResidentNodes(1).getNode(ROOT_OID))
+        .isInstanceOf(NodeCachingStore.NotResidentException.class);
+    assertThat(loadCount).hasValue(0);
+    TreeNode root = restarted.viewNodes(1).getNode(ROOT_OID);
+    assertThat(restarted.viewResidentNodes(1).getNode(ROOT_OID)).isSameAs(root);
+  }
+
+  /** The map grows and shrinks in turns. Returns the OIDs that the write changes. */
+  private long[] logRandomWrite(int maxNodeBytes) {
+    MapChanges changes = new MapChanges(maxNodeBytes);
+    if (log.isEmpty() || random.nextInt(700) == 0) {
+      changes.reset(log.isEmpty() ? MapWrite.Action.CREATE : MapWrite.Action.CLEAR);
+    }
+    int removePercent = log.size() / 300 % 2 == 0 ? 10 : 90;
+    for (int count = 1 + random.nextInt(random.nextInt(20) == 0 ? 200 : 8); count > 0; count--) {
+      // Long keys share more than the eight bytes that inner nodes index.
+      int number = random.nextInt(1200);
+      byte[] key =
+          (number % 3 == 0 ? number % 7 + "-common-part-" + number : "" + number).getBytes(UTF_8);
+      if (random.nextInt(100) < removePercent) {
+        changes.remove(key);
+      } else if (random.nextInt(5) == 0) {
+        changes.add(key, random.nextLong());
+      } else {
+        byte[] value = new byte[random.nextInt(30)];
+        random.nextBytes(value);
+        changes.put(
+            new TreeEntry(key, value, random.longs(random.nextInt(2), 0, 1 << 20).toArray()));
+      }
+    }
+    log.add(changes.createWrite(false));
+    return reference.applyWrite(log.size(), log.getLast());
+  }
+
+  private void assertVersionMatches(Server server, long oid, long tid) {
+    Version expected = reference.store.load(oid, tid);
+    assertThat(server.store.load(oid, tid))
+        .usingRecursiveComparison()
+        .ignoringFields("envelope")
+        .isEqualTo(expected);
+    assertThat(server.store.load(oid, tid).envelope()).isEqualTo(expected.envelope());
+    assertNodeMatches(server, oid, tid);
+  }
+
+  private void assertNodeMatches(Server server, long oid, long tid) {
+    byte[] expected = reference.store.load(oid, tid).envelope();
+    if (expected != null) {
+      assertThat(NodeCodec.encode(server.store.viewNodes(tid).getNode(oid)))
+          .isEqualTo(Envelope.getData(expected));
+    }
+  }
+
+  /** Applies the log as the state machine does. A write's TID is its position, from 1. */
+  private final class Server {
+    final NodeCachingStore store;
+    final MapEvaluator evaluator;
+    volatile long lastTid;
+    volatile long nextOid;
+    int patchCount;
+
+    Server(ObjectStore baseStore, long capacityBytes, long checkpointTid, long checkpointOid) {
+      store = new NodeCachingStore(baseStore, capacityBytes);
+      evaluator = new MapEvaluator(store);
+      evaluator.startAt(checkpointTid);
+      lastTid = checkpointTid;
+      nextOid = checkpointOid;
+    }
+
+    @SuppressWarnings("NonAtomicVolatileUpdate") // One thread applies.
+    CommitEvaluator.Result applyNext() {
+      long tid = lastTid + 1;
+      byte[] envelope =
+          Envelope.encode(ObjectKind.MAP_WRITE, log.get((int) lastTid).encode(), new long[0], true);
+      Command.Commit commit =
+          new Command.Commit(
+              tid,
+              new CommitId(0, 1, tid),
+              List.of(new Write(ROOT_OID, Write.BLIND, envelope)),
+              CommitRecord.EMPTY);
+      CommitEvaluator.Result result = evaluator.evaluateCommit(commit, lastTid, () -> nextOid++);
+      if (tid > store.getLastTid()) {
+        store.apply(tid, result.versions(), result.patches());
+      }
+      patchCount += result.patches().size();
+      lastTid = tid;
+      return result;
+    }
+  }
+
+  /** Stores every version whole. */
+  private static final class Reference implements NodeStore {
+    final MemoryObjectStore store = new MemoryObjectStore();
+    private final Map<Long, TreeNode> nodes = new HashMap<>();
+    private final Map<Long, Write> writes = new TreeMap<>();
+    private long nextOid = ROOT_OID + 1;
+
+    long[] applyWrite(long tid, MapWrite write) {
+      writes.clear();
+      TreeUpdate.applyWrite(
+          this, ROOT_OID, MapWrite.decodeChecked(ByteBuffer.wrap(write.encode())));
+      store.apply(tid, List.copyOf(writes.values()));
+      return writes.keySet().stream().mapToLong(Long::longValue).toArray();
+    }
+
+    @Override
+    public TreeNode getNode(long oid) {
+      return nodes.get(oid);
+    }
+
+    @Override
+    public long createNode(TreeNode node) {
+      setNode(nextOid, node);
+      return nextOid++;
+    }
+
+    @Override
+    public void setNode(long oid, TreeNode node) {
+      nodes.put(oid, node);
+      writes.put(
+          oid, new Write(oid, Write.BLIND, NodeEnvelopes.encodeNode(oid, node, ROOT_OID, false)));
+    }
+
+    @Override
+    public void deleteNode(long oid) {
+      nodes.remove(oid);
+      writes.put(oid, new Write(oid, Write.BLIND, null));
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package dev.tidemark.storage.segment;
+
+import dev.tidemark.protocol.Invariant;
+import dev.tidemark.storage.Patch;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/**
+ * Appends a commit's patches to their stream. A commit may have hundreds of about 70 bytes each, so
+ * they are encoded into one buffer and appended together. The store's write lock guards it.
+ */
+final class PatchAppender {
+  private static final int BATCH_SIZE = 64;
+
+  private final StoreState store;
+  private final SkipPointers skipPointers;
+  private final ByteBuffer buffer =
+      ByteBuffer.allocate(BATCH_SIZE * RecordAddress.MAX_PATCH_RECORD_BYTES);
+  private final IndexPage[] pages = new IndexPage[BATCH_SIZE];
+  private final long[] previousAddresses = new long[BATCH_SIZE];
+  private final long[] addresses = new long[BATCH_SIZE];
+
+  PatchAppender(StoreState store, SkipPointers skipPointers) {
+    this.store = store;
+    this.skipPointers = skipPointers;
+  }
+
+  /**
+   * Returns the number of appended bytes.
+   *
+   * @param wholeWriter stores a patch whose chain is full as a whole version
+   */
+  long appendPatches(long tid, List<Patch> patches, Consumer<Patch> wholeWriter) {
+    long byteCount = 0;
+    for (int start = 0; start < patches.size(); start += BATCH_SIZE) {
+      List<Patch> batch = patches.subList(start, Math.min(patches.size(), start + BATCH_SIZE));
+      appendBatch(tid, batch, wholeWriter);
+      byteCount += buffer.position();
+    }
+    return byteCount;
+  }
+
+  private void appendBatch(long tid, List<Patch> batch, Consumer<Patch> wholeWriter) {
+    // In a loop of their own, the cache misses of the index overlap.
+    for (int index = 0; index < batch.size(); index++) {
+      Patch patch = batch.get(index);
+      IndexPage page = Objects.requireNonNull(store.index.findPage(patch.oid()));
+      patch.checkBase(page.getTid(patch.oid()));
+      pages[index] = page;
+      previousAddresses[index] = page.getAddress(patch.oid());
+    }
+    Segment segment = store.patchWriter.prepareSegment(store.lastTid);
+    long startOffset = segment.sizeBytes;
+    buffer.clear();
+    for (int index = 0; index < batch.size(); index++) {
+      long previousAddress = previousAddresses[index];
+      if (RecordAddress.getChainLength(previousAddress) < Patch.MAX_CHAIN_LENGTH) {
+        addresses[index] =
+            RecordAddress.encodePatchAddress(
+                segment.id, startOffset + buffer.position(), previousAddress);
+        encodeRecord(tid, batch.get(index), previousAddress);
+      } else {
+        addresses[index] = RecordAddress.NONE;
+        wholeWriter.accept(batch.get(index));
+      }
+    }
+    store.patchWriter.appendBytes(
+        MemorySegment.ofArray(buffer.array()).asSlice(0, buffer.position()));
+    for (int index = 0; index < batch.size(); index++) {
+      if (addresses[index] != RecordAddress.NONE) {
+        publishRecord(tid, batch.get(index).oid(), index, segment);
+      }
+    }
+  }
+
+  private void encodeRecord(long tid, Patch patch, long previousAddress) {
+    Invariant.check(
+        patch.getOperationBytes() <= Patch.MAX_OPERATION_BYTES,
+        "a patch fits its record",
+        patch.oid(),
+        patch.getOperationBytes());
+    long skipAddress = skipPointers.addVersion(patch.oid(), previousAddress);
+    int headerOffset = buffer.position();
+    int payloadOffset = headerOffset + RecordHeader.getHeaderBytes(skipAddress);
+    patch.encode(tid, buffer.position(payloadOffset));
+    RecordHeader.createHeader(
+            patch.oid(),
+            tid,
+            buffer.array(),
+            payloadOffset,
+            buffer.position(),
+            previousAddress,
+            skipAddress)
+        .writeHeader(buffer, headerOffset);
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // The write lock admits one writer.
+  private void publishRecord(long tid, long oid, int index, Segment segment) {
+    if (!RecordAddress.isPatch(previousAddresses[index])) {
+      store.index.putChain(oid, segment.id, previousAddresses[index]);
+      segment.liveBytes++;
+    }
+    IndexPage page = pages[index];
+    store.index.putEntry(
+        page, oid, IndexPage.encodeTidWord(tid, page.getKind(oid)), addresses[index]);
+  }
+}

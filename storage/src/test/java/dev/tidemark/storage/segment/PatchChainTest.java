@@ -1,0 +1,305 @@
+package dev.tidemark.storage.segment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.ObjectKind;
+import dev.tidemark.protocol.Version;
+import dev.tidemark.protocol.Write;
+import dev.tidemark.storage.CommitScanner;
+import dev.tidemark.storage.DamagedRecordException;
+import dev.tidemark.storage.MemoryObjectStore;
+import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.Patch;
+import dev.tidemark.storage.StoreFiles;
+import dev.tidemark.tree.KeyOperations;
+import dev.tidemark.tree.KeyOperations.Kind;
+import dev.tidemark.tree.KeyOperations.Operation;
+import dev.tidemark.tree.NodeEnvelopes;
+import dev.tidemark.tree.TreeEntry;
+import dev.tidemark.tree.TreeNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Compares a store that keeps patches with a model that applies each one at once. */
+final class PatchChainTest {
+  private static final long ROOT_OID = 1000;
+  private static final int LEAF_COUNT = 40;
+  private static final Duration NEVER = Duration.ofHours(1);
+
+  private final MemoryObjectStore model = new MemoryObjectStore();
+  private final Random random = new Random(1);
+  @TempDir private Path directory;
+  private SegmentObjectStore store;
+
+  @AfterEach
+  void closeStore() {
+    store.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 3600000", "2, 3600000", "3, 5"})
+  void everyRetainedVersionSurvivesMergesCompactionAndCrashes(long seed, long maxChainAgeMillis) {
+    random.setSeed(seed);
+    Duration maxChainAge = Duration.ofMillis(maxChainAgeMillis);
+    openStore(5000, maxChainAge);
+    long horizonTid = 0;
+    for (int round = 0; round < 60; round++) {
+      applyRandomCommits(60);
+      assertVersionsMatch(horizonTid);
+      if (random.nextInt(4) == 0) {
+        store.close();
+        model.simulateCrash(0);
+        openStore(5000, maxChainAge);
+        assertThat(store.getLastTid()).isEqualTo(model.getLastTid());
+      } else {
+        syncStores();
+        horizonTid = Math.max(horizonTid, store.getLastTid() - random.nextInt(200));
+      }
+      store.setHorizon(horizonTid);
+      assertVersionsMatch(horizonTid);
+    }
+  }
+
+  @Test
+  void aReaderBesideCommitsAndMaintenanceGetsExactVersions() {
+    openStore(5000, Duration.ofMillis(2));
+    applyRandomCommits(1);
+    AtomicBoolean finished = new AtomicBoolean();
+    CompletableFuture<Void> reader =
+        CompletableFuture.runAsync(
+            () -> {
+              for (long oid = 0; !finished.get(); oid = (oid + 1) % LEAF_COUNT) {
+                long tid = store.getLastTid();
+                Version version = store.load(oid, tid);
+                // The horizon stays 50 commits behind.
+                if (tid >= store.getLastTid() - 50) {
+                  assertThat(version.envelope()).isEqualTo(model.load(oid, tid).envelope());
+                }
+              }
+            },
+            Thread.ofPlatform()::start);
+    for (int round = 0; round < 40; round++) {
+      applyRandomCommits(100);
+      store.sync();
+      store.setHorizon(store.getLastTid() - 50);
+    }
+    finished.set(true);
+    reader.join();
+  }
+
+  @Test
+  void idleLeavesReturnToWholeRecordsAndTheirPatchesAreDeleted() throws IOException {
+    openStore(1 << 20, NEVER);
+    applyRandomCommits(300);
+    syncStores();
+    assertThat(listPatchFiles()).isNotEmpty();
+    store.close();
+
+    openStore(1 << 20, Duration.ofMillis(1));
+    store.setHorizon(store.getLastTid());
+    List<Path> patchFiles = listPatchFiles();
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .until(
+            () -> {
+              store.sync();
+              return patchFiles.stream().noneMatch(Files::exists);
+            });
+    assertVersionsMatch(store.getLastTid());
+  }
+
+  @Test
+  void spaceStaysBoundedWhileOneOldChainStaysOpen() {
+    openStore(5000, NEVER);
+    applyCommit(List.of(createLeaf(0), createLeaf(1)), List.of());
+    applyCommit(List.of(), List.of(createPatch(0)));
+    for (int count = 0; count < 5000; count++) {
+      applyCommit(List.of(), List.of(createPatch(1)));
+    }
+    store.setHorizon(store.getLastTid());
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .until(
+            () -> {
+              store.sync();
+              return store.getSizeBytes() < 100_000;
+            });
+    assertVersionsMatch(store.getLastTid());
+  }
+
+  @Test
+  void aChainEndsAtItsLimit() {
+    openStore(1 << 20, NEVER);
+    applyCommit(List.of(createLeaf(0)), List.of());
+    CommitScanner scanner = store.createScanner();
+    for (int count = 1; count <= 2 * Patch.MAX_CHAIN_LENGTH + 2; count++) {
+      applyCommit(List.of(), List.of(createPatch(0)));
+      assertThat(scanner.scanCommit(store.getLastTid(), 0))
+          .extracting(write -> Envelope.getKind(write.envelope()))
+          .containsExactly(
+              count % (Patch.MAX_CHAIN_LENGTH + 1) == 0 ? ObjectKind.NODE : ObjectKind.PATCH);
+    }
+    assertThat(store.getCurrentKind(0)).isEqualTo(ObjectKind.NODE);
+    assertThat(store.listOids(0, Long.MAX_VALUE, 10)).containsExactly(0);
+    assertVersionsMatch(0);
+  }
+
+  @Test
+  void aPatchOnAnotherVersionIsRefused() {
+    openStore(1 << 20, NEVER);
+    applyCommit(List.of(createLeaf(0)), List.of());
+    Patch stale = createPatch(0);
+    applyCommit(List.of(), List.of(createPatch(0)));
+    assertThatThrownBy(() -> store.apply(3, List.of(), List.of(stale)))
+        .hasMessageContaining("a patch builds on the current version");
+  }
+
+  @Test
+  void damageInsideAChainIsFoundAndRepaired() throws IOException {
+    openStore(1 << 20, NEVER);
+    applyCommit(List.of(createLeaf(0)), List.of());
+    for (int count = 0; count < 5; count++) {
+      applyCommit(List.of(), List.of(createPatch(0)));
+    }
+    syncStores();
+    assertThat(store.verifyOnDevice(0)).isTrue();
+    store.close();
+    StoreVerifier.verifyStore(directory);
+    Path file = listPatchFiles().getFirst();
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[RecordHeader.MIN_BYTES + 3] ^= 1;
+    Files.write(file, bytes);
+
+    assertThatThrownBy(() -> StoreVerifier.verifyStore(directory))
+        .isInstanceOf(DamagedRecordException.class);
+    openStore(1 << 20, NEVER);
+    assertThat(store.verifyOnDevice(0)).isFalse();
+    assertThatThrownBy(() -> store.load(0, 6)).isInstanceOf(DamagedRecordException.class);
+
+    store.repair(model.load(0, 6));
+    applyCommit(List.of(), List.of(createPatch(0)));
+    syncStores();
+    assertThat(store.verifyOnDevice(0)).isTrue();
+    assertVersionsMatch(6);
+  }
+
+  @Test
+  void anExportRewindsIntoTheMiddleOfItsChains(@TempDir Path exportDirectory) {
+    openStore(5000, NEVER);
+    applyRandomCommits(300);
+    store.exportTo(exportDirectory.resolve("store"));
+    store.close();
+    store = SegmentObjectStore.open(exportDirectory.resolve("store"));
+    store.rewindTo(150);
+    for (long oid = 0; oid < LEAF_COUNT; oid++) {
+      assertThat(store.load(oid, 300).envelope()).isEqualTo(model.load(oid, 150).envelope());
+    }
+  }
+
+  private void openStore(long segmentBytes, Duration maxChainAge) {
+    store =
+        SegmentObjectStore.open(
+            directory,
+            new SegmentSettings(0.2, segmentBytes, 64 << 10, 16 << 10, Duration.ZERO, maxChainAge));
+  }
+
+  private void syncStores() {
+    store.sync();
+    model.sync();
+  }
+
+  private List<Path> listPatchFiles() throws IOException {
+    List<String> names = StoreFiles.listNames(directory, Segment.SUFFIX);
+    return Manifest.readFrom(directory).segments().stream()
+        .filter(Segment.State::holdsPatches)
+        .map(segment -> Segment.formatName(segment.id()))
+        .filter(names::contains)
+        .map(directory::resolve)
+        .toList();
+  }
+
+  /** Low OIDs are written far more often, so some chains fill and others stay open for long. */
+  private void applyRandomCommits(int commitCount) {
+    for (int count = 0; count < commitCount; count++) {
+      List<Write> writes = new ArrayList<>();
+      List<Patch> patches = new ArrayList<>();
+      for (int oid = 0; oid < LEAF_COUNT; oid++) {
+        if (random.nextInt(1 + oid * oid / 4) > 0) {
+          continue;
+        }
+        int choice = random.nextInt(200);
+        if (model.getCurrentTid(oid) <= 0 || choice < 2) {
+          writes.add(createLeaf(oid));
+        } else if (choice == 2) {
+          writes.add(new Write(oid, Write.BLIND, null));
+        } else {
+          patches.add(createPatch(oid));
+        }
+      }
+      applyCommit(writes, patches);
+    }
+  }
+
+  private void applyCommit(List<Write> writes, List<Patch> patches) {
+    long tid = model.getLastTid() + 1;
+    model.apply(tid, writes, patches);
+    store.apply(tid, writes, patches);
+  }
+
+  private Write createLeaf(long oid) {
+    TreeNode leaf = TreeNode.EMPTY.applyOperations(createOperation(), 0, 1);
+    return new Write(oid, Write.BLIND, NodeEnvelopes.encodeNode(oid, leaf, ROOT_OID, false));
+  }
+
+  private Patch createPatch(long oid) {
+    byte[] data = createOperation().data();
+    return new Patch(oid, model.getCurrentTid(oid), data, 0, data.length);
+  }
+
+  private KeyOperations createOperation() {
+    byte[] key = {(byte) random.nextInt(12)};
+    byte[] value = new byte[random.nextInt(12)];
+    random.nextBytes(value);
+    Operation operation =
+        switch (random.nextInt(4)) {
+          case 0 -> new Operation(Kind.REMOVE, TreeEntry.ofKey(key));
+          case 1 -> new Operation(Kind.ADD, TreeEntry.ofCounter(key, random.nextLong()));
+          default ->
+              new Operation(Kind.PUT, new TreeEntry(key, value, new long[] {random.nextInt(999)}));
+        };
+    return KeyOperations.of(List.of(operation));
+  }
+
+  private void assertVersionsMatch(long firstTid) {
+    for (long oid = 0; oid < LEAF_COUNT; oid++) {
+      for (long tid :
+          List.of(
+              firstTid, random.nextLong(firstTid, model.getLastTid() + 1), model.getLastTid())) {
+        assertVersionMatches(store, oid, tid);
+      }
+    }
+  }
+
+  private void assertVersionMatches(ObjectStore actualStore, long oid, long tid) {
+    Version expected = model.load(oid, tid);
+    Version actual = actualStore.load(oid, tid);
+    assertThat(actual.envelope()).as("object %s at %s", oid, tid).isEqualTo(expected.envelope());
+    assertThat(actual.startTid()).isEqualTo(expected.startTid());
+    assertThat(actual.endTid()).isEqualTo(expected.endTid());
+  }
+}
