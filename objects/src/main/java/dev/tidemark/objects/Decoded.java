@@ -1,6 +1,8 @@
 package dev.tidemark.objects;
 
 import java.util.List;
+import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A decoded value.
@@ -9,14 +11,21 @@ import java.util.List;
  * @param immutable false if a record's constructor substituted a mutable collection
  * @param valueCount the number of values inside {@code value}, to estimate its heap use
  * @param formerTypeHashes see {@link ObjectHeader}; empty unless {@code value} is a whole object
+ * @param membership null unless {@code value} is a member of an indexed collection
  */
 record Decoded(
     Object value,
     List<UnknownFields> unknownFields,
     boolean immutable,
     int valueCount,
-    List<Integer> formerTypeHashes) {
+    List<Integer> formerTypeHashes,
+    @Nullable Membership membership) {
   Decoded(Object value, List<UnknownFields> unknownFields, boolean immutable, int valueCount) {
-    this(value, unknownFields, immutable, valueCount, List.of());
+    this(value, unknownFields, immutable, valueCount, List.of(), null);
+  }
+
+  /** Returns the checksum of this member's entries in an index, or empty if that lacks it. */
+  OptionalInt findChecksum(int indexId) {
+    return membership == null ? OptionalInt.empty() : membership.findChecksum(indexId);
   }
 }

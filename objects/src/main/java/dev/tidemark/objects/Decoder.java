@@ -19,6 +19,7 @@ final class Decoder {
   private boolean immutable = true;
   private int valueCount;
   private List<Integer> formerTypeHashes = List.of();
+  private @Nullable Membership membership;
 
   private Decoder(CBORParser parser) {
     this.parser = parser;
@@ -35,7 +36,8 @@ final class Decoder {
           List.copyOf(decoder.unknownFields),
           decoder.immutable,
           decoder.valueCount,
-          decoder.formerTypeHashes);
+          decoder.formerTypeHashes,
+          decoder.membership);
     } catch (JacksonException e) {
       throw new SchemaException(e.getOriginalMessage(), e);
     }
@@ -116,8 +118,9 @@ final class Decoder {
     unknownFields.add(UnknownFields.attachFields(instance, values));
   }
 
-  void setFormerTypeHashes(List<Integer> hashes) {
-    formerTypeHashes = hashes;
+  void recordHeader(ObjectHeader header) {
+    formerTypeHashes = header.formerTypeHashes();
+    membership = header.membership();
   }
 
   void markMutable() {

@@ -134,7 +134,7 @@ record KeyCodec(
     return reader.apply(new KeyReader(key));
   }
 
-  private void write(KeyWriter output, @Nullable Object key) {
+  void write(KeyWriter output, @Nullable Object key) {
     if (key == null || !type.isInstance(key)) {
       throw new IllegalArgumentException(
           "Expected a key or key component of type "

@@ -1,5 +1,6 @@
 package dev.tidemark.objects;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
 /**
@@ -14,9 +15,32 @@ final class KeyWriter {
   static final int ZERO_MARKER = 0x20;
   static final int ESCAPE = 1;
 
-  private byte[] bytes = new byte[32];
+  private byte[] bytes;
   private int size;
   private long[] referencedOids = Encoded.NO_OIDS;
+  private int referenceCount;
+
+  KeyWriter() {
+    this(32);
+  }
+
+  KeyWriter(int expectedBytes) {
+    bytes = new byte[Math.max(expectedBytes, 1)];
+  }
+
+  /** Returns the buffer, which a later write may replace. */
+  byte[] getArray() {
+    return bytes;
+  }
+
+  int getSize() {
+    return size;
+  }
+
+  /** Discards the bytes from {@code newSize} on, but not their references. */
+  void truncate(int newSize) {
+    size = newSize;
+  }
 
   void writeLong(long value) {
     int length =
@@ -51,12 +75,12 @@ final class KeyWriter {
 
   void writeReference(long oid) {
     writeLong(oid);
-    referencedOids = Arrays.copyOf(referencedOids, referencedOids.length + 1);
-    referencedOids[referencedOids.length - 1] = oid;
+    referencedOids = LongArrays.grow(referencedOids, referenceCount + 1);
+    referencedOids[referenceCount++] = oid;
   }
 
   Encoded toEncoded() {
-    return new Encoded(Arrays.copyOf(bytes, size), referencedOids);
+    return new Encoded(Arrays.copyOf(bytes, size), LongArrays.trim(referencedOids, referenceCount));
   }
 
   private void writeByte(int value) {

@@ -32,6 +32,7 @@ final class ObjectCodec {
           ObjectSnapshot.Roots.class,
           PersistentCounter.Directory.class,
           PersistentCounter.Cell.class,
+          StoredCollection.class,
           Node.class);
 
   private final TypeNames names = new TypeNames();
@@ -51,7 +52,12 @@ final class ObjectCodec {
    * @throws SchemaException if it would not read back equal, or cannot replace {@code previous}
    */
   Encoded encodeObject(Object value, @Nullable Decoded previous) {
-    ObjectHeader header = createHeader(value.getClass(), previous);
+    return encodeObject(value, previous, null);
+  }
+
+  /** Also stores {@code membership}, unless it is null. */
+  Encoded encodeObject(Object value, @Nullable Decoded previous, @Nullable Membership membership) {
+    ObjectHeader header = createHeader(value.getClass(), previous).withMembership(membership);
     return Encoder.encode(
         value,
         previous,
@@ -115,7 +121,7 @@ final class ObjectCodec {
 
   private Object readObject(Decoder decoder) {
     ObjectHeader header = ObjectHeader.readHeader(decoder);
-    decoder.setFormerTypeHashes(header.formerTypeHashes());
+    decoder.recordHeader(header);
     Class<?> type = names.getType(header.typeName());
     if (type == Node.class) {
       throw new SchemaException("it is a node of a sorted collection or a counter");

@@ -4,6 +4,8 @@ import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +41,9 @@ public final class ObjectDatabase {
   final ObjectCodec codec;
   final DecodedCache decodedCache;
 
+  /** The collections whose members this database can write. */
+  final Map<Long, IndexedCollection<?>> collectionByOid = new ConcurrentHashMap<>();
+
   private final TidemarkClient client;
 
   private ObjectDatabase(TidemarkClient client, ObjectCodec codec, DecodedCache decodedCache) {
@@ -73,6 +78,26 @@ public final class ObjectDatabase {
   }
 
   /**
+   * Opens the collection that is the root {@code name}, after creating it with {@code indexes} if
+   * it is absent. From then on this database's transactions maintain those indexes in every write
+   * of a member. An index that an existing collection lacks is unused until {@link
+   * IndexedCollection#buildIndex}. Call it outside any transaction.
+   *
+   * @throws SchemaException if {@code memberType} is not registered, or the collection has one of
+   *     {@code indexes} with another definition
+   */
+  @SafeVarargs
+  @SuppressWarnings("varargs") // List.of only copies the array.
+  public final <T> IndexedCollection<T> openCollection(
+      String name, Class<T> memberType, Index<T, ?, ?>... indexes) {
+    var _ = codec.createFilter(memberType); // Throws unless it is registered.
+    IndexedCollection<T> collection =
+        IndexedCollection.openOrCreate(this, name, memberType, List.of(indexes));
+    collectionByOid.put(collection.definitions.oid(), collection);
+    return collection;
+  }
+
+  /**
    * Runs {@code body} in a transaction, commits it and returns the body's result. It retries like
    * {@link TidemarkClient#run}, so <b>the body may run more than once</b>; put side effects in
    * {@link ObjectTransaction#afterCommit}.
@@ -88,6 +113,14 @@ public final class ObjectDatabase {
           body.accept(transaction);
           return true;
         });
+  }
+
+  /**
+   * Like {@link #run(Action)}, for an expression lambda that calls a {@code void} method of the
+   * application. Java chooses between overloads before it knows the type of that expression.
+   */
+  public void execute(Action<ObjectTransaction> body) {
+    run(body);
   }
 
   /** Runs {@code body} on a read-only snapshot, with the retries of {@code run}. */
@@ -109,15 +142,25 @@ public final class ObjectDatabase {
     return wrap(client.begin());
   }
 
+  /** Like {@link #begin}, with every commit that any client saved before this call. */
+  public ObjectTransaction beginLatest() {
+    return wrap(client.beginLatest());
+  }
+
+  /**
+   * Like {@link #begin}, with the commit {@code tid}, which another process may have made. Every
+   * later {@code run} and {@code read} of this client includes that commit too.
+   */
+  public ObjectTransaction beginAtLeast(long tid) {
+    return wrap(client.beginAtLeast(tid));
+  }
+
   /** Begins a read-only snapshot at exactly {@code tid}. */
   public ObjectSnapshot beginAt(long tid) {
     return new ObjectSnapshot(this, client.beginAt(tid));
   }
 
-  /**
-   * Gives typed access to a byte-level transaction, such as one from {@link
-   * TidemarkClient#beginLatest}.
-   */
+  /** Gives typed access to a byte-level transaction. */
   public ObjectTransaction wrap(Transaction transaction) {
     return new ObjectTransaction(this, transaction);
   }

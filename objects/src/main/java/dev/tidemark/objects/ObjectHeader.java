@@ -3,6 +3,7 @@ package dev.tidemark.objects;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonToken;
 
 /**
@@ -11,6 +12,7 @@ import tools.jackson.core.JsonToken;
  * <pre>
  * tag 55799  [formatVersion, typeName, {fields}]
  * tag 55799  [2, typeName, [relatedHash, ...], [formerTypeHash, ...], {fields}]
+ * tag 55799  [2, typeName, [relatedHash, ...], [formerTypeHash, ...], [membership], {fields}]
  * </pre>
  *
  * @param formatVersion 2 if the absence of {@code relatedHashes} means that the type has none
@@ -18,12 +20,14 @@ import tools.jackson.core.JsonToken;
  *     TypeFilter}
  * @param formerTypeHashes the hashes of the stored names of the other types that this object has
  *     had
+ * @param membership null unless the object is a member of an indexed collection
  */
 record ObjectHeader(
     int formatVersion,
     String typeName,
     List<Integer> relatedHashes,
-    List<Integer> formerTypeHashes) {
+    List<Integer> formerTypeHashes,
+    @Nullable Membership membership) {
   static final int FIRST_FORMAT_VERSION = 1;
   static final int FORMAT_VERSION = 2;
 
@@ -32,19 +36,27 @@ record ObjectHeader(
   private static final byte[] PREFIX = {(byte) 0xd9, (byte) 0xd9, (byte) 0xf7};
   private static final byte SHORT_ARRAY = (byte) 0x83;
   private static final byte LONG_ARRAY = (byte) 0x85;
+  private static final byte MEMBER_ARRAY = (byte) 0x86;
 
   /** Returns the header of a new object. The built-in types keep the bytes of the first format. */
   static ObjectHeader createHeader(Class<?> type) {
     String name = TypeIdentity.getInstance(type).name;
     return name.startsWith(BUILT_IN_PREFIX)
-        ? new ObjectHeader(FIRST_FORMAT_VERSION, name, List.of(), List.of())
-        : new ObjectHeader(FORMAT_VERSION, name, TypeFilter.getRelatedHashes(type), List.of());
+        ? new ObjectHeader(FIRST_FORMAT_VERSION, name, List.of(), List.of(), null)
+        : new ObjectHeader(
+            FORMAT_VERSION, name, TypeFilter.getRelatedHashes(type), List.of(), null);
   }
 
   static boolean isTypedObject(byte[] data) {
     return data.length > PREFIX.length + 1
         && Arrays.equals(data, 0, PREFIX.length, PREFIX, 0, PREFIX.length)
-        && (data[PREFIX.length] == SHORT_ARRAY || data[PREFIX.length] == LONG_ARRAY);
+        && (data[PREFIX.length] == SHORT_ARRAY
+            || data[PREFIX.length] == LONG_ARRAY
+            || data[PREFIX.length] == MEMBER_ARRAY);
+  }
+
+  static boolean isMember(byte[] data) {
+    return isTypedObject(data) && data[PREFIX.length] == MEMBER_ARRAY;
   }
 
   /** Reads from the object's first token, and stops at the first token of its fields. */
@@ -58,8 +70,9 @@ record ObjectHeader(
     decoder.parser.nextToken();
     String name = decoder.readString();
     return decoder.parser.nextToken() == JsonToken.START_ARRAY
-        ? new ObjectHeader(version, name, readHashes(decoder), readHashes(decoder))
-        : new ObjectHeader(version, name, List.of(), List.of());
+        ? new ObjectHeader(
+            version, name, readHashes(decoder), readHashes(decoder), readMembership(decoder))
+        : new ObjectHeader(version, name, List.of(), List.of(), null);
   }
 
   boolean isBuiltIn() {
@@ -67,20 +80,39 @@ record ObjectHeader(
   }
 
   ObjectHeader withFormerTypes(List<Integer> hashes) {
-    return new ObjectHeader(formatVersion, typeName, relatedHashes, hashes);
+    return new ObjectHeader(formatVersion, typeName, relatedHashes, hashes, membership);
+  }
+
+  ObjectHeader withMembership(@Nullable Membership newMembership) {
+    return newMembership == null
+        ? this
+        : new ObjectHeader(formatVersion, typeName, relatedHashes, formerTypeHashes, newMembership);
   }
 
   /** Opens the object's array. The caller writes the fields and closes it. */
   void writeHeader(Encoder encoder) {
-    boolean hasHashes = !relatedHashes.isEmpty() || !formerTypeHashes.isEmpty();
+    boolean hasHashes =
+        !relatedHashes.isEmpty() || !formerTypeHashes.isEmpty() || membership != null;
     encoder.generator.writeTag(SELF_DESCRIBED_TAG);
-    encoder.generator.writeStartArray(this, hasHashes ? 5 : 3);
+    encoder.generator.writeStartArray(this, membership != null ? 6 : hasHashes ? 5 : 3);
     encoder.generator.writeNumber(formatVersion);
     encoder.generator.writeString(typeName);
     if (hasHashes) {
       writeHashes(encoder, relatedHashes);
       writeHashes(encoder, formerTypeHashes);
     }
+    if (membership != null) {
+      membership.writeMembership(encoder);
+    }
+  }
+
+  private static @Nullable Membership readMembership(Decoder decoder) {
+    if (!decoder.parser.hasToken(JsonToken.START_ARRAY)) {
+      return null;
+    }
+    Membership membership = Membership.readMembership(decoder);
+    decoder.parser.nextToken();
+    return membership;
   }
 
   private static void writeHashes(Encoder encoder, List<Integer> hashes) {

@@ -6,6 +6,7 @@ import dev.tidemark.client.References;
 import dev.tidemark.client.Transaction;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
@@ -24,6 +25,7 @@ public final class ObjectTransaction extends ObjectSnapshot {
   private final LongOpenHashSet allocatedOids = new LongOpenHashSet(0);
   private boolean allocationCheckScheduled;
   private int writeCount;
+  private long writtenObjectBytes;
 
   ObjectTransaction(ObjectDatabase database, Transaction transaction) {
     super(database, transaction);
@@ -44,7 +46,7 @@ public final class ObjectTransaction extends ObjectSnapshot {
   /** Stores a new object. */
   public <T> Ref<T> create(T value) {
     long oid = transaction.allocateOids(1);
-    createAt(oid, value);
+    createAt(oid, value, null);
     return new Ref<>(oid);
   }
 
@@ -63,20 +65,23 @@ public final class ObjectTransaction extends ObjectSnapshot {
   }
 
   /**
-   * Replaces an object. Stored fields that this code version lacks survive.
+   * Replaces an object, and its index entries if it is a member of a collection. Stored fields that
+   * this code version lacks survive.
    *
    * @throws ObjectNotFoundException if the object neither exists nor was allocated here
    * @throws SchemaException if {@code value} would not read back equal, such a field could be lost,
-   *     or the object has a type that shares no sealed interface with {@code value}
+   *     the object has a type that shares no sealed interface with {@code value}, or it is a member
+   *     of an index that this code version cannot maintain
    */
-  public <T> void set(Ref<T> reference, T value) {
+  public <T> ObjectTransaction set(Ref<T> reference, T value) {
     long oid = reference.oid();
     if (allocatedOids.contains(oid)) {
-      createAt(oid, value);
+      createAt(oid, value, null);
       allocatedOids.remove(oid);
     } else {
-      storeAt(oid, value, getDecoded(oid));
+      replaceObject(oid, getDecoded(oid), value);
     }
+    return this;
   }
 
   /** Replaces an object with the result of {@code change}, and returns that result. */
@@ -86,19 +91,30 @@ public final class ObjectTransaction extends ObjectSnapshot {
     return value;
   }
 
-  /** Deletes an object, but neither the objects that it refers to nor the references to it. */
-  public void delete(Ref<?> reference) {
+  /**
+   * Deletes an object and its index entries, but neither the objects that it refers to nor other
+   * references to it. It loads the object, to find its indexes.
+   */
+  public ObjectTransaction delete(Ref<?> reference) {
     if (reference.oid() == ROOTS.oid()) {
       throw new SchemaException(
           "Object 0 holds the named roots and cannot be deleted. Call removeRoot to remove a name");
     }
-    transaction.delete(reference.oid());
+    long oid = reference.oid();
+    Decoded member = findMember(oid);
+    if (member == null) {
+      transaction.delete(oid);
+    } else {
+      getWriter(member).writeMember(this, oid, member, null, _ -> transaction.delete(oid));
+    }
     writeCount++;
+    return this;
   }
 
   /** Makes the commit conflict if the object changed after the snapshot. */
-  public void checkCurrent(Ref<?> reference) {
+  public ObjectTransaction checkCurrent(Ref<?> reference) {
     transaction.checkCurrent(reference.oid());
+    return this;
   }
 
   /**
@@ -115,23 +131,26 @@ public final class ObjectTransaction extends ObjectSnapshot {
   }
 
   /** Names an object. All roots share one object, so concurrent changes to them conflict. */
-  public void setRoot(String name, Ref<?> reference) {
+  public ObjectTransaction setRoot(String name, Ref<?> reference) {
     Map<String, Ref<?>> roots = new TreeMap<>(getRoots());
     roots.put(name, reference);
     storeRoots(roots);
+    return this;
   }
 
   /** Removes a name without deleting its object. */
-  public void removeRoot(String name) {
+  public ObjectTransaction removeRoot(String name) {
     Map<String, Ref<?>> roots = new TreeMap<>(getRoots());
     if (roots.remove(name) != null) {
       storeRoots(roots);
     }
+    return this;
   }
 
   /** Runs {@code hook} with the commit's TID once it is saved, and never for a failed attempt. */
-  public void afterCommit(LongConsumer hook) {
+  public ObjectTransaction afterCommit(LongConsumer hook) {
     transaction.afterCommit(hook);
+    return this;
   }
 
   /** Saves the writes and returns the commit's TID, as {@link Transaction#commit} does. */
@@ -144,14 +163,35 @@ public final class ObjectTransaction extends ObjectSnapshot {
     return (MapWriter) super.openMap(handle);
   }
 
-  private void createAt(long oid, Object value) {
-    Encoded encoded = database.codec.encodeObject(value, null);
+  long getWrittenObjectBytes() {
+    return writtenObjectBytes;
+  }
+
+  void replaceObject(long oid, Decoded previous, Object value) {
+    if (previous.membership() == null) {
+      storeAt(oid, value, previous, null);
+    } else {
+      getWriter(previous)
+          .writeMember(
+              this,
+              oid,
+              previous,
+              Objects.requireNonNull(value, "value"),
+              membership -> storeAt(oid, value, previous, membership));
+    }
+  }
+
+  void createAt(long oid, Object value, @Nullable Membership membership) {
+    Encoded encoded = database.codec.encodeObject(value, null, membership);
+    writtenObjectBytes += encoded.data().length;
     transaction.create(oid, encoded.data(), References.of(encoded.referencedOids()));
     writeCount++;
   }
 
-  private void storeAt(long oid, Object value, @Nullable Decoded previous) {
-    Encoded encoded = database.codec.encodeObject(value, previous);
+  void storeAt(
+      long oid, Object value, @Nullable Decoded previous, @Nullable Membership membership) {
+    Encoded encoded = database.codec.encodeObject(value, previous, membership);
+    writtenObjectBytes += encoded.data().length;
     transaction.store(oid, encoded.data(), References.of(encoded.referencedOids()));
     writeCount++;
   }
@@ -166,8 +206,31 @@ public final class ObjectTransaction extends ObjectSnapshot {
     }
   }
 
+  /** Returns the object if it is a member. Any other is not decoded, so its type may be unknown. */
+  private @Nullable Decoded findMember(long oid) {
+    Decoded cached = findCached(oid);
+    if (cached != null) {
+      return cached.membership() == null ? null : cached;
+    }
+    byte[] data = transaction.loadVersion(oid).data();
+    return data != null && ObjectHeader.isMember(data)
+        ? database.codec.decodeObject(oid, data)
+        : null;
+  }
+
+  private MemberWriter<?> getWriter(Decoded member) {
+    long collectionOid = Objects.requireNonNull(member.membership()).collectionOid();
+    IndexedCollection<?> collection = database.collectionByOid.get(collectionOid);
+    if (collection == null) {
+      throw new SchemaException(
+          "The object is a member of the collection %s, whose indexes this ObjectDatabase cannot maintain. Call openCollection first"
+              .formatted(get(new Ref<StoredCollection>(collectionOid)).name()));
+    }
+    return collection.writer;
+  }
+
   private void storeRoots(Map<String, Ref<?>> roots) {
-    storeAt(ROOTS.oid(), new Roots(roots), findDecoded(ROOTS.oid()));
+    storeAt(ROOTS.oid(), new Roots(roots), findDecoded(ROOTS.oid()), null);
   }
 
   private void checkAllocations() {

@@ -1,0 +1,194 @@
+package dev.tidemark.objects;
+
+import dev.tidemark.objects.StoredCollection.State;
+import dev.tidemark.objects.StoredCollection.StoredIndex;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * A named set of objects whose indexes every write maintains in its own commit. Get it from {@link
+ * ObjectDatabase#openCollection}. It is thread-safe, and serves that database's transactions.
+ *
+ * <p>A member is an ordinary object. {@link ObjectTransaction#set}, {@link
+ * ObjectTransaction#update} and {@link ObjectTransaction#delete} on its {@link Ref} write the
+ * entries that change. Code that does not declare every stored index gets a {@link SchemaException}
+ * from each of those writes.
+ */
+public final class IndexedCollection<T> {
+  final Ref<StoredCollection> definitions;
+  final MemberWriter<T> writer;
+  final IndexLifecycle lifecycle;
+  private final ObjectDatabase database;
+  private final Declarations<T> declarations;
+
+  private IndexedCollection(
+      ObjectDatabase database, Ref<StoredCollection> definitions, Declarations<T> declarations) {
+    this.database = database;
+    this.definitions = definitions;
+    this.declarations = declarations;
+    writer = new MemberWriter<>(definitions, declarations);
+    lifecycle = new IndexLifecycle(definitions);
+  }
+
+  static <T> IndexedCollection<T> openOrCreate(
+      ObjectDatabase database, String name, Class<T> memberType, List<Index<T, ?, ?>> indexes) {
+    Declarations<T> declarations = new Declarations<>(name, memberType, indexes);
+    Ref<StoredCollection> definitions =
+        database.run(
+            transaction ->
+                transaction.getOrCreateRoot(
+                    name, StoredCollection.class, () -> createStored(transaction, name, indexes)));
+    database.read(
+        snapshot -> {
+          StoredCollection collection = snapshot.get(definitions);
+          for (StoredIndex stored : collection.indexes()) {
+            if (stored.state() != State.DROPPING && declarations.declaresName(stored.name())) {
+              var _ = declarations.getSampledDeclaration(snapshot, collection, stored, false);
+            }
+          }
+        });
+    return new IndexedCollection<>(database, definitions, declarations);
+  }
+
+  /**
+   * Stores a new member. It loads only the paths to its keys in the unique indexes.
+   *
+   * @throws UniqueViolationException if another member has one of those keys
+   * @throws IllegalArgumentException if a key exceeds {@link Index#MAX_KEY_BYTES}
+   */
+  public Ref<T> insert(ObjectTransaction transaction, T value) {
+    checkDatabase(transaction);
+    Objects.requireNonNull(value, "value");
+    long oid = transaction.unwrap().allocateOids(1);
+    writer.writeMember(
+        transaction, oid, null, value, membership -> transaction.createAt(oid, value, membership));
+    return new Ref<>(oid);
+  }
+
+  /**
+   * Makes an existing object a member, and returns false if it already is one. An object belongs to
+   * at most one collection, until it is deleted.
+   */
+  public boolean add(ObjectTransaction transaction, Ref<T> reference) {
+    checkDatabase(transaction);
+    long oid = reference.oid();
+    Decoded stored = transaction.getDecoded(oid);
+    Membership existing = stored.membership();
+    if (existing == null) {
+      writer.writeMember(
+          transaction,
+          oid,
+          stored,
+          stored.value(),
+          membership -> transaction.storeAt(oid, stored.value(), stored, membership));
+    } else if (existing.collectionOid() != definitions.oid()) {
+      StoredCollection other = transaction.get(new Ref<StoredCollection>(existing.collectionOid()));
+      throw new IllegalArgumentException(
+          "Object %s is already a member of the collection %s".formatted(oid, other.name()));
+    }
+    return existing == null;
+  }
+
+  /** Returns the member that has {@code key} in a unique index. */
+  public <K> Optional<Member<T>> find(ObjectSnapshot snapshot, Index<T, K, ?> index, K key) {
+    return select(snapshot, index).findMember(key);
+  }
+
+  /** Loads what lookups or inserts of {@code keys} in a unique index need, in one batch. */
+  public <K> void preload(
+      ObjectSnapshot snapshot, Index<T, K, ?> index, Collection<? extends K> keys) {
+    select(snapshot, index).loadPaths(keys);
+  }
+
+  /**
+   * Selects all entries of {@code index} in ascending order, to narrow and then list.
+   *
+   * @throws IncompleteIndexException unless the index is complete in {@code snapshot}
+   */
+  public <K, V> IndexQuery<T, K, V> select(ObjectSnapshot snapshot, Index<T, K, V> index) {
+    checkDatabase(snapshot);
+    declarations.checkDeclared(index);
+    StoredCollection collection = snapshot.get(definitions);
+    StoredIndex stored = collection.findIndex(index.name);
+    if (stored == null || stored.state() != State.COMPLETE) {
+      throw new IncompleteIndexException(collection.name(), index.name, snapshot.getSnapshotTid());
+    }
+    var _ = declarations.getSampledDeclaration(snapshot, collection, stored, false);
+    return new IndexQuery<>(snapshot, index, stored.getHandle());
+  }
+
+  /** Returns whether queries can use {@code index} in {@code snapshot}. */
+  public boolean isComplete(ObjectSnapshot snapshot, Index<T, ?, ?> index) {
+    StoredIndex stored = snapshot.get(definitions).findIndex(index.name);
+    return stored != null && stored.state() == State.COMPLETE;
+  }
+
+  /**
+   * Adds a declared index to the existing members, in short transactions beside other writers, and
+   * returns once it is complete. After any failure, a call from any process resumes the build.
+   *
+   * <p>From its start, code that does not declare {@code index} can no longer write members.
+   *
+   * @throws UniqueViolationException if two members have one key; change one and call it again
+   */
+  public void buildIndex(Index<T, ?, ?> index) {
+    declarations.checkDeclared(index);
+    StoredIndex started = database.run(transaction -> lifecycle.startBuild(transaction, index));
+    var _ = declarations.getDeclaration(started);
+    repeatUntilDone(() -> database.run(transaction -> lifecycle.buildBatch(transaction, started)));
+  }
+
+  /**
+   * Drops an index, complete or not, and returns false if there is none. This code version need not
+   * declare it. Its entries are removed in short transactions; after a failure, call it again.
+   */
+  public boolean dropIndex(String name) {
+    StoredIndex started = database.run(transaction -> lifecycle.startDrop(transaction, name));
+    if (started != null) {
+      repeatUntilDone(() -> database.run(transaction -> lifecycle.dropBatch(transaction, started)));
+    }
+    return started != null;
+  }
+
+  /** Reads all members and all indexes, and reports each absent, wrong or surplus entry. */
+  public IndexReport checkIndexes(ObjectSnapshot snapshot) {
+    return createChecker(snapshot).checkAll();
+  }
+
+  /** Reports the absent or wrong entries of {@code members}. It finds no surplus entry. */
+  public IndexReport checkMembers(ObjectSnapshot snapshot, Collection<Ref<T>> members) {
+    return createChecker(snapshot).checkMembers(members.stream().mapToLong(Ref::oid).toArray());
+  }
+
+  private IndexChecker<T> createChecker(ObjectSnapshot snapshot) {
+    checkDatabase(snapshot);
+    return new IndexChecker<>(snapshot, snapshot.get(definitions), declarations);
+  }
+
+  private void checkDatabase(ObjectSnapshot snapshot) {
+    if (snapshot.database != database) {
+      throw new IllegalArgumentException(
+          "The collection %s was opened on another ObjectDatabase than this transaction's"
+              .formatted(declarations.collectionName));
+    }
+  }
+
+  private static <T> StoredCollection createStored(
+      ObjectTransaction transaction, String name, List<Index<T, ?, ?>> indexes) {
+    StoredCollection collection = StoredCollection.createEmpty(transaction, name);
+    for (Index<T, ?, ?> index : indexes) {
+      collection = collection.addIndex(transaction, index, State.COMPLETE);
+    }
+    return collection;
+  }
+
+  private static void repeatUntilDone(Supplier<Boolean> step) {
+    boolean isDone = false;
+    while (!isDone) {
+      isDone = step.get();
+    }
+  }
+}

@@ -1,0 +1,240 @@
+package dev.tidemark.objects;
+
+import dev.tidemark.objects.Index.Kind;
+import dev.tidemark.tree.TreeEntry;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entries that one member has in one index. The distinct keys share one array, so that an edit
+ * of a long text allocates only the entries that it changes. It belongs to the calling thread.
+ *
+ * <pre>
+ * kind           entry key               entry value   references
+ * unique         key                     included      member
+ * non-unique     key  sortValue  member  included      member
+ * multi-valued   key  sortValue  member  included      none
+ * </pre>
+ *
+ * A reference lets a server send the member with its entry. The entries of a multi-valued index are
+ * too many for that, and the collection's member map keeps each member reachable.
+ */
+final class MemberEntries {
+  /** What an entry of 1,024 bytes has left beside the longest key. */
+  private static final int MAX_INCLUDED_BYTES = 480;
+
+  private static final int DEFAULT_KEY_COUNT = 8;
+  private static final int ESTIMATED_KEY_BYTES = 8;
+
+  private final Index<?, ?, ?> index;
+  private final KeyWriter keys;
+
+  /** Where each key starts in {@link #keys}, and then where the last ends. */
+  private final IntArrayList offsets;
+
+  private final IntArrayList hashes;
+
+  /** An open-addressing table of key numbers, counted from 1. */
+  private int[] slots;
+
+  private byte[] suffix = Encoded.NO_DATA;
+  private byte[] value = Encoded.NO_DATA;
+  private long[] referencedOids = Encoded.NO_OIDS;
+  private int checksum;
+
+  private MemberEntries(Index<?, ?, ?> index, int expectedCount) {
+    this.index = index;
+    keys = new KeyWriter(Math.min(expectedCount, 1 << 16) * ESTIMATED_KEY_BYTES);
+    offsets = new IntArrayList(expectedCount + 1);
+    offsets.add(0);
+    hashes = new IntArrayList(expectedCount);
+    slots = new int[HashCommon.arraySize(expectedCount, 0.5f)];
+  }
+
+  /** Returns the entries of a member that is not in {@code index}. */
+  static MemberEntries createEmpty(Index<?, ?, ?> index) {
+    return new MemberEntries(index, 0);
+  }
+
+  /** Applies the functions of {@code index} to the member {@code oid}. */
+  static <T> MemberEntries computeEntries(Index<T, ?, ?> index, long oid, T member) {
+    Iterable<? extends @Nullable Object> keys = index.keyFunction.apply(member);
+    MemberEntries entries =
+        new MemberEntries(
+            index, keys instanceof Collection<?> list ? list.size() : DEFAULT_KEY_COUNT);
+    CRC32C crc = new CRC32C();
+    try {
+      for (Object key : keys) {
+        if (key != null) {
+          entries.addKey(key, crc);
+        }
+      }
+      if (entries.getCount() > 0) {
+        entries.addProjections(index, oid, member, crc);
+      }
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "The index %s cannot hold object %s: %s".formatted(index.name, oid, e.getMessage()), e);
+    }
+    return entries;
+  }
+
+  /** Returns the OID of the member that a stored entry of {@code index} belongs to. */
+  static long readMemberOid(Index<?, ?, ?> index, TreeEntry entry) {
+    if (index.kind != Kind.MULTI_VALUED) {
+      return entry.referencedOids()[0];
+    }
+    KeyReader input = new KeyReader(entry.key());
+    var _ = index.keyCodec.reader().apply(input);
+    if (index.order != null) {
+      var _ = index.order.codec().reader().apply(input);
+    }
+    return input.readLong();
+  }
+
+  int getCount() {
+    return hashes.size();
+  }
+
+  /**
+   * Returns the sum of the CRC32C of each distinct key and of the projections. Members store it, so
+   * it is part of the format.
+   */
+  int getChecksum() {
+    return checksum;
+  }
+
+  /** Visits the entry keys that {@code other} lacks. */
+  void visitKeysNotIn(MemberEntries other, Consumer<byte[]> visitor) {
+    boolean isComparable = other.getCount() > 0 && Arrays.equals(suffix, other.suffix);
+    for (int keyIndex = 0; keyIndex < getCount(); keyIndex++) {
+      if (!isComparable || !other.containsKey(this, keyIndex)) {
+        visitor.accept(createEntryKey(keyIndex));
+      }
+    }
+  }
+
+  /** Visits the entries that {@code other} lacks, or has with another value. */
+  void visitEntriesNotIn(MemberEntries other, Consumer<TreeEntry> visitor) {
+    visitKeysNotIn(
+        Arrays.equals(value, other.value) ? other : createEmpty(index),
+        key -> visitor.accept(new TreeEntry(key, value, referencedOids)));
+  }
+
+  void visitEntries(Consumer<TreeEntry> visitor) {
+    visitEntriesNotIn(createEmpty(index), visitor);
+  }
+
+  private void addKey(Object key, CRC32C crc) {
+    int start = keys.getSize();
+    index.keyCodec.write(keys, key);
+    int end = keys.getSize();
+    int hash = computeCrc(crc, keys.getArray(), start, end);
+    int slot = findSlot(hash, keys.getArray(), start, end);
+    if (slots[slot] != 0) {
+      keys.truncate(start);
+      return;
+    }
+    offsets.add(end);
+    hashes.add(hash);
+    slots[slot] = getCount();
+    checksum += hash;
+    if (2 * getCount() > slots.length) {
+      growTable();
+    }
+  }
+
+  private <T> void addProjections(Index<T, ?, ?> typedIndex, long oid, T member, CRC32C crc) {
+    KeyWriter output = new KeyWriter();
+    if (typedIndex.order != null) {
+      typedIndex.order.codec().write(output, typedIndex.order.function().apply(member));
+    }
+    int sortValueBytes = output.getSize();
+    checkKeySizes(sortValueBytes);
+    if (index.kind != Kind.UNIQUE) {
+      output.writeLong(oid);
+    }
+    int suffixBytes = output.getSize();
+    if (typedIndex.included != null) {
+      Object included = typedIndex.included.function().apply(member);
+      if (included != null) {
+        typedIndex.included.codec().write(output, included);
+      }
+    }
+    suffix = Arrays.copyOf(output.getArray(), suffixBytes);
+    if (output.getSize() - suffixBytes <= MAX_INCLUDED_BYTES) {
+      value = Arrays.copyOfRange(output.getArray(), suffixBytes, output.getSize());
+    }
+    if (index.kind != Kind.MULTI_VALUED) {
+      referencedOids = new long[] {oid};
+    }
+    checksum += computeCrc(crc, output.getArray(), 0, output.getSize());
+  }
+
+  private void checkKeySizes(int sortValueBytes) {
+    for (int keyIndex = 0; keyIndex < getCount(); keyIndex++) {
+      int sizeBytes = offsets.getInt(keyIndex + 1) - offsets.getInt(keyIndex) + sortValueBytes;
+      if (sizeBytes > Index.MAX_KEY_BYTES) {
+        throw new IllegalArgumentException(
+            "a key and its sort value have %s bytes; the limit is %s. Let the key function shorten, hash or omit such a key"
+                .formatted(sizeBytes, Index.MAX_KEY_BYTES));
+      }
+    }
+  }
+
+  private boolean containsKey(MemberEntries source, int keyIndex) {
+    int start = source.offsets.getInt(keyIndex);
+    int end = source.offsets.getInt(keyIndex + 1);
+    return slots[findSlot(source.hashes.getInt(keyIndex), source.keys.getArray(), start, end)] != 0;
+  }
+
+  /**
+   * Returns the slot of the key in {@code [start, end)} of {@code data}, or the free one for it.
+   */
+  private int findSlot(int hash, byte[] data, int start, int end) {
+    int mask = slots.length - 1;
+    for (int slot = hash & mask; ; slot = (slot + 1) & mask) {
+      int number = slots[slot];
+      if (number == 0
+          || (hashes.getInt(number - 1) == hash
+              && Arrays.equals(
+                  keys.getArray(),
+                  offsets.getInt(number - 1),
+                  offsets.getInt(number),
+                  data,
+                  start,
+                  end))) {
+        return slot;
+      }
+    }
+  }
+
+  private void growTable() {
+    slots = new int[2 * slots.length];
+    for (int number = 1; number <= getCount(); number++) {
+      int start = offsets.getInt(number - 1);
+      int end = offsets.getInt(number);
+      slots[findSlot(hashes.getInt(number - 1), keys.getArray(), start, end)] = number;
+    }
+  }
+
+  private byte[] createEntryKey(int keyIndex) {
+    int start = offsets.getInt(keyIndex);
+    int length = offsets.getInt(keyIndex + 1) - start;
+    byte[] key = new byte[length + suffix.length];
+    System.arraycopy(keys.getArray(), start, key, 0, length);
+    System.arraycopy(suffix, 0, key, length, suffix.length);
+    return key;
+  }
+
+  private static int computeCrc(CRC32C crc, byte[] data, int start, int end) {
+    crc.reset();
+    crc.update(data, start, end - start);
+    return (int) crc.getValue();
+  }
+}

@@ -1,0 +1,106 @@
+package dev.tidemark.objects;
+
+import dev.tidemark.client.MapWriter;
+import dev.tidemark.objects.Index.Kind;
+import dev.tidemark.objects.Membership.Mark;
+import dev.tidemark.objects.StoredCollection.State;
+import dev.tidemark.objects.StoredCollection.StoredIndex;
+import dev.tidemark.tree.TreeEntry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes a member together with its changed entries. Thread-safe.
+ *
+ * <p>Three conflicts keep the indexes exact. Two writers of one member conflict on the object, so
+ * its entries need no reads. Two members that take one unique key conflict on that key. A writer
+ * conflicts with a change of the definitions (M7), so none misses an index that was just added.
+ */
+final class MemberWriter<T> {
+  private record Change(StoredIndex index, MemberEntries previous, MemberEntries current) {}
+
+  private final Ref<StoredCollection> definitions;
+  private final Declarations<T> declarations;
+
+  MemberWriter(Ref<StoredCollection> definitions, Declarations<T> declarations) {
+    this.definitions = definitions;
+    this.declarations = declarations;
+  }
+
+  /**
+   * Inserts, replaces or deletes a member. If it is refused, it has written nothing.
+   *
+   * @param previous the stored object, which need not be a member yet, or null for a new one
+   * @param value null to delete
+   * @param objectWrite writes the object with the given membership
+   */
+  void writeMember(
+      ObjectTransaction transaction,
+      long oid,
+      @Nullable Decoded previous,
+      @Nullable Object value,
+      Consumer<Membership> objectWrite) {
+    StoredCollection collection = transaction.get(definitions);
+    T member = value == null ? null : declarations.castMember(value);
+    List<Change> changes = new ArrayList<>(collection.indexes().size());
+    List<Mark> marks = new ArrayList<>(collection.indexes().size());
+    for (StoredIndex stored : collection.indexes()) {
+      if (stored.state() == State.DROPPING) {
+        continue;
+      }
+      Index<T, ?, ?> index =
+          declarations.getSampledDeclaration(transaction, collection, stored, true);
+      Change change =
+          new Change(
+              stored,
+              declarations.computeStoredEntries(stored, oid, previous),
+              member == null
+                  ? MemberEntries.createEmpty(index)
+                  : MemberEntries.computeEntries(index, oid, member));
+      if (index.kind == Kind.UNIQUE) {
+        checkUnique(transaction, index, change);
+      }
+      changes.add(change);
+      marks.add(new Mark(stored.id(), change.current().getChecksum()));
+    }
+    objectWrite.accept(new Membership(definitions.oid(), marks));
+    transaction.runOrDoom(
+        () -> {
+          transaction.checkCurrent(definitions);
+          changes.forEach(change -> writeEntries(transaction, change));
+          if (member == null) {
+            byte[] key = StoredCollection.createMemberEntry(oid).key();
+            transaction.openMap(collection.getMembersHandle()).remove(key);
+          } else if (previous == null || previous.membership() == null) {
+            TreeEntry entry = StoredCollection.createMemberEntry(oid);
+            transaction.openMap(collection.getMembersHandle()).put(entry);
+          }
+          return true;
+        });
+  }
+
+  private void checkUnique(ObjectTransaction transaction, Index<T, ?, ?> index, Change change) {
+    change
+        .current()
+        .visitKeysNotIn(
+            change.previous(),
+            key -> {
+              TreeEntry existing = transaction.openMap(change.index().getHandle()).findEntry(key);
+              if (existing != null) {
+                throw new UniqueViolationException(
+                    declarations.collectionName,
+                    index.name,
+                    index.keyCodec.decode(key),
+                    MemberEntries.readMemberOid(index, existing));
+              }
+            });
+  }
+
+  private static void writeEntries(ObjectTransaction transaction, Change change) {
+    MapWriter map = transaction.openMap(change.index().getHandle());
+    change.previous().visitKeysNotIn(change.current(), map::remove);
+    change.current().visitEntriesNotIn(change.previous(), map::put);
+  }
+}

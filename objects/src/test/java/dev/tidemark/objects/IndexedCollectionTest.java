@@ -1,0 +1,373 @@
+package dev.tidemark.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.client.ConflictException;
+import dev.tidemark.client.Isolation;
+import dev.tidemark.objects.StoredCollection.StoredIndex;
+import dev.tidemark.tree.TreeEntry;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class IndexedCollectionTest {
+  @StoredType(name = "Post")
+  record Post(String slug, String section, int day, String title, String body) {
+    Post withBody(String newBody) {
+      return new Post(slug, section, day, title, newBody);
+    }
+  }
+
+  @StoredType(name = "Post")
+  record RatedPost(String slug, String section, int day, String title, String body, int stars) {}
+
+  record SectionDay(String section, int day) {}
+
+  private static final Index<Post, String, Void> BY_SLUG =
+      Index.declareUnique("bySlug", Post.class, String.class, Post::slug);
+  private static final Index<Post, String, String> BY_SECTION =
+      Index.declareNonUnique("bySection", Post.class, String.class, post -> post.section())
+          .orderedBy(int.class, post -> post.day())
+          .including(String.class, Post::title);
+  private static final Index<Post, String, Void> BY_WORD =
+      Index.declareMultiValued(
+              "byWord", Post.class, String.class, post -> List.of(post.body().split(" ")))
+          .orderedBy(int.class, Post::day);
+  private static final Index<Post, SectionDay, Void> BY_SECTION_DAY =
+      Index.declareNonUnique(
+          "bySectionDay",
+          Post.class,
+          SectionDay.class,
+          post -> new SectionDay(post.section(), post.day()));
+  private static final Index<Post, String, Void> BY_TITLE =
+      Index.declareUnique("byTitle", Post.class, String.class, Post::title);
+
+  @RegisterExtension static final TestDatabase SERVER = new TestDatabase();
+
+  private final String name = UUID.randomUUID().toString();
+  private ObjectDatabase database;
+  private IndexedCollection<Post> posts;
+
+  @BeforeEach
+  void openCollection() {
+    database = SERVER.openDatabase(Post.class);
+    posts = database.openCollection(name, Post.class, BY_SLUG, BY_SECTION, BY_WORD);
+  }
+
+  @Test
+  void queriesSelectByKeyRangePrefixAndIntersection() {
+    insertPosts(30);
+    database.read(
+        snapshot -> {
+          assertThat(posts.find(snapshot, BY_SLUG, "s7").orElseThrow().value())
+              .isEqualTo(createPost(7));
+          assertThat(posts.find(snapshot, BY_SLUG, "s")).isEmpty();
+          var slugs = posts.select(snapshot, BY_SLUG);
+          assertThat(listDays(slugs.greaterThan("s2").atMost("s22"))).containsExactly(20, 21, 22);
+          assertThat(listDays(slugs.atLeast("s2").lessThan("s22"))).containsExactly(2, 20, 21);
+          assertThat(slugs.startingWith("s1").countEntries()).isEqualTo(11);
+          assertThat(slugs.atLeast("s3").lessThan("s2").listEntries()).isEmpty();
+          var sections = posts.select(snapshot, BY_SECTION);
+          assertThat(sections.equalTo("odd").descending().limit(2).listIncluded())
+              .containsExactly("t29", "t27");
+          assertThat(sections.greaterThan("even").countEntries()).isEqualTo(15);
+          assertThat(sections.atMost("even").countEntries()).isEqualTo(15);
+          assertThat(sections.limit(0).listValues()).isEmpty();
+          var both = posts.select(snapshot, BY_WORD).withBothKeys("a0", "b1").descending();
+          assertThat(listDays(both)).containsExactly(21, 6);
+          assertThat(listDays(both.after(both.limit(1).listEntries().getFirst())))
+              .containsExactly(6);
+          assertThat(both.listEntries().getFirst().getKey()).isEqualTo("a0");
+        });
+  }
+
+  @Test
+  void writesOnlyTheChangedKeysAndSeesThem() {
+    Ref<Post> post = insertPosts(1).getFirst();
+    try (ObjectTransaction tx = database.begin()) {
+      tx.update(post, old -> old.withBody("all a0 new new"));
+      assertThat(tx.getWriteCount()).as("the object, b0 and new").isEqualTo(3);
+      assertThat(listDays(posts.select(tx, BY_WORD).withBothKeys("new", "all"))).containsExactly(0);
+      assertThat(posts.select(tx, BY_WORD).equalTo("b0").listEntries()).isEmpty();
+      tx.commit();
+    }
+    try (ObjectTransaction tx = database.begin()) {
+      tx.update(post, old -> new Post(old.slug(), old.section(), 0, "changed", old.body()));
+      assertThat(tx.getWriteCount()).as("the object and its included title").isEqualTo(2);
+      tx.commit();
+    }
+    assertIndexesMatch(posts, 1, 5);
+    database.run(tx -> tx.delete(post));
+    assertIndexesMatch(posts, 0, 0);
+  }
+
+  @Test
+  void uniqueViolationHasNoEffectAndConcurrentOneConflicts() {
+    Ref<Post> existing = insertPosts(1).getFirst();
+    try (ObjectTransaction first = database.begin();
+        ObjectTransaction second = database.begin();
+        ObjectTransaction third = database.begin()) {
+      assertThatThrownBy(() -> posts.insert(first, createPost(0)))
+          .isInstanceOfSatisfying(
+              UniqueViolationException.class,
+              e -> assertThat(e.getExistingMember()).isEqualTo(existing))
+          .hasMessageContainingAll("bySlug", name, "s0");
+      assertThat(first.getWriteCount()).isZero();
+      posts.insert(first, createPost(1));
+      posts.insert(second, createPost(1));
+      posts.insert(third, createPost(2));
+      first.commit();
+      assertThatThrownBy(second::commit).isInstanceOf(ConflictException.class);
+      third.commit();
+    }
+    assertThatThrownBy(() -> database.run(tx -> tx.set(existing, createPost(1))))
+        .isInstanceOf(UniqueViolationException.class);
+    assertIndexesMatch(posts, 3, 15);
+  }
+
+  @Test
+  void writersHoldTheirDefinitionChecksTogether() {
+    List<Ref<Post>> references = insertPosts(2);
+    try (ObjectTransaction first = database.begin();
+        ObjectTransaction second = database.begin()) {
+      first.unwrap().setIsolation(Isolation.SERIALIZABLE);
+      first.update(references.get(0), old -> old.withBody("all same"));
+      second.update(references.get(1), old -> old.withBody("all same"));
+      first.unwrap().vote();
+      second.commit();
+      first.unwrap().finish();
+    }
+    assertIndexesMatch(posts, 2, 8);
+  }
+
+  @Test
+  void longKeyIsRefusedAndLongOrNullIncludedValueIsComputed() {
+    String longText = "x".repeat(5000);
+    database.run(
+        tx -> {
+          assertThatThrownBy(() -> posts.insert(tx, createPost(0).withBody("short " + longText)))
+              .isInstanceOf(IllegalArgumentException.class)
+              .hasMessageContainingAll("byWord", "5002 bytes", "500");
+          posts.insert(tx, new Post("y".repeat(499), "news", 1, longText, "a"));
+          posts.insert(tx, new Post(null, "news", 2, null, "a"));
+          posts.insert(tx, new Post(null, "news", 3, "", "a"));
+          posts.insert(tx, new Post(null, "z".repeat(497), 4, "v".repeat(479), "a"));
+        });
+    database.read(
+        snapshot -> {
+          assertThat(posts.select(snapshot, BY_SECTION).listIncluded())
+              .containsExactly(longText, null, "", "v".repeat(479));
+          assertThat(posts.find(snapshot, BY_SLUG, "y".repeat(5000))).isEmpty();
+          assertThat(listDays(posts.select(snapshot, BY_SLUG).atMost("y".repeat(5000))))
+              .containsExactly(1);
+          assertThat(listDays(posts.select(snapshot, BY_WORD).equalTo(longText))).isEmpty();
+          assertThat(listDays(posts.select(snapshot, BY_WORD).withBothKeys("a", longText)))
+              .isEmpty();
+        });
+    assertIndexesMatch(posts, 4, 9);
+  }
+
+  @Test
+  void codeWithoutAnIndexReadsButCannotWrite() {
+    Ref<Post> post = insertPosts(1).getFirst();
+    ObjectDatabase other = SERVER.openDatabase(Post.class);
+    assertWritesRefused(other, post, "openCollection");
+    IndexedCollection<Post> partial = other.openCollection(name, Post.class, BY_SLUG, BY_SECTION);
+    assertWritesRefused(other, post, "byWord");
+    assertThatThrownBy(() -> other.run(tx -> partial.insert(tx, createPost(1))))
+        .isInstanceOf(SchemaException.class);
+    other.read(
+        snapshot -> {
+          assertThat(partial.find(snapshot, BY_SLUG, "s0")).isPresent();
+        });
+    assertThat(partial.dropIndex("byWord")).isTrue();
+    assertThat(partial.dropIndex("byWord")).isFalse();
+    other.run(tx -> tx.update(post, old -> old.withBody("changed")));
+    TestDatabase.catchUp(database);
+    assertThatThrownBy(() -> database.read(snapshot -> posts.select(snapshot, BY_WORD)))
+        .isInstanceOf(IncompleteIndexException.class);
+    posts.buildIndex(BY_WORD);
+    assertIndexesMatch(posts, 1, 3);
+  }
+
+  @Test
+  void anotherDefinitionOfOneNameIsRefused() {
+    ObjectDatabase other = SERVER.openDatabase(Post.class);
+    var upperCase =
+        Index.declareUnique(
+            "bySlug", Post.class, String.class, post -> post.slug().toUpperCase(Locale.ROOT));
+    var early = other.openCollection(name, Post.class, upperCase, BY_SECTION, BY_WORD);
+    Ref<Post> post = insertPosts(1).getFirst();
+    TestDatabase.catchUp(other);
+    assertWritesRefused(other, post, "bySlug");
+    assertThatThrownBy(() -> other.run(tx -> early.insert(tx, createPost(1))))
+        .isInstanceOf(SchemaException.class);
+    assertThatThrownBy(() -> other.read(snapshot -> early.find(snapshot, upperCase, "S0")))
+        .isInstanceOf(SchemaException.class);
+    assertThatThrownBy(() -> other.openCollection(name, Post.class, upperCase))
+        .hasMessageContaining("another code version declares it differently");
+    var nonUnique = Index.declareNonUnique("bySlug", Post.class, String.class, Post::slug);
+    assertThatThrownBy(() -> other.openCollection(name, Post.class, nonUnique))
+        .hasMessageContaining("stored as UNIQUE(string), but declared as NON_UNIQUE(string)");
+  }
+
+  @Test
+  void differenceOutsideTheSampleRefusesTheWriteOfThatMember() {
+    Ref<Post> post = insertPosts(40).getLast();
+    ObjectDatabase other = SERVER.openDatabase(Post.class);
+    var skipsOne =
+        Index.declareUnique(
+            "bySlug", Post.class, String.class, value -> value.day() == 39 ? null : value.slug());
+    other.openCollection(name, Post.class, skipsOne, BY_SECTION, BY_WORD);
+    assertWritesRefused(other, post, "bySlug");
+  }
+
+  @Test
+  void buildResumesAfterViolationAndQueriesWaitForIt() {
+    List<Ref<Post>> references = insertPosts(200);
+    database.run(tx -> tx.set(references.get(150), new Post("s150", "even", 150, "t3", "all")));
+    var extended =
+        database.openCollection(
+            name, Post.class, BY_SLUG, BY_SECTION, BY_WORD, BY_TITLE, BY_SECTION_DAY);
+    assertThatThrownBy(() -> extended.buildIndex(BY_TITLE))
+        .isInstanceOf(UniqueViolationException.class);
+    assertThatThrownBy(() -> database.read(snapshot -> extended.find(snapshot, BY_TITLE, "t1")))
+        .isInstanceOf(IncompleteIndexException.class);
+    database.run(tx -> tx.set(references.get(150), createPost(150)));
+    ObjectDatabase other = SERVER.openDatabase(Post.class);
+    other
+        .openCollection(name, Post.class, BY_SLUG, BY_SECTION, BY_WORD, BY_TITLE)
+        .buildIndex(BY_TITLE);
+    TestDatabase.catchUp(database);
+    extended.buildIndex(BY_SECTION_DAY);
+    assertIndexesMatch(extended, 200, 1400);
+    database.read(
+        snapshot -> {
+          var odd = extended.select(snapshot, BY_SECTION_DAY).withPrefix("odd");
+          assertThat(listDays(odd.lessThan(new SectionDay("odd", 6)))).containsExactly(1, 3, 5);
+        });
+  }
+
+  @Test
+  void dropsAnIndexOfSeveralBatches() {
+    insertPosts(3000);
+    long rootOid = database.read(snapshot -> getStored(snapshot, BY_WORD).root().oid());
+    assertThat(posts.dropIndex("byWord")).isTrue();
+    assertIndexesMatch(posts, 3000, 6000);
+    assertThat(
+            database.read(snapshot -> snapshot.find(new Ref<>(rootOid)).isPresent()).booleanValue())
+        .isFalse();
+  }
+
+  @Test
+  void writerThatMissedNewIndexConflicts() {
+    insertPosts(1);
+    ObjectDatabase other = ObjectDatabase.open(database.getClient(), Post.class);
+    var extended = other.openCollection(name, Post.class, BY_SLUG, BY_SECTION, BY_WORD, BY_TITLE);
+    try (ObjectTransaction late = database.begin()) {
+      posts.insert(late, createPost(1));
+      extended.buildIndex(BY_TITLE);
+      assertThatThrownBy(late::commit).isInstanceOf(ConflictException.class);
+    }
+  }
+
+  @Test
+  void unknownFieldsSurviveAddBuildAndUpdate() {
+    ObjectDatabase newer = ObjectDatabase.open(database.getClient(), RatedPost.class);
+    Ref<RatedPost> rated = newer.run(tx -> tx.create(new RatedPost("s", "news", 1, "t", "a", 4)));
+    Ref<Post> post = new Ref<>(rated.oid());
+    var extended =
+        database.openCollection(name, Post.class, BY_SLUG, BY_SECTION, BY_WORD, BY_TITLE);
+    database.run(
+        tx -> {
+          assertThat(extended.add(tx, post)).isTrue();
+          assertThat(extended.add(tx, post)).isFalse();
+        });
+    extended.buildIndex(BY_TITLE);
+    database.run(tx -> tx.update(post, old -> old.withBody("b c")));
+    RatedPost result = newer.read(snapshot -> snapshot.get(rated));
+    assertThat(result).isEqualTo(new RatedPost("s", "news", 1, "t", "b c", 4));
+    assertIndexesMatch(extended, 1, 5);
+    var second = database.openCollection(name + "2", Post.class);
+    assertThatThrownBy(() -> database.run(tx -> second.add(tx, post))).hasMessageContaining(name);
+  }
+
+  @Test
+  void checksReportSurplusAndAbsentEntries() {
+    Ref<Post> post = insertPosts(2).getFirst();
+    database.run(
+        tx -> {
+          var map = tx.openMap(getStored(tx, BY_WORD).getHandle());
+          MemberEntries.computeEntries(BY_WORD, post.oid(), createPost(0).withBody("extra"))
+              .visitEntries(map::put);
+          assertThat(posts.checkIndexes(tx).violations())
+              .singleElement()
+              .asString()
+              .contains("byWord");
+          assertThat(posts.checkMembers(tx, List.of(post)).violations()).isEmpty();
+          MemberEntries.computeEntries(BY_WORD, post.oid(), createPost(0).withBody("a0"))
+              .visitEntries(entry -> map.remove(entry.key()));
+          assertThat(posts.checkIndexes(tx).violations()).hasSize(1);
+          assertThat(posts.checkMembers(tx, List.of(post)).violations())
+              .singleElement()
+              .asString()
+              .contains("under a0");
+        });
+  }
+
+  @Test
+  void entryBytesAndChecksumArePinned() {
+    MemberEntries entries =
+        MemberEntries.computeEntries(BY_WORD, 0x10203, createPost(7).withBody("ab ab"));
+    List<TreeEntry> list = new ArrayList<>();
+    entries.visitEntries(list::add);
+    assertThat(list).hasSize(1);
+    assertThat(HexFormat.of().formatHex(list.getFirst().key())).isEqualTo("616200210723010203");
+    assertThat(list.getFirst().getSizeBytes()).isEqualTo(15);
+    assertThat(entries.getChecksum()).isEqualTo(0xf6a922ad);
+  }
+
+  private static Post createPost(int day) {
+    String body = "all a%s b%s".formatted(day % 3, day % 5);
+    return new Post("s" + day, day % 2 == 0 ? "even" : "odd", day, "t" + day, body);
+  }
+
+  private List<Ref<Post>> insertPosts(int count) {
+    return database.run(
+        tx ->
+            IntStream.range(0, count).mapToObj(day -> posts.insert(tx, createPost(day))).toList());
+  }
+
+  private StoredIndex getStored(ObjectSnapshot snapshot, Index<?, ?, ?> index) {
+    return snapshot.get(posts.definitions).findIndex(index.getName());
+  }
+
+  private static List<Integer> listDays(IndexQuery<Post, ?, ?> query) {
+    return query.listValues().stream().map(Post::day).toList();
+  }
+
+  private void assertIndexesMatch(
+      IndexedCollection<Post> collection, int memberCount, int entryCount) {
+    IndexReport report = database.read(snapshot -> collection.checkIndexes(snapshot));
+    assertThat(report).isEqualTo(new IndexReport(memberCount, entryCount, List.of()));
+  }
+
+  private static void assertWritesRefused(ObjectDatabase other, Ref<Post> post, String message) {
+    try (ObjectTransaction tx = other.begin()) {
+      assertThatThrownBy(() -> tx.update(post, old -> old.withBody("changed")))
+          .isInstanceOf(SchemaException.class)
+          .hasMessageContaining(message);
+      assertThatThrownBy(() -> tx.delete(post))
+          .isInstanceOf(SchemaException.class)
+          .hasMessageContaining(message);
+      assertThat(tx.getWriteCount()).isZero();
+    }
+  }
+}
