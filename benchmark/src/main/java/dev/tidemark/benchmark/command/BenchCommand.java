@@ -1,7 +1,7 @@
 package dev.tidemark.benchmark.command;
 
-import dev.tidemark.benchmark.catalog.CatalogCommand;
 import dev.tidemark.benchmark.driver.Driver;
+import dev.tidemark.benchmark.publishing.PublishingCommand;
 import dev.tidemark.benchmark.report.BenchmarkReport;
 import dev.tidemark.benchmark.scenario.AbsenceCommand;
 import dev.tidemark.benchmark.scenario.FailoverCommand;
@@ -28,7 +28,7 @@ import picocli.CommandLine.Spec;
     description = "Run the publisher's workload, check every answer, and print the figures.",
     sortOptions = false,
     subcommands = {
-      CatalogCommand.class,
+      PublishingCommand.class,
       ReadBackCommand.class,
       CheckCommand.class,
       HotNodeCommand.class,

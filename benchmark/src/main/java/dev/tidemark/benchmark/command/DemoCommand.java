@@ -1,13 +1,14 @@
 package dev.tidemark.benchmark.command;
 
-import dev.tidemark.benchmark.catalog.CatalogOptions;
-import dev.tidemark.benchmark.catalog.CatalogVerdict;
-import dev.tidemark.benchmark.catalog.CatalogWorkload;
 import dev.tidemark.benchmark.driver.Driver;
 import dev.tidemark.benchmark.load.LoadGenerator;
 import dev.tidemark.benchmark.load.Measurement;
+import dev.tidemark.benchmark.publishing.Corpus;
+import dev.tidemark.benchmark.publishing.ExamplePublisherDriver;
+import dev.tidemark.benchmark.publishing.PublishingDriver;
+import dev.tidemark.benchmark.publishing.PublishingVerdict;
+import dev.tidemark.benchmark.publishing.PublishingWorkload;
 import dev.tidemark.benchmark.report.StepReport;
-import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.server.command.OutputOptions;
 import dev.tidemark.testkit.LocalCluster;
 import java.io.IOException;
@@ -26,23 +27,27 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "demo",
     description =
-        "Start three servers, run the example publisher, kill the primary, and check the catalog.")
+        "Start three servers, publish from many clients, kill the primary, and check every answer.")
 // Picocli sets the fields.
 @SuppressWarnings("NullAway.Init")
 public final class DemoCommand implements Callable<Integer> {
   /** The figures before and during the failover, and the verdict on both. */
-  public record DemoReport(StepReport steady, StepReport failover, CatalogVerdict check) {
+  public record DemoReport(StepReport steady, StepReport failover, PublishingVerdict check) {
     String formatText() {
-      return "With three servers:\n%s\nWith the primary killed:\n%s\nChecker: %s"
-          .formatted(steady.formatFigures(), failover.formatFigures(), check.formatVerdict());
+      return "%s clients publish and edit articles in the same indexes.\nWith three servers:\n%s\nWith the primary killed:\n%s\nChecker: %s"
+          .formatted(
+              CLIENT_COUNT,
+              steady.formatFigures(),
+              failover.formatFigures(),
+              check.formatVerdict());
     }
   }
 
   private static final int SERVER_COUNT = 3;
-  private static final int ARTICLE_COUNT = 5000;
+  private static final int ARTICLE_COUNT = 2000;
   private static final int CLIENT_COUNT = 20;
   private static final int MAX_IN_FLIGHT = 5000;
-  private static final double SCALE_PER_CORE = 0.02;
+  private static final double SCALE_PER_CORE = 0.05;
   private static final long SEED = 1;
 
   @Spec private CommandSpec spec;
@@ -66,16 +71,10 @@ public final class DemoCommand implements Callable<Integer> {
       Driver driver = Drivers.createForCluster(cluster, work.resolve("caches"));
       Measurement steady;
       Measurement failover;
-      CatalogVerdict check;
-      try (CatalogWorkload workload =
-          new CatalogOptions()
-              .withArticleCount(ARTICLE_COUNT)
-              .createWorkload(
-                  _ -> TidemarkClient.builder().servers(cluster.getServers()),
-                  work.resolve("caches"),
-                  CLIENT_COUNT,
-                  SEED,
-                  log)) {
+      PublishingVerdict check;
+      try (PublishingDriver publishers = new ExamplePublisherDriver(driver, CLIENT_COUNT);
+          PublishingWorkload workload =
+              new PublishingWorkload(publishers, new Corpus(ARTICLE_COUNT, SEED), log)) {
         LoadGenerator generator =
             new LoadGenerator(
                 driver::getServerCpuTimes, workload, CLIENT_COUNT, MAX_IN_FLIGHT, SEED);
@@ -87,10 +86,13 @@ public final class DemoCommand implements Callable<Integer> {
                 CompletableFuture.delayedExecutor(duration.toMillis() / 4, TimeUnit.MILLISECONDS));
         failover = generator.run(scale, duration, log);
         kill.join();
-        log.accept("checking the catalog");
-        check = workload.verifyCatalog();
+        check = workload.verifyRun(log);
       }
-      DemoReport report = new DemoReport(StepReport.of(steady), StepReport.of(failover), check);
+      DemoReport report =
+          new DemoReport(
+              StepReport.of(steady, PublishingWorkload.LIMITS),
+              StepReport.of(failover, PublishingWorkload.LIMITS),
+              check);
       output.printResult(report, report::formatText);
       if (!check.isClean()) {
         work.preserve(log);

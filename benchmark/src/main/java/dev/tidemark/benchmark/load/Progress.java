@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Prints how far a long phase is, at most every few seconds. Thread-safe. */
-final class Progress {
+public final class Progress {
   static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final String phase;
@@ -15,13 +15,13 @@ final class Progress {
   private long printedNanos = startNanos;
   private long doneCount;
 
-  Progress(String phase, long totalCount, Consumer<String> log) {
+  public Progress(String phase, long totalCount, Consumer<String> log) {
     this.phase = phase;
     this.totalCount = totalCount;
     this.log = log;
   }
 
-  synchronized void advance(long count) {
+  public synchronized void advance(long count) {
     doneCount += count;
     long nowNanos = System.nanoTime();
     if (doneCount == totalCount || nowNanos - printedNanos >= INTERVAL_NANOS) {

@@ -14,13 +14,17 @@ import org.jspecify.annotations.Nullable;
 public record BenchmarkReport(List<StepReport> steps, @Nullable CheckResult check, double score) {
   public static BenchmarkReport of(List<Measurement> measurements, @Nullable CheckResult check) {
     List<StepReport> steps = measurements.stream().map(StepReport::of).toList();
-    double score =
-        steps.stream()
-            .filter(StepReport::withinLimits)
-            .mapToDouble(StepReport::scale)
-            .max()
-            .orElse(0);
-    return new BenchmarkReport(steps, check, check == null || check.isClean() ? score : 0);
+    return new BenchmarkReport(
+        steps, check, check == null || check.isClean() ? computeScore(steps) : 0);
+  }
+
+  /** Returns the highest scale within all limits, or 0 if there is none. */
+  public static double computeScore(List<StepReport> steps) {
+    return steps.stream()
+        .filter(StepReport::withinLimits)
+        .mapToDouble(StepReport::scale)
+        .max()
+        .orElse(0);
   }
 
   public boolean hasViolation() {
@@ -28,10 +32,14 @@ public record BenchmarkReport(List<StepReport> steps, @Nullable CheckResult chec
   }
 
   public String formatText() {
+    return formatText(steps, check == null ? "not run" : check.formatVerdict(), score);
+  }
+
+  public static String formatText(List<StepReport> steps, String verdict, double score) {
     StringBuilder text = new StringBuilder();
     steps.forEach(
         step -> text.append(step.formatFigures()).append(step.formatLimits()).append('\n'));
-    text.append("Checker: ").append(check == null ? "not run" : check.formatVerdict());
+    text.append("Checker: ").append(verdict);
     if (!steps.isEmpty()) {
       text.append("\nHighest scale within all limits: ")
           .append(score > 0 ? Double.toString(score) : "none");

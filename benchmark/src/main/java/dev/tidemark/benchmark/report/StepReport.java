@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.StringJoiner;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -147,6 +148,24 @@ public record StepReport(
           .forEach(each -> out.format("    %,d: %s%n", each.getValue(), each.getKey()));
     }
     return text.toString();
+  }
+
+  /** Returns the limited figures, CPU use and verdict in one line. */
+  public String formatSummary() {
+    StringJoiner figures = new StringJoiner(", ");
+    for (Limit limit : limits) {
+      figures.add(
+          String.format(Locale.ROOT, "%s %.1f", limit.name.split("[ ,]", 2)[0], limit.measured));
+    }
+    return String.format(
+        Locale.ROOT,
+        "%sx %s: %s; cores %.1f + %.1f, steal %.1f",
+        scale,
+        withinLimits ? "held" : "EXCEEDED",
+        figures,
+        clientCores,
+        serverCores.stream().mapToDouble(Double::doubleValue).sum(),
+        stealCores);
   }
 
   public String formatLimits() {

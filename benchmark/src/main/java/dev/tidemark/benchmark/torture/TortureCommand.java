@@ -45,7 +45,7 @@ import picocli.CommandLine.Spec;
     description = "Run checked load on a local cluster while processes, links and disks fail.",
     sortOptions = false,
     subcommands = {
-      CatalogTortureCommand.class,
+      PublishingTortureCommand.class,
       RecordCommand.class,
       ReadBackCommand.class,
       CheckCommand.class

@@ -1,4 +1,4 @@
-package dev.tidemark.benchmark.catalog;
+package dev.tidemark.benchmark.micro;
 
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.objects.ObjectDatabase;

@@ -1,7 +1,6 @@
-package dev.tidemark.benchmark.catalog;
+package dev.tidemark.benchmark.micro;
 
 import dev.tidemark.client.TidemarkClient;
-import dev.tidemark.examples.publisher.Catalog.WordKey;
 import dev.tidemark.objects.ChangeFeed;
 import dev.tidemark.objects.ObjectDatabase;
 import dev.tidemark.objects.ObjectScan;
@@ -32,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * prints the median and the worst of five rounds, per operation.
  */
 public final class TypedCallBenchmark {
+  record WordKey(String word, Ref<String> article) {}
+
   private static final int ROUND_COUNT = 5;
   private static final long WARM_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final int KEYS_PER_WORD = 50;

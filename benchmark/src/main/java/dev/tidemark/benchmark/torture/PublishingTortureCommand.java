@@ -1,14 +1,15 @@
 package dev.tidemark.benchmark.torture;
 
-import dev.tidemark.benchmark.catalog.CatalogOptions;
-import dev.tidemark.benchmark.catalog.CatalogVerdict;
-import dev.tidemark.benchmark.catalog.CatalogWorkload;
 import dev.tidemark.benchmark.command.ClusterOptions;
 import dev.tidemark.benchmark.command.Options;
 import dev.tidemark.benchmark.command.WorkDirectory;
-import dev.tidemark.benchmark.driver.Driver;
 import dev.tidemark.benchmark.load.LoadGenerator;
 import dev.tidemark.benchmark.load.Measurement;
+import dev.tidemark.benchmark.publishing.Corpus;
+import dev.tidemark.benchmark.publishing.ExamplePublisherDriver;
+import dev.tidemark.benchmark.publishing.PublishingBenchmark;
+import dev.tidemark.benchmark.publishing.PublishingVerdict;
+import dev.tidemark.benchmark.publishing.PublishingWorkload;
 import dev.tidemark.benchmark.report.StepReport;
 import dev.tidemark.benchmark.workload.TransactionType;
 import dev.tidemark.server.command.OutputOptions;
@@ -30,32 +31,35 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** {@code tidemark torture catalog}. */
+/** {@code tidemark torture publishing}. */
 @Command(
-    name = "catalog",
-    description = "Run the example publisher under faults, then check its trees and indexes.",
+    name = "publishing",
+    description =
+        "Run the example publisher under faults, then check every answer and compare the replicas.",
     sortOptions = false)
 // Picocli sets the fields.
 @SuppressWarnings("NullAway.Init")
-public final class CatalogTortureCommand implements Callable<Integer> {
+public final class PublishingTortureCommand implements Callable<Integer> {
   /**
    * The result of a run.
    *
-   * @param problems crashes and missing recoveries
+   * @param problems crashes, missing recoveries and differences between the replicas
    */
   public record Report(
       long seed,
       Map<String, Integer> faultCounts,
       StepReport load,
-      CatalogVerdict check,
+      PublishingVerdict check,
+      long identicalObjectCount,
       List<String> problems,
       boolean passed) {
     String formatText() {
-      return "%sFaults: %s%nChecker: %s%n%sSeed %s %s"
+      return "%sFaults: %s%nChecker: %s%nIdentical on all servers: %s objects%n%sSeed %s %s"
           .formatted(
               load.formatFigures(),
               faultCounts,
               check.formatVerdict(),
+              identicalObjectCount,
               problems.stream()
                   .map(problem -> "Problem: " + problem + "\n")
                   .collect(Collectors.joining()),
@@ -90,12 +94,18 @@ public final class CatalogTortureCommand implements Callable<Integer> {
 
   @Option(
       names = "--scale",
-      defaultValue = "0.1",
+      defaultValue = "0.25",
       paramLabel = "MULTIPLE",
-      description = "Multiple of the load. Default: 0.1.")
+      description = "Multiple of the load. Default: 0.25.")
   private double scale;
 
-  @Mixin private CatalogOptions catalog;
+  @Option(
+      names = "--articles",
+      defaultValue = "5000",
+      paramLabel = "COUNT",
+      description = "Articles to store before the load. Default: 5000.")
+  private int articleCount;
+
   @Mixin private ClusterOptions clusterOptions;
   @Mixin private OutputOptions output;
 
@@ -104,19 +114,18 @@ public final class CatalogTortureCommand implements Callable<Integer> {
     Options.require(duration.isPositive(), "--duration must be above 0");
     Options.require(clientCount >= 1 && clientCount <= 1000, "--clients must be from 1 to 1000");
     Options.require(scale > 0 && scale <= 1000, "--scale must be above 0 and at most 1000");
-    catalog.validateOptions();
+    PublishingBenchmark.validateArticleCount(articleCount);
     clusterOptions.validateOptions();
     Consumer<String> log = Options.createLog(spec);
     try (WorkDirectory work = new WorkDirectory(null);
         ProxiedCluster cluster = new ProxiedCluster(work, clusterOptions, seed);
-        CatalogWorkload workload =
-            catalog.createWorkload(
-                name -> TortureLoad.createBuilder(name, cluster.getProxiedAddresses(name)),
-                work.resolve("caches"),
-                clientCount,
-                seed,
-                log)) {
-      Report report = runTorture(cluster, workload, work.resolve("caches"), log);
+        ExamplePublisherDriver clients =
+            new ExamplePublisherDriver(
+                TortureLoad.createDriver(cluster::getProxiedAddresses, work.resolve("caches")),
+                clientCount);
+        PublishingWorkload workload =
+            new PublishingWorkload(clients, new Corpus(articleCount, seed), log)) {
+      Report report = runTorture(cluster, clients, workload, work.resolve("caches"), log);
       output.printResult(report, report::formatText);
       if (!report.passed) {
         work.preserve(log);
@@ -126,11 +135,14 @@ public final class CatalogTortureCommand implements Callable<Integer> {
   }
 
   private Report runTorture(
-      ProxiedCluster cluster, CatalogWorkload workload, Path caches, Consumer<String> log)
+      ProxiedCluster cluster,
+      ExamplePublisherDriver clients,
+      PublishingWorkload workload,
+      Path caches,
+      Consumer<String> log)
       throws InterruptedException, ExecutionException {
-    Driver driver = TortureLoad.createDriver(cluster::getProxiedAddresses, caches);
     LoadGenerator generator =
-        new LoadGenerator(driver::getServerCpuTimes, workload, clientCount, MAX_IN_FLIGHT, seed);
+        new LoadGenerator(List::of, workload, clientCount, MAX_IN_FLIGHT, seed);
     FutureTask<Measurement> running =
         new FutureTask<>(() -> generator.run(scale, Duration.ofDays(365), log));
     Thread.ofPlatform().name("load").daemon().start(running);
@@ -139,12 +151,12 @@ public final class CatalogTortureCommand implements Callable<Integer> {
             List.of(
                 ServerFaults.createGroup(cluster),
                 NetworkFaults.createGroup(cluster),
-                ClientFaults.createGroup(cluster, workload, caches)),
+                ClientFaults.createGroup(cluster, clients, caches)),
             seed,
             duration,
             log);
     generator.stop();
-    StepReport load = StepReport.of(running.get());
+    StepReport load = StepReport.of(running.get(), PublishingWorkload.LIMITS);
     List<String> problems = new ArrayList<>(faults.problems());
     try {
       cluster.requireAllRunning();
@@ -156,9 +168,22 @@ public final class CatalogTortureCommand implements Callable<Integer> {
     } catch (RuntimeException e) {
       problems.add("no recovery after the faults: " + e);
     }
-    log.accept("checking the catalog");
-    CatalogVerdict check = workload.verifyCatalog();
+    PublishingVerdict check = workload.verifyRun(log);
+    log.accept("comparing the replicas");
+    ReplicaComparison replicas;
+    try {
+      replicas = ReplicaComparison.compareReplicas(cluster.getServers(), clients.getVisibleTid(0));
+    } catch (RuntimeException e) {
+      replicas = new ReplicaComparison(0, List.of("the comparison of the replicas failed: " + e));
+    }
+    problems.addAll(replicas.problems());
     return new Report(
-        seed, faults.faultCounts(), load, check, problems, check.isClean() && problems.isEmpty());
+        seed,
+        faults.faultCounts(),
+        load,
+        check,
+        replicas.objectCount(),
+        problems,
+        check.isClean() && problems.isEmpty());
   }
 }

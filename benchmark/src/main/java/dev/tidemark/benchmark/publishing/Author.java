@@ -1,0 +1,3 @@
+package dev.tidemark.benchmark.publishing;
+
+record Author(String name) {}
