@@ -120,12 +120,25 @@ large load pays one more hand-off, an old one a second walk of the headers, and 
 One estimate can still be low: the index publishes an address before its TID, so a load between those two stores is
 charged the next version's size.
 
+## Starting, and monitoring
+
+After a power failure every voter is needed, so whatever keeps one down is an outage.
+
+| Assumed | In fact | Now |
+|---|---|---|
+| An unknown own host name is a wrong configuration | DNS may return later than the server, and the unit never restarts exit code 2 | The server waits and logs each attempt. A port in use still exits with 6, since a second server on it must not wait silently |
+| `Restart=on-failure` keeps restarting | systemd gives up after five starts in 10 s | `StartLimitIntervalSec=0` |
+| `RequiresMountsFor` on the state directory covers the data volume | It covers a path's parents, not mounts below it | The unit names the data directory |
+| Whoever writes a key also reads it | Root renews certificates for the service's user | A replaced file keeps its owner, group and permissions |
+| The server owns its data directory | A container's volume belongs to root and is writable by a group | Only an own directory is restricted; the files are private either way |
+| An alert on `sum(tidemark_primary)` fires when all servers are down | The sum of no series is no series | `absent` and `up` |
+| Exit code 3 means unreachable | `ExitOnOutOfMemoryError` also exits with 3, and that is not configurable | Documented. `CrashOnOutOfMemoryError` would write a core file of the heap's size |
+
 ## What remains
 
 - A commit is applied as a whole, so the others wait for the largest one (see the table).
 - A server with less than about 1.1 GiB of heap refuses the largest commit, and the client reports only
   that it was not saved.
-- A sole voter's old disk leads alone if every witness is missing, and serves the clients that know no other server ([rejoin.md](rejoin.md#a-disk-from-before-the-cluster-grew)).
 - A last log record that has lost more than its parity covers passes for a torn write after a reboot ([torn-writes.md](torn-writes.md)).
 - An open transaction may read its snapshot for one tick (100 ms) after a suspend. A pause of a virtual
   machine that stops both clocks cannot be detected.

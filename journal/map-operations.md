@@ -48,3 +48,27 @@ node instead.
 The application of operations is part of the log's format, and a test pins its result. A node that overflows by an
 operation in its last eighth is split at seven eighths. Ascending keys, and the postings of a frequent word, then leave
 their leaves more than 80% full instead of half full.
+
+## Checks
+
+The simulation has an oracle of keys and values that knows nothing about nodes, except that every server and every replay
+must store the same ones. Its first 1,500 runs found one bug: a vote read a root's TID and then its kind, and a delete in
+between turned a conflict into a refusal as invalid. 15,000 runs were then clean.
+
+Ten bugs were planted one at a time, and the simulation ran from seed 1 until its tenth violation.
+
+| Rule | Planted bug | Runs for ten violations |
+|---|---|---|
+| M0 | The handover stores an empty node | 15 |
+| M1 | Additions are not remembered | 165 |
+| M1 | `clear` ignores recent writes | 79 |
+| M2 | Keys are not locked | 119 |
+| M2 | Checked ranges are not locked | 193 |
+| M2 | Eviction leaves the floor | 555 |
+| M2 | A failover leaves the floor | 122 |
+| M3 | A serializable cursor's range is not checked | 48 |
+| M4 | A replay reads the current nodes | 99 |
+| M4 | The store's horizon does not wait for the checkpoint | 2,680 |
+
+Runs in which a standalone server's disk is rolled back have no maps. Such a server issues OIDs again, and the oracle
+would take a node for an application's object.
