@@ -174,7 +174,7 @@ final class Leadership {
 
   /** Completes a finished membership change, once its result is visible to the caller. */
   void reportChange(List<Member> committedMembers) {
-    if (change != null && change.tryToComplete(committedMembers, this::isMemberCurrent)) {
+    if (change != null && change.tryToComplete(committedMembers, this::isMemberStillCurrent)) {
       change = null;
     }
   }

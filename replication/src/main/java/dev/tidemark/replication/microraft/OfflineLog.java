@@ -1,5 +1,6 @@
 package dev.tidemark.replication.microraft;
 
+import dev.tidemark.replication.microraft.store.LogEnvironment;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
@@ -27,11 +28,15 @@ public final class OfflineLog implements AutoCloseable {
 
   /** Locks the log, and checks its entries from {@code checkpoint} on. */
   public OfflineLog(LogSettings settings, LogPosition checkpoint) throws IOException {
-    this.settings = settings;
+this(settings, LogEnvironment.createSystem(MicroRaftLog.getDefaultMarkerDirectory(), settings), checkpoint);
+}
+
+public OfflineLog(LogSettings settings, LogEnvironment environment, LogPosition checkpoint) throws IOException {
+this.settings = settings;
     this.checkpoint = checkpoint;
     log =
         new DurableLog(
-            settings, MicroRaftLog.getDefaultMarkerDirectory(), new DurableLog.Listener() {});
+            settings, environment, new DurableLog.Listener() {});
     try {
       inspection = log.inspect(checkpoint);
     } catch (IOException | RuntimeException e) {

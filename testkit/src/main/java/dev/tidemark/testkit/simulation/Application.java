@@ -57,7 +57,7 @@ final class Application {
     // A rolled-back server issues OIDs again, and the oracle would not know that one names a node.
     usesMaps =
         simulator.scenario.serverCount() > 1
-            || !simulator.scenario.faults().contains(Fault.REPLACE_SERVER_DISK);
+            || !simulator.scenario.faults().contains(Fault.REPLACE_HISTORY);
   }
 
   void start() {
@@ -408,7 +408,7 @@ final class Application {
 
   private boolean isExplainedRefusal(String message) {
     return (message.contains("DISK_FULL")
-            && simulator.scenario.faults().contains(Fault.FILL_SERVER_DISK))
+            && simulator.scenario.mayFillMajority())
         || ((message.contains("never allocated") || message.contains("OBJECT_DELETED"))
             && cluster.hasHistoryChanged());
   }

@@ -19,34 +19,42 @@ final class ClockMonitor {
   private static final long MAX_ERROR_MICROS = 2_000_000;
 
   private final Simulator simulator;
-  private final Set<Integer> wrongMemberIds = new HashSet<>();
+  private final Set<String> wrongHosts = new HashSet<>();
+
+  private boolean restored;
 
   ClockMonitor(Simulator simulator) {
     this.simulator = simulator;
   }
 
-  void recordWrongClock(int memberId) {
-    wrongMemberIds.add(memberId);
+  /** Ends the checks, since a simulated restore moves TIDs far ahead. */
+  void recordRestore() {
+ restored = true;
+}
+
+  void recordWrongClock(String host) {
+    wrongHosts.add(host);
   }
 
-  /** Checks an entry that {@code memberId} appends now. */
-  void checkEntry(int memberId, byte[] entry) {
+  /** Checks an entry that {@code host} appends now. */
+  void checkEntry(String host, byte[] entry) {
     // A standalone server cannot tell that its clock was wrong when it started.
     if (simulator.scenario.serverCount() == 1
         || simulator.scenario.wallClockFrozen()
-        || wrongMemberIds.size() > 1) {
+        || restored
+        || wrongHosts.size() > 1) {
       return;
     }
     for (Command command : EntryCodec.decode(entry).commands()) {
       switch (command) {
-        case Command.Commit commit -> checkCommit(memberId, commit.tid(), commit.record());
-        case Command.CommitStaged commit -> checkCommit(memberId, commit.tid(), commit.record());
+        case Command.Commit commit -> checkCommit(host, commit.tid(), commit.record());
+        case Command.CommitStaged commit -> checkCommit(host, commit.tid(), commit.record());
         default -> {}
       }
     }
   }
 
-  private void checkCommit(int memberId, long tid, CommitRecord record) {
+  private void checkCommit(String host, long tid, CommitRecord record) {
     long trueMicros = START_MICROS + simulator.getNanos() / 1000;
     CommitTime time = Objects.requireNonNull(record.getTime());
     long errorMicros =
@@ -56,7 +64,7 @@ final class ClockMonitor {
       simulator.reportViolation(
           "TID %s has %s at the true time %s".formatted(tid, time, trueMicros));
     }
-    if (time.isKnown() && !time.isDisputed() && wrongMemberIds.contains(memberId)) {
+    if (time.isKnown() && !time.isDisputed() && wrongHosts.contains(host)) {
       simulator.count(Coverage.DATED_DESPITE_WRONG_CLOCK);
     }
   }

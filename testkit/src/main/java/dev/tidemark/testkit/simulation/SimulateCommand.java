@@ -79,10 +79,11 @@ public final class SimulateCommand implements Callable<Integer> {
           ExitCode.USAGE, "--runs and --threads must be at least 1, and --trace needs one --seed");
     }
     // Simulated clients and servers log every fault that they meet.
-    for (String module : List.of("client", "server", "storage")) {
-      System.setProperty("org.slf4j.simpleLogger.log.dev.tidemark." + module, "off");
+    for (String module : List.of("client", "server", "storage", "replication")) {
+      System.setProperty("org.slf4j.simpleLogger.log.dev.tidemark." + module, trace && module.equals("replication") ? "info" : "off");
     }
-    long firstSeed = seed != null ? seed : new SplittableRandom().nextLong(1L << 48);
+    System.setProperty("org.slf4j.simpleLogger.log.io.microraft", trace ? "error" : "off");
+long firstSeed = seed != null ? seed : new SplittableRandom().nextLong(1L << 48);
     long startNanos = System.nanoTime();
     Callable<Object> worker =
         Executors.callable(() -> runSeeds(firstSeed, maxRunCount, startNanos));

@@ -113,7 +113,11 @@ final class SimulatedClient {
     return Optional.ofNullable(incarnation).map(Incarnation::process);
   }
 
-  MemoryCacheFiles getFiles() {
+  boolean hasLease() {
+return incarnation != null && incarnation.monitor().mayServe();
+}
+
+MemoryCacheFiles getFiles() {
     return files;
   }
 

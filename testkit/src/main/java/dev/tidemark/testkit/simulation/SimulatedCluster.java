@@ -1,29 +1,35 @@
 package dev.tidemark.testkit.simulation;
 
-import dev.tidemark.protocol.Tids;
-import dev.tidemark.replication.LogPosition;
-import dev.tidemark.replication.Member;
-import dev.tidemark.server.ServerSettings;
-import dev.tidemark.server.state.CheckpointCodec;
-import dev.tidemark.server.state.DataEnd;
-import dev.tidemark.server.state.ReplicatedState;
-import dev.tidemark.storage.MemoryChangeLog;
-import dev.tidemark.storage.MemoryObjectStore;
-import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.UUID;
+import dev.tidemark.replication.ClusterKind;
+import java.util.Comparator;
+import dev.tidemark.server.state.DataEnd;
+import java.time.Instant;
 import java.util.stream.IntStream;
+import java.util.List;
+import dev.tidemark.replication.Member;
+import dev.tidemark.storage.MemoryObjectStore;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import dev.tidemark.server.state.ReplicatedState;
+import dev.tidemark.server.ServerSettings;
+import dev.tidemark.protocol.Tids;
+import java.util.UUID;
+import dev.tidemark.testkit.simulation.SimulatedServer.Installation;
 
-/** The servers of a run, their network and log, and the history that they should hold. */
+/** The servers of a run, their network, and the history that they should hold. */
 final class SimulatedCluster {
   /** Exceeds every TID of a run, as the current time does at a real restore. */
   private static final long RESTORE_TID = 2_000_000_000;
 
+  /** The hosts of a run whose membership changes. */
+  private static final int HOST_COUNT = 6;
+
   final SimulatedNetwork network;
-  final SimulatedConsensus consensus;
+  final LogMonitor logMonitor;
+  final ServerSettings settings;
+
+  /** Every host, with or without a member. */
   final List<SimulatedServer> servers;
 
   /** The OIDs that applications use: existing, deleted, or allocated but not yet created. */
@@ -33,45 +39,56 @@ final class SimulatedCluster {
   long deleteCandidateOid;
 
   private final Simulator simulator;
-  private final UUID databaseId;
-  private final Map<Integer, SimulatedServer.Backup> backups = new HashMap<>();
   private final boolean strayServerListed;
+  private UUID databaseId;
+  private UUID clusterId;
+  private SimulatedServer.@Nullable Backup backup;
   private TrueHistory history;
   private boolean historyChanged;
 
   SimulatedCluster(Simulator simulator) {
     this.simulator = simulator;
+    Scenario scenario = simulator.scenario;
     history = new TrueHistory(simulator);
+    logMonitor = new LogMonitor(simulator);
     databaseId = createId();
-    List<Member> members =
-        IntStream.range(0, simulator.scenario.serverCount())
-            .mapToObj(id -> new Member(id, "server" + id, "peer" + id, true))
-            .toList();
+    clusterId = databaseId;
     network = new SimulatedNetwork(simulator);
-    consensus = new SimulatedConsensus(simulator, network, members);
-    ServerSettings settings = simulator.scenario.createServerSettings(simulator.random);
+    settings = scenario.createServerSettings(simulator.random);
     simulator.trace(settings::toString);
-    servers =
-        members.stream()
-            .map(
-                member ->
-                    new SimulatedServer(
-                        simulator,
-                        this,
-                        member,
-                        settings,
-                        SimulatedServer.Disk.createEmpty(databaseId)))
-            .toList();
-    strayServerListed = servers.size() > 1 && simulator.random.isHit(0.3);
+    int hostCount = scenario.kind() == Scenario.Kind.MEMBERSHIP ? HOST_COUNT : scenario.serverCount();
+    servers = IntStream.range(0, hostCount).mapToObj(index -> new SimulatedServer(simulator, this, "server" + index)).toList();
+    ReplicatedState state = ReplicatedState.createEmpty(databaseId);
+    if (simulator.random.isHit(0.3)) {
+      state = createSuccessor(state, ClockMonitor.START_MICROS / 2);
+    }
+    installFounders(StoredState.create(new MemoryObjectStore(), state));
+    strayServerListed = scenario.kind() == Scenario.Kind.FAULTS && servers.size() > 1 && simulator.random.isHit(0.3);
     if (strayServerListed) {
       var _ = new StrayServer(simulator, network, databaseId, createId());
     }
   }
 
+  private void installFounders(StoredState state) {
+    List<Member> members = IntStream.range(0, simulator.scenario.serverCount())
+        .mapToObj(id -> new Member(id, servers.get(id).name, servers.get(id).name, true)).toList();
+    ClusterKind kind = ClusterKind.forFoundingMembers(members);
+    for (Member member : members) {
+      servers.get(member.id()).install(new Installation(clusterId, kind, member.id(), members), state.createCopy(), true);
+    }
+  }
+
+  /** Installs and starts an empty server that is to join {@code members}, which include it. */
+  void installMember(Member member, List<Member> members) {
+    SimulatedServer server = getServer(member.clientAddress());
+    server.install(new Installation(clusterId, ClusterKind.REPLICATED, member.id(), members), StoredState.createEmpty(databaseId), false);
+    server.start();
+  }
+
   /** Returns the addresses for a client: one server's, or all and perhaps a stray server's. */
   List<String> chooseClientAddresses() {
     List<String> addresses = new ArrayList<>(getAddresses());
-    if (simulator.random.isHit(0.3)) {
+    if (simulator.scenario.kind() == Scenario.Kind.FAULTS && simulator.random.isHit(0.3)) {
       return List.of(simulator.random.choose(addresses));
     }
     if (strayServerListed) {
@@ -84,95 +101,110 @@ final class SimulatedCluster {
     return history;
   }
 
+  UUID getDatabaseId() {
+    return databaseId;
+  }
+
   boolean hasHistoryChanged() {
     return historyChanged;
   }
 
   List<String> getAddresses() {
-    return servers.stream().map(server -> server.member.clientAddress()).toList();
+    return servers.stream().map(server -> server.name).toList();
+  }
+
+  SimulatedServer getServer(String name) {
+    return servers.get(getAddresses().indexOf(name));
+  }
+
+  List<SimulatedServer> listInstalledServers() {
+    return servers.stream().filter(SimulatedServer::isInstalled).toList();
+  }
+
+  /** Returns the process that leads the highest term, as far as it knows. */
+  Optional<ServerIncarnation> findLeader() {
+    return servers.stream().flatMap(server -> server.findIncarnation().stream())
+        .filter(running -> running.getLedTerm() > 0).max(Comparator.comparingLong(ServerIncarnation::getLedTerm));
+  }
+
+  /** Returns an installed server, which is the leader more often than any other. */
+  SimulatedServer chooseServer() {
+    return findLeader().filter(_ -> simulator.random.isHit(0.25)).map(leader -> getServer(leader.process.name))
+        .orElseGet(() -> simulator.random.choose(listInstalledServers()));
   }
 
   void takeBackup(SimulatedServer server) {
-    SimulatedServer.Backup backup = server.takeBackup();
-    if (backup != null && backup.state().getLastTid() > 0) {
-      backups.put(server.member.id(), backup);
+    SimulatedServer.Backup taken = server.takeBackup();
+    if (taken != null && taken.state().getLastTid() > 0) {
+      backup = taken;
     }
   }
 
   /**
-   * Gives a stopped server an old or empty disk. In a cluster the log repairs it. A single server
-   * instead continues an old history, a restored one or another database, at most once in a run.
+   * Stops all servers and gives them another history, at most once in a run: a backup, or what one
+   * server's files hold. A standalone server may also be rolled back or get another database.
    */
-  void replaceDisk(SimulatedServer server) {
-    SimulatedServer.Backup backup =
-        simulator.random.isHit(0.9) ? backups.get(server.member.id()) : null;
-    if (servers.size() > 1) {
-      server.replaceDisk(
-          backup == null
-              ? SimulatedServer.Disk.createEmpty(databaseId)
-              : backup.disk().createCopy());
+  void replaceHistory() {
+    if (historyChanged || simulator.isInsidePreemption()) {
       return;
     }
-    if (historyChanged) {
-      return;
-    }
-    historyChanged = true;
-    if (simulator.random.isHit(0.5)) {
+    SimulatedServer server = chooseServer();
+    boolean standalone = servers.size() == 1;
+    servers.forEach(each -> each.crashAndRestart(simulator.random.nextDurationNanos(1, 2000)));
+    if (standalone && simulator.random.isHit(0.5)) {
       // The rollback of a virtual machine turns its clock back too, so TIDs repeat.
       server.jumpWallClock(-simulator.getNanos() / 1000);
     }
-    knownOids.retainAll(List.of(0L));
-    if (backup == null) {
-      simulator.trace(() -> "another database replaces this one");
-      history = history.fork(TrueHistory.UNRELATED);
-      consensus.truncateAfter(LogPosition.START);
-      server.replaceDisk(SimulatedServer.Disk.createEmpty(createId()));
-      return;
-    }
-    ReplicatedState state = backup.state();
-    boolean restored = simulator.random.isHit(0.25);
-    simulator.trace(
-        () -> (restored ? "restored to TID " : "rolled back to TID ") + state.getLastTid());
-    history = history.fork(state.getLastTid());
-    history.getOids().stream().filter(oid -> oid != 0).forEach(knownOids::add);
-    if (restored) {
-      restoreBackup(server, backup);
+    SimulatedServer.Backup source = backup;
+    if (standalone && (source == null || simulator.random.isHit(0.1))) {
+      forkHistory("another database", TrueHistory.UNRELATED);
+      databaseId = createId();
+      clusterId = databaseId;
+      installFounders(StoredState.createEmpty(databaseId));
+    } else if (standalone && source != null && simulator.random.isHit(0.7)) {
+      forkHistory("a rollback", source.state().getLastTid());
+      server.getDisk().restoreImage(source.image());
+    } else if (source != null && simulator.random.isHit(0.5)) {
+      startNewCluster(Coverage.RESTORE, source);
     } else {
-      consensus.truncateAfter(state.getPosition());
-      server.replaceDisk(backup.disk());
+      Optional.ofNullable(server.recoverFromFiles()).ifPresent(files -> startNewCluster(Coverage.FORCED_RECOVERY, files));
     }
   }
 
-  /** Returns whether every server has applied every commit. */
+  private void startNewCluster(Coverage cause, SimulatedServer.Backup source) {
+    simulator.count(cause);
+    simulator.clockMonitor.recordRestore();
+    forkHistory(cause.toString(), source.state().getLastTid());
+    installFounders(StoredState.create(source.image().state().store(), createSuccessor(source.state(), RESTORE_TID)));
+  }
+
+  private ReplicatedState createSuccessor(ReplicatedState state, long nowMicros) {
+    Instant now = Tids.toInstant(nowMicros);
+    clusterId = createId();
+    return state.createSuccessor(DataEnd.createFromState(state, now), clusterId, now);
+  }
+
+  private void forkHistory(String cause, long lastKeptTid) {
+    simulator.trace(() -> cause + " replaces the history after TID " + lastKeptTid);
+    historyChanged = true;
+    history = history.fork(lastKeptTid);
+    logMonitor.clearEntries();
+    knownOids.retainAll(List.of(0L));
+    history.getOids().stream().filter(oid -> oid != 0).forEach(knownOids::add);
+  }
+
+  /** Returns whether every server is current and has applied every commit. */
   boolean isReplicated() {
-    return servers.stream()
-        .allMatch(server -> server.getStore().getLastTid() == history.getLastTid());
+    return listInstalledServers().stream().allMatch(server -> server.isCurrent() && server.getDisk().getState().store().getLastTid() == history.getLastTid());
   }
 
   void checkStores() {
     long tid = history.getLastTid();
-    for (SimulatedServer server : servers) {
+    for (SimulatedServer server : listInstalledServers()) {
       for (long oid : history.getOids()) {
-        history.checkStoredVersion(
-            "the store of " + server.member.clientAddress(),
-            oid,
-            tid,
-            server.getStore().load(oid, tid));
+        history.checkStoredVersion("the store of " + server.name, oid, tid, server.getDisk().getState().store().load(oid, tid));
       }
     }
-  }
-
-  private void restoreBackup(SimulatedServer server, SimulatedServer.Backup backup) {
-    MemoryObjectStore store = backup.disk().store();
-    Instant now = Tids.toInstant(RESTORE_TID);
-    ReplicatedState state =
-        backup
-            .state()
-            .createSuccessor(DataEnd.createFromState(backup.state(), now), createId(), now);
-    consensus.restartAfter(state.getPosition());
-    server.replaceDisk(
-        new SimulatedServer.Disk(
-            store, new MemoryChangeLog(state.getLastTid()), CheckpointCodec.encode(state)));
   }
 
   private UUID createId() {

@@ -1,5 +1,8 @@
 package dev.tidemark.testkit.simulation;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
+import dev.tidemark.replication.microraft.peer.PeerTransport.FrameHandler;
 import dev.tidemark.protocol.transport.Connection;
 import dev.tidemark.protocol.transport.ConnectionHandler;
 import dev.tidemark.protocol.transport.Scheduler;
@@ -17,12 +20,20 @@ final class SimulatedNetwork {
   record Listener(
       Supplier<SimulatedThread> threads, Function<Connection, ConnectionHandler> acceptor) {}
 
-  private record Partition(String from, String to, long endNanos) {}
+  /** A partition with {@code peersOnly} affects only the replicated log's connections. */
+  private record Partition(String from, String to, boolean peersOnly, long endNanos) {}
+
+  private record SlowLink(long nanosPerByte, long endNanos) {}
 
   private final Simulator simulator;
   private final Map<String, Listener> listeners = new HashMap<>();
   private final List<Partition> partitions = new ArrayList<>();
   private final List<SimulatedConnection> openConnections = new ArrayList<>();
+
+  private final Map<String, SimulatedPeerTransport> peerListeners = new HashMap<>();
+  private final List<SimulatedPeerChannel> openPeerChannels = new ArrayList<>();
+  private final Map<String, Long> clientPortBlockEndNanos = new HashMap<>();
+  private final Map<String, SlowLink> slowLinks = new HashMap<>();
 
   SimulatedNetwork(Simulator simulator) {
     this.simulator = simulator;
@@ -33,38 +44,91 @@ final class SimulatedNetwork {
   }
 
   SimulatedConnection connect(String address, Scheduler scheduler, ConnectionHandler handler) {
-    SimulatedConnection local = createEndpoint((SimulatedThread) scheduler, _ -> handler);
+    SimulatedConnection local = createEndpoint(address, (SimulatedThread) scheduler, _ -> handler);
     Listener listener = listeners.get(address);
     if (listener == null) {
       local.reset(simulator.nextDelayNanos(simulator.scenario.latencyNanos()));
     } else {
-      local.pairWith(createEndpoint(listener.threads().get(), listener.acceptor()));
+      local.pairWith(createEndpoint(address, listener.threads().get(), listener.acceptor()));
     }
     return local;
   }
 
-  /** Blocks one direction between two hosts. */
-  void partition(String from, String to, long durationNanos) {
-    partitions.add(new Partition(from, to, simulator.getNanos() + durationNanos));
+  void listenForPeers(String address, SimulatedPeerTransport transport) {
+    peerListeners.put(address, transport);
   }
 
-  /** Returns how long messages from one host to another stay blocked, or 0. */
-  long getBlockedNanos(String from, String to) {
+  @Nullable SimulatedPeerTransport findPeerListener(String address) {
+    return peerListeners.get(address);
+  }
+
+  SimulatedPeerChannel createPeerChannel(SimulatedThread thread, FrameHandler handler) {
+    openPeerChannels.add(new SimulatedPeerChannel(simulator, this, thread, handler));
+    return openPeerChannels.getLast();
+  }
+
+  void onPeerChannelClosed(SimulatedPeerChannel channel) {
+    openPeerChannels.remove(channel);
+  }
+
+  void resetPeerChannel() {
+    if (!openPeerChannels.isEmpty()) {
+      SimulatedPeerChannel channel = simulator.random.choose(openPeerChannels);
+      channel.thread.execute(() -> channel.abort(simulator.random.isHit(0.5)));
+    }
+  }
+
+  /** Blocks one direction between two hosts, on both ports or only on the peer port. */
+  void partition(String from, String to, boolean peersOnly, long durationNanos) {
+    partitions.add(new Partition(from, to, peersOnly, simulator.getNanos() + durationNanos));
+  }
+
+  /** Blocks the connections to the client port of {@code host}, but not those that it opens. */
+  void blockClientPort(String host, long durationNanos) {
+    clientPortBlockEndNanos.merge(host, simulator.getNanos() + durationNanos, Math::max);
+  }
+
+  /** Limits each of the peer connections of {@code host}. */
+  void limitBandwidth(String host, long bytesPerSecond, long durationNanos) {
+    slowLinks.put(host, new SlowLink(TimeUnit.SECONDS.toNanos(1) / bytesPerSecond, simulator.getNanos() + durationNanos));
+  }
+
+  long getNanosPerByte(String from, String to) {
+    return Math.max(getNanosPerByte(from), getNanosPerByte(to));
+  }
+
+  private long getNanosPerByte(String host) {
+    SlowLink link = slowLinks.get(host);
+    return link != null && link.endNanos() > simulator.getNanos() ? link.nanosPerByte() : 0;
+  }
+
+  /** Returns how long messages on a connection to the client port {@code address} stay blocked, or 0. */
+  long getBlockedNanos(String address, String from, String to) {
+    return Math.max(getPartitionNanos(from, to, false), clientPortBlockEndNanos.getOrDefault(address, 0L) - simulator.getNanos());
+  }
+
+  /** Returns how long frames from one log to another stay blocked, or 0. */
+  long getPeerBlockedNanos(String from, String to) {
+    return getPartitionNanos(from, to, true);
+  }
+
+  private long getPartitionNanos(String from, String to, boolean peerPort) {
     long blockedNanos = 0;
     for (int index = partitions.size() - 1; index >= 0; index--) {
       Partition partition = partitions.get(index);
       long remainingNanos = partition.endNanos() - simulator.getNanos();
       if (remainingNanos <= 0) {
         partitions.remove(index);
-      } else if (partition.from().equals(from) && partition.to().equals(to)) {
+      } else if (partition.from().equals(from) && partition.to().equals(to) && (peerPort || !partition.peersOnly())) {
         blockedNanos = Math.max(blockedNanos, remainingNanos);
       }
     }
     return blockedNanos;
   }
 
-  boolean isReachable(String first, String second) {
-    return getBlockedNanos(first, second) == 0 && getBlockedNanos(second, first) == 0;
+  /** Returns whether {@code first} can use the client port of {@code second}. */
+boolean isReachable(String first, String second) {
+    return getBlockedNanos(second, first, second) == 0 && getBlockedNanos(second, second, first) == 0;
   }
 
   Optional<SimulatedConnection> chooseConnection() {
@@ -76,6 +140,12 @@ final class SimulatedNetwork {
   /** Ends a dead process's connections. After a power loss, their peers notice only much later. */
   void disconnectProcess(SimulatedProcess process, boolean powerLoss) {
     listeners.remove(process.name);
+peerListeners.remove(process.name);
+for (SimulatedPeerChannel channel : List.copyOf(openPeerChannels)) {
+if (channel.thread.process.equals(process)) {
+channel.abort(!powerLoss);
+}
+}
     for (SimulatedConnection connection : List.copyOf(openConnections)) {
       if (connection.getScheduler().process.equals(process)) {
         connection.abort(powerLoss ? simulator.random.nextDurationNanos(100, 6000) : 0);
@@ -87,9 +157,8 @@ final class SimulatedNetwork {
     openConnections.remove(connection);
   }
 
-  private SimulatedConnection createEndpoint(
-      SimulatedThread thread, Function<Connection, ConnectionHandler> handlerFactory) {
-    openConnections.add(new SimulatedConnection(simulator, this, thread, handlerFactory));
+  private SimulatedConnection createEndpoint(String address, SimulatedThread thread, Function<Connection, ConnectionHandler> handlerFactory) {
+    openConnections.add(new SimulatedConnection(simulator, this, address, thread, handlerFactory));
     return openConnections.getLast();
   }
 }

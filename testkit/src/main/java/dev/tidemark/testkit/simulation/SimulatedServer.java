@@ -1,194 +1,252 @@
 package dev.tidemark.testkit.simulation;
 
-import dev.tidemark.replication.Member;
-import dev.tidemark.replication.ReplicatedLog;
-import dev.tidemark.server.DiskSpace;
-import dev.tidemark.server.ServerCore;
-import dev.tidemark.server.ServerEnvironment;
-import dev.tidemark.server.ServerSettings;
-import dev.tidemark.server.state.CheckpointCodec;
-import dev.tidemark.server.state.NodeCachingStore;
-import dev.tidemark.server.state.ReplicatedState;
-import dev.tidemark.storage.ChangeLog;
-import dev.tidemark.storage.MemoryChangeLog;
-import dev.tidemark.storage.MemoryObjectStore;
-import dev.tidemark.storage.ObjectStore;
+import java.util.ArrayList;
+import dev.tidemark.replication.ClusterKind;
+import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
-import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
+import dev.tidemark.replication.LogSettings;
+import dev.tidemark.replication.Member;
 import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Optional;
+import dev.tidemark.server.state.ReplicatedState;
+import dev.tidemark.server.ServerCore;
+import java.util.UUID;
+import java.io.UncheckedIOException;
+import dev.tidemark.replication.MemberRemovedException;
 
-/** A host with a disk and a wall clock, on which a real {@link ServerCore} starts and crashes. */
+/** A host with a wall clock, on which a member is installed, starts and crashes. */
 final class SimulatedServer {
-  private static final long DISK_BYTES = 1L << 40;
+  private static final InetSocketAddress UNUSED_ADDRESS = InetSocketAddress.createUnresolved("unused", 0);
+  private static final int MAX_IMAGE_COUNT = 4;
 
-  /** A server's durable state. */
-  record Disk(MemoryObjectStore store, MemoryChangeLog changeLog, byte[] checkpoint) {
-    static Disk createEmpty(UUID databaseId) {
-      return new Disk(
-          new MemoryObjectStore(),
-          new MemoryChangeLog(0),
-          CheckpointCodec.encode(ReplicatedState.createEmpty(databaseId)));
-    }
+  /** An image of the disk together with the state that its server had reached. */
+  record Backup(ServerDisk.Image image, ReplicatedState state) {}
 
-    Disk createCopy() {
-      return new Disk(store.createCopy(), changeLog.createCopy(), checkpoint);
-    }
-  }
+  /** A member's configuration, which no disk fault affects. */
+  record Installation(UUID clusterId, ClusterKind kind, int memberId, List<Member> members) {}
 
-  /** A disk's contents together with the state that its server had reached. */
-  record Backup(Disk disk, ReplicatedState state) {}
-
-  private record Incarnation(SimulatedProcess process, ServerCore core) {}
-
-  final Member member;
-
+  final String name;
   private final Simulator simulator;
   private final SimulatedCluster cluster;
-  private final ServerSettings settings;
-  private Disk disk;
-  private @Nullable Incarnation incarnation;
+  private final List<ServerDisk.Image> images = new ArrayList<>();
+  private ServerDisk disk;
+  private @Nullable Installation installation;
+  private boolean bootstrapPending;
+  private @Nullable ServerIncarnation incarnation;
   private long wallClockOffsetMicros;
-  private long diskFullEndNanos;
+  private long slowApplyEndNanos;
+  private long applyDelayNanos;
+  private boolean dataLost;
 
-  /** The highest horizon at a crash, to which the store may have reclaimed versions. */
-  private long reclaimedTid;
-
-  SimulatedServer(
-      Simulator simulator,
-      SimulatedCluster cluster,
-      Member member,
-      ServerSettings settings,
-      Disk disk) {
+  SimulatedServer(Simulator simulator, SimulatedCluster cluster, String name) {
     this.simulator = simulator;
     this.cluster = cluster;
-    this.member = member;
-    this.settings = settings;
-    this.disk = disk;
+    this.name = name;
+    disk = new ServerDisk(simulator, StoredState.createEmpty(new UUID(0, 0)));
   }
 
-  /** Does nothing if the server is up. */
+  /** Replaces whatever the host had. A {@code founder} starts a new cluster's log. */
+  void install(Installation member, StoredState state, boolean founder) {
+    retire();
+    installation = member;
+    bootstrapPending = founder;
+    disk = new ServerDisk(simulator, state);
+  }
+
+  /** Stops the member for good. */
+  void retire() {
+    crash();
+    installation = null;
+    dataLost = false;
+    images.clear();
+  }
+
+  boolean isInstalled() {
+    return installation != null;
+  }
+
+  boolean isMemberOf(List<Member> members) {
+    return members.stream().anyMatch(member -> installation != null && member.id() == installation.memberId());
+  }
+
+  /** Does nothing if the server is up or retired. */
   void start() {
-    if (incarnation != null) {
+    if (incarnation != null || installation == null) {
       return;
     }
-    simulator.trace(() -> member.clientAddress() + " starts");
-    SimulatedProcess process = new SimulatedProcess(simulator, member.clientAddress());
-    SimulatedConsensus.Replica log = cluster.consensus.createReplica(member, process);
-    ReplicatedState checkpoint = CheckpointCodec.decode(disk.checkpoint());
-    ServerCore core = new ServerCore(settings, createEnvironment(process, log), checkpoint);
-    core.start();
-    log.attach(core, checkpoint.getPosition());
-    List<SimulatedThread> eventLoops = List.of(process.createThread(), process.createThread());
-    cluster.network.listen(
-        process.name,
-        new SimulatedNetwork.Listener(() -> simulator.random.choose(eventLoops), core::accept));
-    incarnation = new Incarnation(process, core);
+    simulator.trace(() -> name + " starts");
+    ServerIncarnation started = new ServerIncarnation(simulator, cluster, this, createLogSettings());
+    incarnation = started;
+    try {
+      started.start();
+      bootstrapPending = false;
+      simulator.count(started.log.isVerified() ? Coverage.VERIFIED_START : Coverage.UNVERIFIED_START);
+    } catch (UncheckedIOException e) {
+      onFailure(e);
+    }
   }
 
-  /** Kills the process, if there is one, and drops a random part of what it had not synced. */
+  private LogSettings createLogSettings() {
+    Installation member = Objects.requireNonNull(installation);
+    return new LogSettings(ServerDisk.LOG_DIRECTORY, member.clusterId(), member.kind(), member.memberId(), member.members(), UNUSED_ADDRESS,
+        LogSettings.DEFAULT_ELECTION_TIMEOUT, simulator.scenario.retainedLogBytes(), bootstrapPending, null);
+  }
+
+  /** A supervisor restarts a server that a fault of its disk has stopped. */
+  void onFailure(Throwable failure) {
+    simulator.trace(() -> name + " stops after " + failure);
+    if (failure instanceof MemberRemovedException && simulator.scenario.kind() == Scenario.Kind.MEMBERSHIP) {
+      simulator.count(Coverage.REMOVED_SERVER_STOPPED);
+      retire();
+    } else if (disk.explainsFailure(failure)) {
+      simulator.count(Coverage.DISK_FAILURE);
+      crashAndRestart(simulator.random.nextDurationNanos(20, 2000));
+    } else {
+      simulator.reportViolation(name + " stopped after " + failure, failure);
+    }
+  }
+
+  /** Kills the process, if there is one, or cuts the power. */
   void crash() {
     if (incarnation == null) {
       return;
     }
-    simulator.trace(() -> member.clientAddress() + " crashes");
-    reclaimedTid = Math.max(reclaimedTid, incarnation.core().getState().getHorizonTid());
-    incarnation.process().kill();
-    cluster.network.disconnectProcess(incarnation.process(), simulator.random.isHit(0.5));
+    boolean powerLoss = simulator.random.isHit(0.5);
+    simulator.trace(() -> name + (powerLoss ? " loses power" : " is killed"));
+    dataLost = hasLostData();
+    incarnation.process.kill();
+    cluster.network.disconnectProcess(incarnation.process, powerLoss);
     incarnation = null;
-    int unsyncedCount = disk.store().getUnsyncedCount();
-    int survivorCount = simulator.random.nextInt(unsyncedCount + 1);
-    simulator.count(Coverage.LOST_UNSYNCED_COMMIT, unsyncedCount - survivorCount);
-    disk.store().simulateCrash(survivorCount);
-    disk.changeLog()
-        .simulateCrash(simulator.random.nextInt(disk.changeLog().getUnsyncedCount() + 1));
-    // A preempted task of the dead process still holds the original.
-    disk = disk.createCopy();
+    disk.crash(powerLoss);
+  }
+
+  void crashAndRestart(long downtimeNanos) {
+    crash();
+    simulator.schedule(downtimeNanos, this::start);
+  }
+
+  Optional<ServerIncarnation> findIncarnation() {
+    return Optional.ofNullable(incarnation);
   }
 
   Optional<SimulatedProcess> findProcess() {
-    return Optional.ofNullable(incarnation).map(Incarnation::process);
+    return findIncarnation().map(running -> running.process);
+  }
+
+  boolean isCurrent() {
+    return incarnation != null && incarnation.getCore().isCurrent();
+  }
+
+  /** Returns whether the disk was lost, and the server has not caught up since. */
+  boolean hasLostData() {
+    dataLost &= !isCurrent();
+    return dataLost;
+  }
+
+  /** Keeps the disk as it is now, for a later rollback. */
+  void takeImage() {
+    if (installation != null && !bootstrapPending && !simulator.isInsidePreemption()) {
+      if (images.size() == MAX_IMAGE_COUNT) {
+        images.remove(simulator.random.nextInt(MAX_IMAGE_COUNT));
+      }
+      images.add(disk.takeImage());
+    }
+  }
+
+  /** Stops a member of a replicated cluster, and gives it an old, empty or damaged disk. */
+  void loseData(DataLoss loss) {
+    crash();
+    dataLost = true;
+    simulator.trace(() -> name + " suffers " + loss);
+    if (loss == DataLoss.LOG_DAMAGE) {
+      disk.damageLog();
+    } else if (loss == DataLoss.ROLLBACK && !images.isEmpty()) {
+      simulator.count(Coverage.DISK_ROLLBACK);
+      disk.restoreImage(simulator.random.choose(images));
+    } else {
+      disk.setState(StoredState.createEmpty(cluster.getDatabaseId()));
+      if (loss != DataLoss.STORE_LOSS) {
+        disk.eraseLog();
+      }
+    }
+  }
+
+  /** Stops the member and moves it to an empty machine. Returns the action that moves it back. */
+  Runnable moveToEmptyMachine() {
+    crash();
+    ServerDisk former = disk;
+    ServerDisk replacement = new ServerDisk(simulator, StoredState.createEmpty(cluster.getDatabaseId()));
+    disk = replacement;
+    dataLost = true;
+    return () -> {
+      if (disk.equals(replacement) && installation != null && !hasLostData()) {
+        simulator.trace(() -> name + " returns to its former machine");
+        simulator.count(Coverage.RETURN_TO_FORMER_MACHINE);
+        crashAndRestart(simulator.random.nextDurationNanos(1, 500));
+        disk = former;
+        dataLost = true;
+      }
+    };
   }
 
   /** Returns null unless the server is between two log entries and has nothing left to replay. */
   @Nullable Backup takeBackup() {
-    if (incarnation == null || simulator.isInsidePreemption()) {
+    if (incarnation == null || simulator.isInsidePreemption() || !isCurrent()) {
       return null;
     }
-    ReplicatedState state = incarnation.core().getState();
-    boolean replayed =
-        state.getLastTid() == disk.changeLog().getLastTid()
-            && state.getLastTid() >= disk.store().getLastTid();
-    // A single server's rollback cuts the log at this state, but a real disk holds every entry that
-    // has moved the horizon.
-    boolean losesHorizon =
-        simulator.scenario.serverCount() == 1 && state.getHorizonTid() < reclaimedTid;
-    return replayed && !losesHorizon ? new Backup(disk.createCopy(), state) : null;
+    ReplicatedState state = incarnation.getCore().getState();
+    boolean replayed = state.getLastTid() == disk.getState().changeLog().getLastTid()
+        && state.getLastTid() >= disk.getState().store().getLastTid()
+        && (simulator.scenario.serverCount() > 1 || incarnation.hasAppliedEveryProposal());
+    return replayed ? new Backup(disk.takeImage(), state) : null;
   }
 
-  /** Call it while the server is down. */
-  void replaceDisk(Disk replacement) {
-    disk = replacement;
+  /** Stops the server, and returns what a forced recovery finds in its files, if that is usable. */
+  @Nullable Backup recoverFromFiles() {
+    crash();
+    ServerIncarnation offline = new ServerIncarnation(simulator, cluster, this, createLogSettings());
+    offline.process.kill();
+    try {
+      ReplicatedState state = offline.replayLog(createLogSettings());
+      return state.getLastTid() > 0 && state.getLastTid() >= disk.getState().store().getLastTid() ? new Backup(disk.takeImage(), state) : null;
+    } catch (IOException e) {
+      simulator.check(disk.explainsFailure(e), () -> "The recovery of " + name + " failed with " + e);
+      return null;
+    }
   }
 
-  MemoryObjectStore getStore() {
-    return disk.store();
+  ServerDisk getDisk() {
+    return disk;
   }
 
   void drain(long durationNanos) {
     if (incarnation != null) {
-      ServerCore core = incarnation.core();
+      ServerCore core = incarnation.getCore();
       core.setDraining(true);
       simulator.schedule(durationNanos, () -> core.setDraining(false));
     }
   }
 
-  void fillDisk(long durationNanos) {
-    diskFullEndNanos = simulator.getNanos() + durationNanos;
+  /** Delays each step of the state machine, as a store does that waits for its disk. */
+  void slowDownApply(long durationNanos) {
+    slowApplyEndNanos = simulator.getNanos() + durationNanos;
+    applyDelayNanos = simulator.random.nextDurationNanos(100, 4000);
+  }
+
+  long getApplyDelayNanos() {
+    return simulator.getNanos() < slowApplyEndNanos ? applyDelayNanos : 0;
   }
 
   void jumpWallClock(long offsetMicros) {
     wallClockOffsetMicros = offsetMicros;
-    simulator.clockMonitor.recordWrongClock(member.id());
+    simulator.clockMonitor.recordWrongClock(name);
   }
 
-  private Instant readWallClock() {
+  Instant readWallClock() {
     long elapsedMicros = simulator.scenario.wallClockFrozen() ? 0 : simulator.getNanos() / 1000;
-    return Instant.EPOCH.plusNanos(
-        1000 * (ClockMonitor.START_MICROS + wallClockOffsetMicros + elapsedMicros));
-  }
-
-  private ServerEnvironment createEnvironment(SimulatedProcess process, ReplicatedLog log) {
-    return new ServerEnvironment(
-        member.id(),
-        // Servers must agree whatever their caches hold, from nothing to every node.
-        new NodeCachingStore(
-            simulator.addPreemption(
-                ObjectStore.class,
-                new ObservedStore(simulator, disk.store(), cluster.getHistory())),
-            1L << simulator.random.nextInt(8, 21)),
-        simulator.addPreemption(ChangeLog.class, disk.changeLog()),
-        log,
-        state -> {
-          if (process.isAlive()) {
-            disk = new Disk(disk.store(), disk.changeLog(), CheckpointCodec.encode(state));
-          }
-        },
-        () -> new DiskSpace(simulator.getNanos() < diskFullEndNanos ? 0 : DISK_BYTES, DISK_BYTES),
-        cluster.network::connect,
-        process.createThread(),
-        process.createThreadPool(3),
-        process.createThreadPool(2),
-        process.createThreadPool(2),
-        this::readWallClock,
-        simulator.random,
-        (_, _) -> CompletableFuture.failedFuture(new UnsupportedOperationException()),
-        failure -> {
-          if (process.isAlive()) {
-            simulator.reportViolation(process.name + " stopped after " + failure, failure);
-          }
-        });
+    return Instant.EPOCH.plusNanos(1000 * (ClockMonitor.START_MICROS + wallClockOffsetMicros + elapsedMicros));
   }
 }

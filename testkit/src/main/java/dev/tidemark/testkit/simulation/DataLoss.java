@@ -1,0 +1,12 @@
+package dev.tidemark.testkit.simulation;
+
+
+/** The ways in which one member of a replicated cluster loses data. */
+enum DataLoss {
+  EMPTY_DISK,
+  /** The disk returns to any earlier image. */
+  ROLLBACK,
+  /** The store is gone and the log is intact, as after damage that a start has set aside. */
+  STORE_LOSS,
+  LOG_DAMAGE
+}

@@ -1,0 +1,72 @@
+package dev.tidemark.testkit.simulation;
+
+import dev.tidemark.replication.ClusterKind;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.List;
+import dev.tidemark.replication.LogListener;
+import dev.tidemark.replication.LogPosition;
+import dev.tidemark.replication.Member;
+import org.jspecify.annotations.Nullable;
+import dev.tidemark.replication.ReplicatedLog;
+import java.util.UUID;
+
+
+/** Shows each proposed entry to an observer. */
+record ObservedLog(ReplicatedLog log, Consumer<byte[]> observer) implements ReplicatedLog {
+  @Override
+  public void append(long term, byte[] entry) {
+    observer.accept(entry);
+    log.append(term, entry);
+  }
+
+  @Override
+  public void start(LogListener listener, LogPosition checkpoint) {
+    log.start(listener, checkpoint);
+  }
+
+  @Override
+  public void onCheckpoint(LogPosition checkpoint) {
+    log.onCheckpoint(checkpoint);
+  }
+
+  @Override
+  public Runnable retainFrom(long index) {
+    return log.retainFrom(index);
+  }
+
+  @Override
+  public boolean isVerified() {
+    return log.isVerified();
+  }
+
+  @Override
+  public List<Member> getMembers() {
+    return log.getMembers();
+  }
+
+  @Override
+  public ClusterKind getClusterKind() {
+    return log.getClusterKind();
+  }
+
+  @Override
+  public @Nullable UUID findClusterId() {
+    return log.findClusterId();
+  }
+
+  @Override
+  public CompletableFuture<Void> changeMembers(List<Member> members) {
+    return log.changeMembers(members);
+  }
+
+  @Override
+  public CompletableFuture<Void> transferLeadership(int memberId) {
+    return log.transferLeadership(memberId);
+  }
+
+  @Override
+  public void close() {
+    log.close();
+  }
+}

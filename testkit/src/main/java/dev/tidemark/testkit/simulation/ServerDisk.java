@@ -1,0 +1,166 @@
+package dev.tidemark.testkit.simulation;
+
+import dev.tidemark.server.DiskSpace;
+import java.io.IOException;
+import java.util.List;
+import dev.tidemark.protocol.io.MemoryDisk;
+import java.util.Objects;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import java.io.UncheckedIOException;
+import dev.tidemark.replication.microraft.store.LogEnvironment;
+import dev.tidemark.protocol.io.Disk;
+
+/** A server's disk, its marker in memory, and their faults. The real log runs on its files. */
+final class ServerDisk {
+  static final Path LOG_DIRECTORY = Path.of("/log");
+  private static final long DISK_BYTES = 1L << 40;
+  private static final long TYPICAL_WRITE_NANOS = 200_000;
+
+  /** The disk at one instant. The marker is not on it. */
+record Image(StoredState state, MemoryDisk.Image log) {}
+
+  private final Simulator simulator;
+  private final SeededRandom random;
+  private StoredState state;
+  private final MemoryDisk log;
+  private MemoryDisk marker;
+  private long fullEndNanos;
+  private long blockedEndNanos;
+  private long slowEndNanos;
+  private long slowWriteNanos;
+  private long clockOffsetNanos;
+  private boolean damaged;
+
+  ServerDisk(Simulator simulator, StoredState state) {
+    this.simulator = simulator;
+    this.state = state;
+    random = simulator.random;
+    log = new MemoryDisk(random.nextLong());
+    marker = new MemoryDisk(0);
+  }
+
+  StoredState getState() {
+    return state;
+  }
+
+  void setState(StoredState replacement) {
+    state = replacement;
+  }
+
+  LogEnvironment createLogEnvironment(SimulatedProcess process) {
+    SimulatedThread writer = process.createThread();
+    return new LogEnvironment(log, marker, () -> Path.of("/"), step -> writer.schedule(nextWriteNanos(), step), random, () -> readWriterClock(process));
+  }
+
+  private long nextWriteNanos() {
+    return Math.max(blockedEndNanos - simulator.getNanos(), getSlowWriteNanos() + simulator.nextDelayNanos(TYPICAL_WRITE_NANOS));
+  }
+
+  private long getSlowWriteNanos() {
+    return simulator.getNanos() < slowEndNanos ? slowWriteNanos : 0;
+  }
+
+  /** A write's delay passes before its step, so the clock that times the step adds it again. */
+  private long readWriterClock(SimulatedProcess process) {
+    clockOffsetNanos += getSlowWriteNanos();
+    return process.getNanos() + clockOffsetNanos;
+  }
+
+  DiskSpace getSpace() {
+    return new DiskSpace(simulator.getNanos() < fullEndNanos ? 0 : DISK_BYTES, DISK_BYTES);
+  }
+
+  /** Reports no free space. In addition, log writes may wait for space, or no file may grow. */
+  void fill(long durationNanos) {
+    fullEndNanos = simulator.getNanos() + durationNanos;
+    if (random.isHit(0.4)) {
+      blockedEndNanos = fullEndNanos;
+    } else if (random.isHit(0.3)) {
+      log.setCapacityBytes(0);
+      simulator.schedule(durationNanos, () -> log.setCapacityBytes(Long.MAX_VALUE));
+    }
+  }
+
+  void slowDown(long durationNanos) {
+    slowEndNanos = simulator.getNanos() + durationNanos;
+    slowWriteNanos = random.nextDurationNanos(10, 1000);
+  }
+
+  /** Fails one of the next syncs, or stops the process in the middle of one of its next writes. */
+  void failSoon() {
+    switch (random.nextInt(4)) {
+      case 0 -> log.failSyncAfter(random.nextInt(10));
+      case 1 -> marker.haltAfter(random.nextInt(10));
+      default -> log.haltAfter(random.nextInt(30));
+    }
+  }
+
+  /** Returns whether the faults of this disk explain {@code failure}. */
+  boolean explainsFailure(Throwable failure) {
+    String message = String.valueOf(failure.getMessage());
+    return Stream.of("disk has halted", "Input/output error", "No space left").anyMatch(message::contains)
+        || (damaged && message.contains("is damaged"))
+        || (failure.getCause() != null && explainsFailure(failure.getCause()));
+  }
+
+  /** Drops a random part of what is not durable. The log's unsynced pages survive a mere kill. */
+  void crash(boolean powerLoss) {
+    marker.killProcess();
+    if (powerLoss) {
+      log.losePower();
+      marker = new MemoryDisk(0);
+    } else {
+      log.killProcess();
+    }
+    int unsyncedCount = state.store().getUnsyncedCount();
+    int survivorCount = random.nextInt(unsyncedCount + 1);
+    simulator.count(Coverage.LOST_UNSYNCED_COMMIT, unsyncedCount - survivorCount);
+    state.store().simulateCrash(survivorCount);
+    state.changeLog().simulateCrash(random.nextInt(state.changeLog().getUnsyncedCount() + 1));
+    // A preempted task of the dead process still holds the original.
+    state = state.createCopy();
+  }
+
+  Image takeImage() {
+    return new Image(state.createCopy(), log.takeImage());
+  }
+
+  void restoreImage(Image image) {
+state = image.state().createCopy();
+log.restoreImage(image.log());
+  }
+
+  void eraseLog() {
+    log.restoreImage(new MemoryDisk(0).takeImage());
+  }
+
+  /** Overwrites or makes unreadable a few sectors of the log's files, or deletes one of them. */
+  void damageLog() {
+    damaged = true;
+    try {
+      for (int count = random.nextInt(1, 4); count > 0 && log.fileExists(LOG_DIRECTORY); count--) {
+        List<Path> files = log.listFiles(LOG_DIRECTORY);
+        if (!files.isEmpty()) {
+          damageFile(random.choose(files));
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void damageFile(Path file) throws IOException {
+    int blockCount = (int) (Objects.requireNonNull(log.findStatus(file)).sizeBytes() / Disk.BLOCK_BYTES);
+    if (blockCount == 0 || random.isHit(0.15)) {
+      log.deleteFile(file);
+      return;
+    }
+    int offset = random.nextInt(blockCount) * Disk.BLOCK_BYTES;
+    switch (random.nextInt(3)) {
+      case 0 -> log.markUnreadable(file, offset, Disk.BLOCK_BYTES);
+      case 1 -> log.damageBytes(file, offset, new byte[Disk.SECTOR_BYTES]);
+      default -> log.damageBytes(file, offset + random.nextInt(64), new byte[] {(byte) random.nextInt()});
+    }
+  }
+}

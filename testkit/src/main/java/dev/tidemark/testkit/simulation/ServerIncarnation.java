@@ -1,0 +1,218 @@
+package dev.tidemark.testkit.simulation;
+
+import dev.tidemark.server.state.NodeCachingStore;
+import java.util.Arrays;
+import dev.tidemark.storage.ChangeLog;
+import java.util.concurrent.CompletableFuture;
+import java.io.IOException;
+import java.util.List;
+import dev.tidemark.replication.LogListener;
+import dev.tidemark.replication.LogPosition;
+import dev.tidemark.replication.LogSettings;
+import dev.tidemark.replication.Member;
+import dev.tidemark.replication.microraft.MicroRaftLog;
+import org.jspecify.annotations.Nullable;
+import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.replication.microraft.OfflineLog;
+import dev.tidemark.replication.ReplicatedLog;
+import dev.tidemark.server.state.ReplicatedState;
+import dev.tidemark.server.ServerCore;
+import dev.tidemark.server.ServerEnvironment;
+import dev.tidemark.replication.microraft.ReplicationEnvironment;
+
+/**
+ * One server process: the real log and a real {@link ServerCore}, which a store copy replaces. The
+ * copy itself is a model, since the simulated stores have no files.
+ */
+final class ServerIncarnation implements LogListener {
+  private static final long COPY_HOLD_NANOS = SeededRandom.toNanos(3000);
+
+  final SimulatedProcess process;
+  final ReplicatedLog log;
+  private final Simulator simulator;
+  private final SimulatedCluster cluster;
+  private final SimulatedServer server;
+  private final ServerDisk disk;
+  private final int memberId;
+  private final SimulatedThread copyThread;
+  private ServerCore core;
+  private int coreGeneration;
+  private long term;
+  private @Nullable Member leader;
+  private byte @Nullable [] lastProposedEntry;
+  private byte @Nullable [] lastAppliedEntry;
+
+  ServerIncarnation(Simulator simulator, SimulatedCluster cluster, SimulatedServer server, LogSettings settings) {
+    this.simulator = simulator;
+    this.cluster = cluster;
+    this.server = server;
+    disk = server.getDisk();
+    memberId = settings.memberId();
+    process = new SimulatedProcess(simulator, server.name);
+    copyThread = process.createThread();
+    log = new ObservedLog(new MicroRaftLog(settings, createReplicationEnvironment()), this::checkProposal);
+    core = createCore();
+  }
+
+  /** Opens the log and the ports. Throws if the disk fails. */
+  void start() {
+    core.start();
+    log.start(this, core.getState().getPosition());
+    List<SimulatedThread> eventLoops = List.of(process.createThread(), process.createThread());
+    cluster.network.listen(process.name, new SimulatedNetwork.Listener(() -> simulator.random.choose(eventLoops), connection -> core.accept(connection)));
+  }
+
+  ServerCore getCore() {
+    return core;
+  }
+
+  /** Returns the term that this server believes it leads, or 0. */
+  long getLedTerm() {
+    return leader != null && leader.id() == memberId ? term : 0;
+  }
+
+  /** On a standalone server, returns whether the log holds no entry that is not applied. */
+  boolean hasAppliedEveryProposal() {
+    return lastProposedEntry != null && Arrays.equals(lastProposedEntry, lastAppliedEntry);
+  }
+
+  /** Returns the state after the intact entries of a stopped server's log, committed or not. */
+  ReplicatedState replayLog(LogSettings settings) throws IOException {
+    try (OfflineLog offline = new OfflineLog(settings, disk.createLogEnvironment(process), core.getState().getPosition())) {
+      offline.replayCommands((position, entry) -> {
+        // The oracle knows only commits that the cluster has decided.
+        if (cluster.logMonitor.wasApplied(position)) {
+          core.apply(position, entry);
+        }
+      });
+    }
+    return core.getState();
+  }
+
+  private void checkProposal(byte[] entry) {
+    lastProposedEntry = entry;
+    simulator.clockMonitor.checkEntry(process.name, entry);
+  }
+
+  @Override
+  public void apply(LogPosition position, byte[] entry) {
+    if (process.isAlive()) {
+      cluster.logMonitor.checkEntry(process.name, position, entry);
+      core.apply(position, entry);
+      lastAppliedEntry = entry;
+    }
+  }
+
+  @Override
+  public void onLeaderChanged(long newTerm, @Nullable Member newLeader) {
+    simulator.trace(() -> "%s has the leader %s in term %s".formatted(process.name, newLeader == null ? null : newLeader.clientAddress(), newTerm));
+    term = newTerm;
+    leader = newLeader;
+    if (getLedTerm() > 0) {
+      simulator.count(Coverage.ELECTION);
+    }
+    core.onLeaderChanged(newTerm, newLeader);
+  }
+
+  @Override
+  public boolean canUseLeader() {
+    return core.isCurrent();
+  }
+
+  @Override
+  public boolean hasDiskSpace() {
+    return disk.getSpace().freeBytes() > 0;
+  }
+
+  @Override
+  public CompletableFuture<LogPosition> installSnapshot(Member source, long minimumIndex) {
+    CompletableFuture<LogPosition> result = new CompletableFuture<>();
+    copyThread.execute(() -> startCopy(cluster.getServer(source.clientAddress()), minimumIndex, result));
+    return result;
+  }
+
+  private void startCopy(SimulatedServer source, long minimumIndex, CompletableFuture<LogPosition> result) {
+    ServerIncarnation exporter = source.findIncarnation().orElse(null);
+    if (exporter == null || !exporter.process.isRunning() || !cluster.network.isReachable(process.name, source.name)
+        || source.getDisk().getState().readCheckpoint().getPosition().index() < minimumIndex) {
+      if (exporter != null) {
+        exporter.copyThread.execute(() -> exporter.core.takeCheckpoint());
+      }
+      result.completeExceptionally(new IOException(source.name + " has no export at index " + minimumIndex));
+      return;
+    }
+    StoredState copy = source.getDisk().getState().createCopy();
+    long index = copy.readCheckpoint().getPosition().index();
+    long copyNanos = simulator.random.nextDurationNanos(5, 3000);
+    simulator.trace(() -> "%s copies the store of %s at index %s".formatted(process.name, source.name, index));
+    simulator.schedule(copyNanos + COPY_HOLD_NANOS, exporter.log.retainFrom(index));
+    copyThread.schedule(copyNanos, () -> {
+      var _ = core.close().thenRunAsync(() -> result.complete(installCopy(copy)), copyThread)
+          .exceptionally(failure -> {
+            onFailure(failure);
+            return null;
+          });
+    });
+  }
+
+  private LogPosition installCopy(StoredState copy) {
+    simulator.count(Coverage.STORE_COPY);
+    disk.setState(copy);
+    core = createCore();
+    core.start();
+    core.onLeaderChanged(term, leader);
+    return core.getState().getPosition();
+  }
+
+  @Override
+  public void onFailure(Throwable cause) {
+    if (process.isAlive()) {
+      server.onFailure(cause);
+    }
+  }
+
+  private ReplicationEnvironment createReplicationEnvironment() {
+    SimulatedThread raft = process.createThread();
+    SimulatedThread apply = process.createThread();
+    return new ReplicationEnvironment(
+        disk.createLogEnvironment(process),
+        new SimulatedPeerTransport(simulator, cluster.network, raft),
+        raft,
+        step -> {
+          apply.stall(server.getApplyDelayNanos());
+          apply.execute(step);
+        },
+        process.createThreadPool(2),
+        task -> simulator.schedule(0, task),
+        () -> {});
+  }
+
+  private ServerCore createCore() {
+    return new ServerCore(cluster.settings, createEnvironment(++coreGeneration), disk.getState().readCheckpoint());
+  }
+
+  private ServerEnvironment createEnvironment(int generation) {
+    StoredState stored = disk.getState();
+    return new ServerEnvironment(
+        memberId,
+        // Servers must agree whatever their caches hold, from nothing to every node.
+new NodeCachingStore(simulator.addPreemption(ObjectStore.class, new ObservedStore(simulator, stored.store(), cluster.getHistory())), 1L << simulator.random.nextInt(8, 21)),
+        simulator.addPreemption(ChangeLog.class, stored.changeLog()),
+        log,
+        state -> {
+          if (process.isAlive() && generation == coreGeneration) {
+            disk.setState(stored.withCheckpoint(state));
+          }
+        },
+        disk::getSpace,
+        cluster.network::connect,
+        process.createThread(),
+        process.createThreadPool(3),
+        process.createThreadPool(2),
+        process.createThreadPool(2),
+        server::readWallClock,
+        simulator.random,
+        (_, _) -> CompletableFuture.failedFuture(new UnsupportedOperationException()),
+        this::onFailure);
+  }
+}
