@@ -18,6 +18,7 @@ final class Acknowledger {
   private @Nullable Member leader;
   private int term;
   private long generation;
+  private long serial;
 
   /** The log matches the leader's up to here. Within a term that stays true. */
   private long matchedIndex;
@@ -30,6 +31,13 @@ final class Acknowledger {
   Acknowledger(RaftContext context, Applier applier) {
     this.context = context;
     this.applier = applier;
+  }
+
+  /** Precedes the handling of {@code append}, so that a reply to it has its serial. */
+  void recordSerial(Append append) {
+    if (append.term() >= context.getConsensus().getTerm()) {
+      serial = append.serial();
+    }
   }
 
   void onAccepted(Member sender, int senderTerm, long senderGeneration, long index) {
@@ -57,7 +65,7 @@ final class Acknowledger {
             && current.id() == sender.id()
             && term == context.getConsensus().getTerm()
             && context.getNanos() - lastReplyNanos >= context.getHeartbeatNanos()
-        ? new Append(term, generation, Admission.NONE, FollowerStream.EMPTY_BATCH)
+        ? new Append(term, generation, serial, Admission.NONE, FollowerStream.EMPTY_BATCH)
         : null;
   }
 
@@ -111,6 +119,7 @@ final class Acknowledger {
                 applier.getStateIndex(),
                 applier.getAppliedIndex(),
                 nonce,
+                serial,
                 context.getHealth()));
   }
 }

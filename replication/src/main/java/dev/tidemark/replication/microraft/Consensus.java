@@ -5,7 +5,6 @@ import dev.tidemark.replication.microraft.peer.PeerMessage;
 import dev.tidemark.replication.microraft.store.Entry;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,11 +46,7 @@ interface Consensus {
 
   void startPreVote();
 
-  CompletableFuture<?> transferLeadership(int memberId);
-
   boolean isRunning();
-
-  boolean isTransferringLeadership();
 
   Role getRole();
 

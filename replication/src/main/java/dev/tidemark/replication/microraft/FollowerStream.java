@@ -42,6 +42,7 @@ final class FollowerStream {
   private final int term;
   private final LogReader reader;
   private final Deque<SentMessage> window = new ArrayDeque<>();
+  private final LinkTimer linkTimer = new LinkTimer();
   private long windowBytes;
   private long generation;
   private long sentIndex;
@@ -93,6 +94,7 @@ final class FollowerStream {
   }
 
   void onReply(AppendReply reply) {
+    linkTimer.recordEcho(reply.serial(), context.getNanos());
     if (reply.generation() != generation) {
       return;
     }
@@ -117,6 +119,11 @@ final class FollowerStream {
 
   Member getFollower() {
     return follower;
+  }
+
+  /** See {@link LinkTimer#takeMaxDelayNanos}. */
+  long takeMaxDelayNanos() {
+    return linkTimer.takeMaxDelayNanos(context.getNanos());
   }
 
   Health getHealth() {
@@ -220,7 +227,8 @@ final class FollowerStream {
   private void sendBatch(Batch batch) {
     sentCommitIndex = Math.min(batch.commitIndex(), batch.getLastIndex());
     sentAdmission = getAdmission();
-    sendMessage(new Append(term, generation, sentAdmission, batch));
+    long serial = linkTimer.recordSend(context.getNanos(), windowBytes);
+    sendMessage(new Append(term, generation, serial, sentAdmission, batch));
   }
 
   private void sendMessage(PeerMessage message) {

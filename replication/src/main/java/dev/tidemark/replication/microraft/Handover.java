@@ -1,19 +1,21 @@
 package dev.tidemark.replication.microraft;
 
 import dev.tidemark.replication.LogListener;
-import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.microraft.peer.PeerMessage.Health;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replaces a leader that is alive but sick, which no election would do. Each rule compares it with
- * its followers, so what slows all servers alike finds no successor. It belongs to the Raft thread.
+ * Replaces a leader that is alive but sick, which no election would do. The rules for disks compare
+ * it with its followers, so what slows all servers alike finds no successor. Links cannot be
+ * compared, so a leader that the others reach badly hands over on trial, and is a suspect
+ * afterwards. At most a minority becomes suspects: beyond that, the trouble is not one server's. It
+ * belongs to the Raft thread.
  */
 final class Handover {
   private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
@@ -23,42 +25,44 @@ final class Handover {
 
   private static final int SLOW_WRITE_FACTOR = 8;
 
-  /** Health reports arrive late, so a difference counts once this many checks in a row show it. */
-  private static final int CONFIRMING_CHECK_COUNT = 2;
+  /** A link is bad if it delays a message by this part of the election timeout. */
+  private static final double MAX_LINK_DELAY_TIMEOUTS = 0.4;
 
-  /** Outlasts the time for which a server still counts as current after its last request. */
-  private static final int PROBATION_CHECK_COUNT = 25;
+  /** A symptom counts once this many checks in a row show it, so one stall is none. */
+  private static final int CONFIRMING_CHECK_COUNT = 3;
+
+  /** A minute, with the default election timeout. */
+  private static final int SUSPECT_CHECK_COUNT = 150;
 
   private static final Comparator<Health> BEST_FIRST =
-      Comparator.comparing(Health::lacksDiskSpace).thenComparingInt(Health::writeMicros);
-
-  private record Decision(FollowerStream successor, String reason) {}
+      Comparator.comparing(Health::lacksDiskSpace)
+          .thenComparing(Health::suspect)
+          .thenComparingInt(Health::writeMicros);
 
   private final RaftContext context;
   private final Applier applier;
   private final LogListener listener;
-  private final LogSettings settings;
+  private final int selfId;
   private Health health = Health.GOOD;
   private long lastCommitIndex;
 
   /** The commit index at the check before the last. */
   private long overdueIndex;
 
+  // The checks in a row that have shown each symptom.
   private int unusableCheckCount;
+  private int badLinkCheckCount;
   private int slowDiskCheckCount;
 
-  /**
-   * The checks in a row that must still find a leader usable before this server reports one as
-   * unusable, after it has handed over as unusable itself. Otherwise servers that all block each
-   * other would pass the role around forever.
-   */
-  private int probationCheckCount;
+  // The checks for which this server remains a suspect, or leads although it is badly reached.
+  private int suspectCheckCount;
+  private int excusedCheckCount;
 
-  Handover(RaftContext context, Applier applier, LogListener listener, LogSettings settings) {
+  Handover(RaftContext context, Applier applier, LogListener listener, int selfId) {
     this.context = context;
     this.applier = applier;
     this.listener = listener;
-    this.settings = settings;
+    this.selfId = selfId;
   }
 
   Health getHealth() {
@@ -67,94 +71,122 @@ final class Handover {
 
   /** Runs once per election timeout, on every server. */
   void checkHealth(@Nullable Leadership leadership) {
-    updateHealth();
+    suspectCheckCount = Math.max(0, suspectCheckCount - 1);
+    excusedCheckCount = Math.max(0, excusedCheckCount - 1);
+    health =
+        new Health(
+            !listener.canUseLeader(),
+            !listener.hasDiskSpace(),
+            suspectCheckCount > 0,
+            context.getLog().getRecentWriteMicros());
     if (leadership == null) {
       unusableCheckCount = 0;
+      badLinkCheckCount = 0;
       slowDiskCheckCount = 0;
-    } else if (!context.getConsensus().isTransferringLeadership()) {
-      findDecision(leadership).ifPresent(this::transferLeadership);
+    } else if (!leadership.isTransferring()) {
+      checkLeader(leadership);
     }
     overdueIndex = lastCommitIndex;
     lastCommitIndex = context.getConsensus().getCommitIndex();
   }
 
-  private void updateHealth() {
-    boolean usable = listener.canUseLeader();
-    if (probationCheckCount > 0) {
-      probationCheckCount = usable ? probationCheckCount - 1 : PROBATION_CHECK_COUNT;
-    }
-    health =
-        new Health(
-            !usable && probationCheckCount == 0,
-            !listener.hasDiskSpace(),
-            context.getLog().getRecentWriteMicros());
-  }
-
-  private Optional<Decision> findDecision(Leadership leadership) {
+  private void checkLeader(Leadership leadership) {
     List<FollowerStream> responsive =
-        leadership.listCaughtUpVoters().stream()
-            .filter(voter -> voter.hasRepliedWithin(settings.electionTimeout().toNanos() / 2))
+        leadership.listVoterStreams().stream()
+            .filter(
+                voter ->
+                    voter.isCaughtUp() && voter.hasRepliedWithin(context.getElectionTimeoutNanos()))
             .sorted(Comparator.comparing(FollowerStream::getHealth, BEST_FIRST))
             .toList();
     if (applier.isStateOutdated()) {
       long baseIndex = context.getLog().getBaseIndex();
-      return chooseSuccessor(
+      handOver(
+          leadership,
           responsive,
           voter -> voter.getAppliedIndex() >= baseIndex,
           "it needs a copy of the store");
+      return;
     }
     List<FollowerStream> current =
         responsive.stream().filter(voter -> voter.getAppliedIndex() >= overdueIndex).toList();
-    unusableCheckCount = isUnusable(current) ? unusableCheckCount + 1 : 0;
-    slowDiskCheckCount =
-        current.stream().anyMatch(this::hasFasterDisk) ? slowDiskCheckCount + 1 : 0;
+    countSymptoms(responsive, current);
     if (context.getLog().getDurableIndex() < overdueIndex) {
-      return chooseSuccessor(current, _ -> true, "its disk is too slow");
+      handOver(leadership, current, this::hasWorkingDisk, "its disk is too slow");
     } else if (applier.getAppliedIndex() < overdueIndex) {
-      return chooseSuccessor(current, _ -> true, "it applies entries too slowly");
+      handOver(leadership, current, this::hasWorkingDisk, "it applies entries too slowly");
     } else if (unusableCheckCount >= CONFIRMING_CHECK_COUNT) {
-      probationCheckCount = PROBATION_CHECK_COUNT;
-      return chooseSuccessor(
-          current,
-          voter -> voter.getHealth().cannotUsePrimary(),
-          "a majority cannot use its client port");
+      handOverOnTrial(leadership, current, "a majority cannot use its client port");
+    } else if (badLinkCheckCount >= CONFIRMING_CHECK_COUNT) {
+      handOverOnTrial(leadership, responsive, "its links to a majority are slow");
     } else if (slowDiskCheckCount >= CONFIRMING_CHECK_COUNT) {
-      return chooseSuccessor(current, this::hasFasterDisk, "its disk is too slow");
+      handOver(leadership, current, this::hasFasterDisk, "its disk is too slow");
     } else if (health.lacksDiskSpace()) {
-      return chooseSuccessor(current, this::hasWorkingDisk, "its disk is nearly full");
+      handOver(
+          leadership,
+          current,
+          voter -> hasWorkingDisk(voter) && !voter.getHealth().lacksDiskSpace(),
+          "its disk is nearly full");
     }
-    return Optional.empty();
   }
 
-  /** Followers that apply promptly and yet complete no request lack only a path to this server. */
-  private boolean isUnusable(List<FollowerStream> current) {
-    return listener.canUseLeader()
-        && current.stream().filter(voter -> voter.getHealth().cannotUsePrimary()).count()
-            > context.getConsensus().listVoterIds().size() / 2;
+  private void countSymptoms(List<FollowerStream> responsive, List<FollowerStream> current) {
+    // Followers that apply promptly and yet complete no request lack only a path to this server.
+    boolean unusable =
+        !health.cannotUsePrimary()
+            && isMajority(
+                current.stream().filter(voter -> voter.getHealth().cannotUsePrimary()).count());
+    long maxDelayNanos = (long) (MAX_LINK_DELAY_TIMEOUTS * context.getElectionTimeoutNanos());
+    int badLinkCount = 0;
+    for (FollowerStream voter : responsive) {
+      badLinkCount += voter.takeMaxDelayNanos() > maxDelayNanos ? 1 : 0;
+    }
+    unusableCheckCount = unusable ? unusableCheckCount + 1 : 0;
+    badLinkCheckCount = isMajority(badLinkCount) ? badLinkCheckCount + 1 : 0;
+    slowDiskCheckCount =
+        current.stream().anyMatch(this::hasFasterDisk) ? slowDiskCheckCount + 1 : 0;
+  }
+
+  private boolean isMajority(long voterCount) {
+    return voterCount > context.getConsensus().listVoterIds().size() / 2;
   }
 
   private boolean hasFasterDisk(FollowerStream voter) {
     return hasWorkingDisk(voter)
+        && !voter.getHealth().lacksDiskSpace()
         && health.writeMicros() >= SLOW_WRITE_MICROS
         && health.writeMicros() / SLOW_WRITE_FACTOR > voter.getHealth().writeMicros();
   }
 
   private boolean hasWorkingDisk(FollowerStream voter) {
-    return !voter.getHealth().lacksDiskSpace() && voter.getAcknowledgedIndex() >= overdueIndex;
+    return voter.getAcknowledgedIndex() >= overdueIndex;
   }
 
-  private static Optional<Decision> chooseSuccessor(
-      List<FollowerStream> voters, Predicate<FollowerStream> isSuitable, String reason) {
-    return voters.stream().filter(isSuitable).findFirst().map(voter -> new Decision(voter, reason));
+  private void handOverOnTrial(
+      Leadership leadership, List<FollowerStream> successors, String reason) {
+    long suspectCount =
+        leadership.listVoterStreams().stream().filter(voter -> voter.getHealth().suspect()).count();
+    if (excusedCheckCount > 0 || isMajority(suspectCount + 1)) {
+      excusedCheckCount = SUSPECT_CHECK_COUNT;
+    } else {
+      suspectCheckCount = SUSPECT_CHECK_COUNT;
+      handOver(leadership, successors, voter -> !voter.getHealth().suspect(), reason);
+    }
   }
 
-  private void transferLeadership(Decision decision) {
-    int successorId = decision.successor().getFollower().id();
-    LOG.warn(
-        "Member {} hands over to member {}, because {}",
-        settings.memberId(),
-        successorId,
-        decision.reason());
-    var _ = context.getConsensus().transferLeadership(successorId);
+  private void handOver(
+      Leadership leadership,
+      List<FollowerStream> successors,
+      Predicate<FollowerStream> isSuitable,
+      String reason) {
+    successors.stream()
+        .filter(isSuitable)
+        .findFirst()
+        .map(voter -> voter.getFollower().id())
+        .ifPresent(
+            successorId -> {
+              LOG.warn(
+                  "Member {} hands over to member {}, because {}", selfId, successorId, reason);
+              leadership.transferLeadership(successorId, new CompletableFuture<>());
+            });
   }
 }

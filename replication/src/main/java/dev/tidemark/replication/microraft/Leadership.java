@@ -34,6 +34,7 @@ final class Leadership {
   private long streamsMembersIndex = -1;
   private @Nullable MembershipChange change;
   private long changeStartNanos;
+  private @Nullable LeadershipTransfer transfer;
 
   Leadership(RaftContext context, int selfId) {
     this.context = context;
@@ -71,7 +72,10 @@ final class Leadership {
     streams.values().forEach(FollowerStream::requestAcknowledgment);
   }
 
-  void checkTransferTarget(int memberId) {
+  void transferLeadership(int memberId, CompletableFuture<Void> result) {
+    if (transfer != null) {
+      throw new IllegalStateException("Another transfer is in progress");
+    }
     if (!consensus.isVoter(memberId)) {
       throw new IllegalArgumentException("Member " + memberId + " is not a voter");
     }
@@ -79,6 +83,16 @@ final class Leadership {
       throw new IllegalStateException(
           "Member " + memberId + " is unreachable, unverified or still catching up");
     }
+    if (memberId == selfId) {
+      result.complete(null);
+    } else {
+      transfer =
+          new LeadershipTransfer(context, Objects.requireNonNull(streams.get(memberId)), result);
+    }
+  }
+
+  boolean isTransferring() {
+    return transfer != null;
   }
 
   private boolean isCaughtUp(int memberId) {
@@ -138,6 +152,10 @@ final class Leadership {
   /** Reports the leader's own durable entries and appends the waiting ones. */
   void advanceLog() {
     consensus.reportMatch(selfId, context.getLog().getDurableIndex());
+    if (transfer != null && transfer.advanceTransfer()) {
+      return;
+    }
+    transfer = null;
     appendBarrier();
     if (change != null) {
       advanceChange(change);
@@ -219,16 +237,19 @@ final class Leadership {
         .orElse(Long.MAX_VALUE);
   }
 
-  /** Returns the streams of the voters that are verified and caught up, by member ID. */
-  List<FollowerStream> listCaughtUpVoters() {
+  /** Returns the streams of the other voters, by member ID. */
+  List<FollowerStream> listVoterStreams() {
     return consensus.listVoterIds().stream()
-        .filter(this::isCaughtUp)
+        .filter(streams::containsKey)
         .map(id -> Objects.requireNonNull(streams.get(id)))
         .toList();
   }
 
   void close() throws IOException {
     context.getGate().endLeadership();
+    if (transfer != null) {
+      transfer.onLeadershipEnded();
+    }
     if (change != null) {
       change.fail("This server lost its leadership; the membership change may still commit");
     }

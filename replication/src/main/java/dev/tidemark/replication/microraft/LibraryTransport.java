@@ -1,7 +1,6 @@
 package dev.tidemark.replication.microraft;
 
 import dev.tidemark.replication.Member;
-import dev.tidemark.replication.microraft.peer.PeerMessage.TimeoutNow;
 import dev.tidemark.replication.microraft.peer.PeerMessage.VoteRequest;
 import io.microraft.RaftEndpoint;
 import io.microraft.model.message.AppendEntriesFailureResponse;
@@ -9,7 +8,6 @@ import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
-import io.microraft.model.message.TriggerLeaderElectionRequest;
 import io.microraft.model.message.VoteResponse;
 import io.microraft.transport.Transport;
 import java.util.function.Consumer;
@@ -60,12 +58,6 @@ final class LibraryTransport implements Transport {
                   request.getLastLogIndex()));
       case PreVoteResponse reply -> elections.sendReply(target, term, true, reply.isGranted());
       case VoteResponse reply -> elections.sendReply(target, term, false, reply.isGranted());
-      case TriggerLeaderElectionRequest request ->
-          context
-              .getNetwork()
-              .sendMessage(
-                  target,
-                  new TimeoutNow(term, request.getLastLogTerm(), request.getLastLogIndex()));
       default -> entriesHandler.accept(endpoint);
     }
   }

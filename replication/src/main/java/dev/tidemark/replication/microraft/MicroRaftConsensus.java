@@ -112,9 +112,7 @@ final class MicroRaftConsensus implements Consensus {
             ? LibraryModels.createMembersOperation(
                 MemberCodec.readMembers(Unpooled.wrappedBuffer(payload)))
             : new LibraryModels.Operation(kind, payload);
-    if (isTransferringLeadership()
-        || !state.log().checkAvailableCapacity(1)
-        || !node.canReplicateNewOperation(operation)) {
+    if (!state.log().checkAvailableCapacity(1) || !node.canReplicateNewOperation(operation)) {
       return false;
     }
     CompletableFuture<?> result = node.replicate(operation);
@@ -156,7 +154,7 @@ final class MicroRaftConsensus implements Consensus {
       if (index > Math.max(state.commitIndex(), leaderState.getFollowerState(voter).matchIndex())) {
         AppendReply match =
             new AppendReply(
-                matchTerm, 0, true, index, 0, 0, PeerMessage.VERIFIED, PeerMessage.Health.GOOD);
+                matchTerm, 0, true, index, 0, 0, PeerMessage.VERIFIED, 0, PeerMessage.Health.GOOD);
         node.handle(LibraryModels.convertMessage((Endpoint) voter, match));
       }
     }
@@ -206,21 +204,8 @@ final class MicroRaftConsensus implements Consensus {
   }
 
   @Override
-  public CompletableFuture<?> transferLeadership(int memberId) {
-    // The library sends its request to this endpoint, so it needs the member's address.
-    RaftEndpoint target =
-        state.members().stream().filter(Endpoint.forId(memberId)::equals).findFirst().orElseThrow();
-    return node.transferLeadership(target);
-  }
-
-  @Override
   public boolean isRunning() {
     return node.getStatus() != RaftNodeStatus.TERMINATED;
-  }
-
-  @Override
-  public boolean isTransferringLeadership() {
-    return state.leadershipTransferState() != null;
   }
 
   @Override

@@ -16,7 +16,6 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -38,7 +37,7 @@ public final class MicroRaftLog implements ReplicatedLog {
   private record Proposal(long term, byte[] entry) {}
 
   private interface LeaderTask {
-    void run(Leadership leadership, RaftDriver driver, CompletableFuture<Void> result);
+    void run(Leadership leadership, CompletableFuture<Void> result);
   }
 
   private interface EnvironmentFactory {
@@ -289,27 +288,12 @@ public final class MicroRaftLog implements ReplicatedLog {
           new IllegalArgumentException("A standalone server has no other members"));
     }
     List<Member> target = List.copyOf(members);
-    return runAsLeader((leadership, _, result) -> leadership.changeMembers(target, result));
+    return runAsLeader((leadership, result) -> leadership.changeMembers(target, result));
   }
 
   @Override
   public CompletableFuture<Void> transferLeadership(int memberId) {
-    return runAsLeader(
-        (leadership, driver, result) -> {
-          leadership.checkTransferTarget(memberId);
-          var _ =
-              driver
-                  .getConsensus()
-                  .transferLeadership(memberId)
-                  .whenComplete(
-                      (_, failure) -> {
-                        if (failure == null) {
-                          result.complete(null);
-                        } else {
-                          result.completeExceptionally(new CompletionException(failure));
-                        }
-                      });
-        });
+    return runAsLeader((leadership, result) -> leadership.transferLeadership(memberId, result));
   }
 
   private CompletableFuture<Void> runAsLeader(LeaderTask task) {
@@ -326,7 +310,7 @@ public final class MicroRaftLog implements ReplicatedLog {
                   throw new IllegalStateException(
                       "Member " + settings.memberId() + " is not the primary");
                 }
-                task.run(leadership, started.driver(), result);
+                task.run(leadership, result);
               } catch (IllegalArgumentException | IllegalStateException e) {
                 result.completeExceptionally(e);
               }

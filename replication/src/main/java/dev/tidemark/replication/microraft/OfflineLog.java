@@ -1,6 +1,5 @@
 package dev.tidemark.replication.microraft;
 
-import dev.tidemark.replication.microraft.store.LogEnvironment;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
@@ -8,6 +7,7 @@ import dev.tidemark.replication.microraft.store.Batch;
 import dev.tidemark.replication.microraft.store.CommitPoint;
 import dev.tidemark.replication.microraft.store.DurableLog;
 import dev.tidemark.replication.microraft.store.Entry;
+import dev.tidemark.replication.microraft.store.LogEnvironment;
 import dev.tidemark.replication.microraft.store.LogReader;
 import dev.tidemark.replication.microraft.store.MembershipRecord;
 import dev.tidemark.replication.microraft.store.StateFile.DiskStatus;
@@ -28,15 +28,17 @@ public final class OfflineLog implements AutoCloseable {
 
   /** Locks the log, and checks its entries from {@code checkpoint} on. */
   public OfflineLog(LogSettings settings, LogPosition checkpoint) throws IOException {
-this(settings, LogEnvironment.createSystem(MicroRaftLog.getDefaultMarkerDirectory(), settings), checkpoint);
-}
+    this(
+        settings,
+        LogEnvironment.createSystem(MicroRaftLog.getDefaultMarkerDirectory(), settings),
+        checkpoint);
+  }
 
-public OfflineLog(LogSettings settings, LogEnvironment environment, LogPosition checkpoint) throws IOException {
-this.settings = settings;
+  public OfflineLog(LogSettings settings, LogEnvironment environment, LogPosition checkpoint)
+      throws IOException {
+    this.settings = settings;
     this.checkpoint = checkpoint;
-    log =
-        new DurableLog(
-            settings, environment, new DurableLog.Listener() {});
+    log = new DurableLog(settings, environment, new DurableLog.Listener() {});
     try {
       inspection = log.inspect(checkpoint);
     } catch (IOException | RuntimeException e) {

@@ -30,6 +30,8 @@ interface RaftContext {
 
   RandomGenerator getRandom();
 
+  long getElectionTimeoutNanos();
+
   /** Returns the shortest interval between heartbeats. */
   long getHeartbeatNanos();
 

@@ -80,7 +80,7 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
     gate =
         new RejoinGate(settings.memberId(), verified ? PeerMessage.VERIFIED : fence.createNonce());
     network = new PeerNetwork(settings, environment.transport(), environment.raftScheduler(), this);
-    handover = new Handover(this, applier, listener, settings);
+    handover = new Handover(this, applier, listener, settings.memberId());
     elections = new Elections(this, settings.memberId(), fence, settings.electionTimeout());
     acknowledger = new Acknowledger(this, applier);
     LibraryStore store = new LibraryStore(log, fence, isStandalone(), thread::fail);
@@ -154,6 +154,7 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
       case TimeoutNow request -> consensus.handleMessage(sender, request);
       case Append append -> {
         checkHistory(sender, append);
+        acknowledger.recordSerial(append);
         consensus.handleMessage(sender, append);
         gate.onAdmission(append.term(), append.admission());
       }
@@ -162,7 +163,7 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
         if (leading != null && reply.term() == leading.getTerm()) {
           leading.onReply(sender, reply);
         } else if (leading != null && reply.term() > leading.getTerm()) {
-          boolean transferring = consensus.isTransferringLeadership();
+          boolean transferring = leading.isTransferring();
           consensus.handleMessage(sender, reply);
           // The target's refusal of a heartbeat can overtake its vote request.
           if (transferring) {
@@ -198,7 +199,7 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
   private void handleManifest(Member sender, Manifest manifest) {
     Append heartbeat =
         new Append(
-            manifest.term(), manifest.generation(), Admission.NONE, FollowerStream.EMPTY_BATCH);
+            manifest.term(), manifest.generation(), 0, Admission.NONE, FollowerStream.EMPTY_BATCH);
     consensus.handleMessage(sender, heartbeat);
     long index = manifest.point().index();
     if (manifest.term() != consensus.getTerm() || index <= consensus.getCommitIndex()) {
@@ -401,6 +402,11 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
   @Override
   public RejoinGate getGate() {
     return gate;
+  }
+
+  @Override
+  public long getElectionTimeoutNanos() {
+    return settings.electionTimeout().toNanos();
   }
 
   @Override

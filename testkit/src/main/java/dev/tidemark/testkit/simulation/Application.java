@@ -407,8 +407,7 @@ final class Application {
   }
 
   private boolean isExplainedRefusal(String message) {
-    return (message.contains("DISK_FULL")
-            && simulator.scenario.mayFillMajority())
+    return (message.contains("DISK_FULL") && simulator.scenario.mayFillMajority())
         || ((message.contains("never allocated") || message.contains("OBJECT_DELETED"))
             && cluster.hasHistoryChanged());
   }

@@ -29,8 +29,8 @@ final class ClockMonitor {
 
   /** Ends the checks, since a simulated restore moves TIDs far ahead. */
   void recordRestore() {
- restored = true;
-}
+    restored = true;
+  }
 
   void recordWrongClock(String host) {
     wrongHosts.add(host);

@@ -1,6 +1,5 @@
 package dev.tidemark.testkit.simulation;
 
-
 /** The ways in which one member of a replicated cluster loses data. */
 enum DataLoss {
   EMPTY_DISK,

@@ -10,23 +10,23 @@ enum Fault {
   STALL_THREAD,
   JUMP_WALL_CLOCK,
   TRANSFER_LEADERSHIP,
-RESET_PEER_CONNECTION,
-/** One of {@link Sickness} befalls a server, whatever the state of the others. */
-SICKEN_SERVER,
+  RESET_PEER_CONNECTION,
+  /** One of {@link Sickness} befalls a server, whatever the state of the others. */
+  SICKEN_SERVER,
   DRAIN_SERVER,
   CRASH_SERVER,
   CRASH_ALL_SERVERS,
   FILL_SERVER_DISK,
   /** A sync fails, or the process ends within a write. */
-FAIL_SERVER_DISK,
-/** One member suffers a {@link DataLoss}, if that leaves a minority with losses. */
-LOSE_SERVER_DATA,
-/** As many members as is tolerable lose data, and then reach only the members that lag most. */
-LOSE_DATA_AND_PARTITION,
-/** A member moves to an empty machine, and later returns to its old disk and marker. */
-MOVE_SERVER,
-/** A restore, a forced recovery, or the rollback of a standalone server. */
-REPLACE_HISTORY,
+  FAIL_SERVER_DISK,
+  /** One member suffers a {@link DataLoss}, if that leaves a minority with losses. */
+  LOSE_SERVER_DATA,
+  /** As many members as is tolerable lose data, and then reach only the members that lag most. */
+  LOSE_DATA_AND_PARTITION,
+  /** A member moves to an empty machine, and later returns to its old disk and marker. */
+  MOVE_SERVER,
+  /** A restore, a forced recovery, or the rollback of a standalone server. */
+  REPLACE_HISTORY,
   CRASH_CLIENT,
   RESTART_CLIENT,
   DAMAGE_CACHE,

@@ -14,11 +14,15 @@ final class FaultScheduler {
   private final SeededRandom random;
   private final SimulatedCluster cluster;
   private final SimulatedOperator operator;
-private final List<SimulatedClient> clients;
+  private final List<SimulatedClient> clients;
   private final List<String> hostNames;
 
-  FaultScheduler(Simulator simulator, SimulatedCluster cluster, SimulatedOperator operator, List<SimulatedClient> clients) {
-this.operator = operator;
+  FaultScheduler(
+      Simulator simulator,
+      SimulatedCluster cluster,
+      SimulatedOperator operator,
+      List<SimulatedClient> clients) {
+    this.operator = operator;
     this.simulator = simulator;
     this.random = simulator.random;
     this.cluster = cluster;
@@ -47,9 +51,9 @@ this.operator = operator;
 
   private void injectFault(Fault fault) {
     SimulatedServer server = cluster.chooseServer();
-if (cluster.servers.size() > 1 && random.isHit(0.5)) {
-cluster.chooseServer().takeImage();
-}
+    if (cluster.servers.size() > 1 && random.isHit(0.5)) {
+      cluster.chooseServer().takeImage();
+    }
     SimulatedClient client = random.choose(clients);
     Optional<SimulatedProcess> process =
         random.isHit(0.5) ? server.findProcess() : client.findProcess();
@@ -73,26 +77,29 @@ cluster.chooseServer().takeImage();
       case JUMP_WALL_CLOCK ->
           server.jumpWallClock(random.nextLong(-MAX_CLOCK_JUMP_MICROS, MAX_CLOCK_JUMP_MICROS));
       case TRANSFER_LEADERSHIP -> cluster.findLeader().ifPresent(this::transferLeadership);
-case RESET_PEER_CONNECTION -> cluster.network.resetPeerChannel();
-case SICKEN_SERVER -> random.choose(List.of(Sickness.values())).applyTo(simulator, cluster, server, durationNanos);
+      case RESET_PEER_CONNECTION -> cluster.network.resetPeerChannel();
+      case SICKEN_SERVER ->
+          random
+              .choose(List.of(Sickness.values()))
+              .applyTo(simulator, cluster, server, durationNanos);
       case DRAIN_SERVER -> server.drain(durationNanos);
       case CRASH_SERVER -> server.crashAndRestart(durationNanos);
       case CRASH_ALL_SERVERS ->
-          cluster.servers.forEach(each -> each.crashAndRestart( random.nextLong(durationNanos)));
+          cluster.servers.forEach(each -> each.crashAndRestart(random.nextLong(durationNanos)));
       case FILL_SERVER_DISK -> server.getDisk().fill(durationNanos);
-case FAIL_SERVER_DISK -> server.findProcess().ifPresent(_ -> server.getDisk().failSoon());
-case LOSE_SERVER_DATA -> {
-if (mayLoseData()) {
-server.loseData(random.choose(List.of(DataLoss.values())));
-simulator.schedule(random.nextDurationNanos(1, 2000), server::start);
-}
-}
-case LOSE_DATA_AND_PARTITION -> loseDataAndPartition();
-case MOVE_SERVER -> moveServer(server);
-case REPLACE_HISTORY -> {
-cluster.takeBackup(server);
-scheduleBeforeHealing(random.nextDurationNanos(2, 2000), cluster::replaceHistory);
-}
+      case FAIL_SERVER_DISK -> server.findProcess().ifPresent(_ -> server.getDisk().failSoon());
+      case LOSE_SERVER_DATA -> {
+        if (mayLoseData()) {
+          server.loseData(random.choose(List.of(DataLoss.values())));
+          simulator.schedule(random.nextDurationNanos(1, 2000), server::start);
+        }
+      }
+      case LOSE_DATA_AND_PARTITION -> loseDataAndPartition();
+      case MOVE_SERVER -> moveServer(server);
+      case REPLACE_HISTORY -> {
+        cluster.takeBackup(server);
+        scheduleBeforeHealing(random.nextDurationNanos(2, 2000), cluster::replaceHistory);
+      }
       case CRASH_CLIENT -> {
         client.crash(random.isHit(0.5));
         simulator.schedule(durationNanos, client::start);
@@ -117,49 +124,60 @@ scheduleBeforeHealing(random.nextDurationNanos(2, 2000), cluster::replaceHistory
   }
 
   private void transferLeadership(ServerIncarnation leader) {
-var _ = leader.log.transferLeadership(random.choose(leader.log.getMembers()).id()).thenRun(() -> simulator.count(Coverage.LEADERSHIP_TRANSFER));
-}
+    var _ =
+        leader
+            .log
+            .transferLeadership(random.choose(leader.log.getMembers()).id())
+            .thenRun(() -> simulator.count(Coverage.LEADERSHIP_TRANSFER));
+  }
 
-private boolean mayLoseData() {
-return simulator.scenario.serverCount() > 1 && operator.getTolerableLossCount() > 0;
-}
+  private boolean mayLoseData() {
+    return simulator.scenario.serverCount() > 1 && operator.getTolerableLossCount() > 0;
+  }
 
-private void moveServer(SimulatedServer server) {
-if (mayLoseData()) {
-Runnable moveBack = server.moveToEmptyMachine();
-server.start();
-scheduleBeforeHealing(random.nextDurationNanos(500, 5000), () -> {
-if (mayLoseData()) {
-moveBack.run();
-}
-});
-}
-}
+  private void moveServer(SimulatedServer server) {
+    if (mayLoseData()) {
+      Runnable moveBack = server.moveToEmptyMachine();
+      server.start();
+      scheduleBeforeHealing(
+          random.nextDurationNanos(500, 5000),
+          () -> {
+            if (mayLoseData()) {
+              moveBack.run();
+            }
+          });
+    }
+  }
 
-/** The servers that know least are the ones that could elect a leader without a saved commit. */
-private void loseDataAndPartition() {
-List<SimulatedServer> others = new ArrayList<>(cluster.listInstalledServers());
-others.sort(Comparator.comparingLong(server -> server.getDisk().getState().changeLog().getLastTid()));
-List<SimulatedServer> side = new ArrayList<>(List.of(others.removeFirst()));
-while (mayLoseData() && !others.isEmpty()) {
-side.add(others.remove(random.nextInt(others.size())));
-side.getLast().loseData(random.isHit(0.7) ? DataLoss.ROLLBACK : random.choose(List.of(DataLoss.values())));
-}
-long durationNanos = random.nextDurationNanos(500, 3000);
-for (SimulatedServer server : side) {
-server.start();
-for (SimulatedServer other : others) {
-cluster.network.partition(server.name, other.name, false, durationNanos);
-cluster.network.partition(other.name, server.name, false, durationNanos);
-}
-}
-}
+  /** The servers that know least are the ones that could elect a leader without a saved commit. */
+  private void loseDataAndPartition() {
+    List<SimulatedServer> others = new ArrayList<>(cluster.listInstalledServers());
+    others.sort(
+        Comparator.comparingLong(server -> server.getDisk().getState().changeLog().getLastTid()));
+    List<SimulatedServer> side = new ArrayList<>(List.of(others.removeFirst()));
+    while (mayLoseData() && !others.isEmpty()) {
+      side.add(others.remove(random.nextInt(others.size())));
+      side.getLast()
+          .loseData(
+              random.isHit(0.7) ? DataLoss.ROLLBACK : random.choose(List.of(DataLoss.values())));
+    }
+    long durationNanos = random.nextDurationNanos(500, 3000);
+    for (SimulatedServer server : side) {
+      server.start();
+      for (SimulatedServer other : others) {
+        cluster.network.partition(server.name, other.name, false, durationNanos);
+        cluster.network.partition(other.name, server.name, false, durationNanos);
+      }
+    }
+  }
 
-private void scheduleBeforeHealing(long delayNanos, Runnable fault) {
-simulator.schedule(delayNanos, () -> {
-if (!simulator.isHealed()) {
-fault.run();
-}
-});
-}
+  private void scheduleBeforeHealing(long delayNanos, Runnable fault) {
+    simulator.schedule(
+        delayNanos,
+        () -> {
+          if (!simulator.isHealed()) {
+            fault.run();
+          }
+        });
+  }
 }

@@ -1,11 +1,10 @@
 package dev.tidemark.testkit.simulation;
 
-import java.util.Arrays;
 import dev.tidemark.replication.LogPosition;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-
 
 /** Checks that all servers apply the same entries, which shows a lost commit at once (P1). */
 final class LogMonitor {
@@ -25,8 +24,9 @@ final class LogMonitor {
     if (expected == null) {
       entriesByIndex.put(position.index(), actual);
     } else if (expected.getKey() != position.index() || !expected.getValue().equals(actual)) {
-      simulator.reportViolation("P1: %s applies %s, but the committed log continues with index %s of term %s"
-          .formatted(serverName, position, expected.getKey(), expected.getValue().term()));
+      simulator.reportViolation(
+          "P1: %s applies %s, but the committed log continues with index %s of term %s"
+              .formatted(serverName, position, expected.getKey(), expected.getValue().term()));
     }
   }
 

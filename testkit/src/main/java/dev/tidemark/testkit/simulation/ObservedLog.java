@@ -1,16 +1,15 @@
 package dev.tidemark.testkit.simulation;
 
 import dev.tidemark.replication.ClusterKind;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.List;
 import dev.tidemark.replication.LogListener;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.Member;
-import org.jspecify.annotations.Nullable;
 import dev.tidemark.replication.ReplicatedLog;
+import java.util.List;
 import java.util.UUID;
-
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Shows each proposed entry to an observer. */
 record ObservedLog(ReplicatedLog log, Consumer<byte[]> observer) implements ReplicatedLog {

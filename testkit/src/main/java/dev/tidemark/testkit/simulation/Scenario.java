@@ -16,7 +16,8 @@ import java.util.Set;
  * @param slowProbability how often a message or task takes much longer than usual
  * @param wallClockFrozen makes TIDs consecutive, so that diverged histories reuse them
  */
-record Scenario(Kind kind,
+record Scenario(
+    Kind kind,
     int serverCount,
     int clientCount,
     int workersPerClient,
@@ -32,16 +33,16 @@ record Scenario(Kind kind,
     double slowProbability,
     double preemptionProbability,
     double diskLoadProbability,
-    boolean wallClockFrozen, long retainedLogBytes) {
-enum Kind {
-/** Brief faults of every kind, with a fixed membership. */
-FAULTS,
-/** The same while an operator changes the membership, and without a change of history. */
-MEMBERSHIP,
-/** A minority is sick for the whole fault phase, and nothing else goes wrong. */
-SICK_MINORITY
-}
-
+    boolean wallClockFrozen,
+    long retainedLogBytes) {
+  enum Kind {
+    /** Brief faults of every kind, with a fixed membership. */
+    FAULTS,
+    /** The same while an operator changes the membership, and without a change of history. */
+    MEMBERSHIP,
+    /** A minority is sick for the whole fault phase, and nothing else goes wrong. */
+    SICK_MINORITY
+  }
 
   static Scenario create(SeededRandom random) {
     Set<Fault> faults = EnumSet.of(random.choose(List.of(Fault.values())));
@@ -51,16 +52,19 @@ SICK_MINORITY
         faults.add(fault);
       }
     }
-    Kind kind = random.isHit(0.6) ? Kind.FAULTS : random.isHit(0.7) ? Kind.MEMBERSHIP : Kind.SICK_MINORITY;
-boolean sick = kind == Kind.SICK_MINORITY;
-if (kind == Kind.MEMBERSHIP) {
-faults.remove(Fault.REPLACE_HISTORY);
-faults.addAll(List.of(Fault.CRASH_SERVER, Fault.LOSE_DATA_AND_PARTITION));
-}
-long meanThinkMillis = kind == Kind.FAULTS ? random.choose(8, 60, 200, 500) : random.choose(150, 300);
-return new Scenario(kind,
-kind == Kind.FAULTS ? random.choose(1, 1, 3, 3, 3, 3, 5) : random.choose(3, 3, 3, 5),
-random.nextInt(2, 5),
+    Kind kind =
+        random.isHit(0.6) ? Kind.FAULTS : random.isHit(0.7) ? Kind.MEMBERSHIP : Kind.SICK_MINORITY;
+    boolean sick = kind == Kind.SICK_MINORITY;
+    if (kind == Kind.MEMBERSHIP) {
+      faults.remove(Fault.REPLACE_HISTORY);
+      faults.addAll(List.of(Fault.CRASH_SERVER, Fault.LOSE_DATA_AND_PARTITION));
+    }
+    long meanThinkMillis =
+        kind == Kind.FAULTS ? random.choose(8, 60, 200, 500) : random.choose(150, 300);
+    return new Scenario(
+        kind,
+        kind == Kind.FAULTS ? random.choose(1, 1, 3, 3, 3, 3, 5) : random.choose(3, 3, 3, 5),
+        random.nextInt(2, 5),
         random.nextInt(1, 3),
         random.choose(2, 6, 40),
         SeededRandom.toNanos(meanThinkMillis),
@@ -74,15 +78,16 @@ random.nextInt(2, 5),
         sick ? 0 : random.choose(0.0005, 0.005, 0.03),
         random.choose(0.0, 0.1, 0.5),
         random.choose(0.0, 0.3, 1.0),
-        random.isHit(0.3), random.choose(0, 1 << 20));
+        random.isHit(0.3),
+        random.choose(0, 1 << 20));
   }
 
   /** Returns whether so many disks may be full that commits are refused. */
-boolean mayFillMajority() {
-return faults.contains(Fault.FILL_SERVER_DISK) || faults.contains(Fault.SICKEN_SERVER);
-}
+  boolean mayFillMajority() {
+    return faults.contains(Fault.FILL_SERVER_DISK) || faults.contains(Fault.SICKEN_SERVER);
+  }
 
-ServerSettings createServerSettings(SeededRandom random) {
+  ServerSettings createServerSettings(SeededRandom random) {
     ServerSettings defaults = ServerSettings.DEFAULTS;
     Duration exactRetention = chooseRetention(random, defaults.exactChangeRetention());
     return new ServerSettings(

@@ -1,15 +1,15 @@
 package dev.tidemark.testkit.simulation;
 
+import dev.tidemark.protocol.io.Disk;
+import dev.tidemark.protocol.io.MemoryDisk;
+import dev.tidemark.replication.microraft.store.LogEnvironment;
 import dev.tidemark.server.DiskSpace;
 import java.io.IOException;
-import java.util.List;
-import dev.tidemark.protocol.io.MemoryDisk;
-import java.util.Objects;
-import java.nio.file.Path;
-import java.util.stream.Stream;
 import java.io.UncheckedIOException;
-import dev.tidemark.replication.microraft.store.LogEnvironment;
-import dev.tidemark.protocol.io.Disk;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /** A server's disk, its marker in memory, and their faults. The real log runs on its files. */
 final class ServerDisk {
@@ -18,7 +18,7 @@ final class ServerDisk {
   private static final long TYPICAL_WRITE_NANOS = 200_000;
 
   /** The disk at one instant. The marker is not on it. */
-record Image(StoredState state, MemoryDisk.Image log) {}
+  record Image(StoredState state, MemoryDisk.Image log) {}
 
   private final Simulator simulator;
   private final SeededRandom random;
@@ -50,11 +50,19 @@ record Image(StoredState state, MemoryDisk.Image log) {}
 
   LogEnvironment createLogEnvironment(SimulatedProcess process) {
     SimulatedThread writer = process.createThread();
-    return new LogEnvironment(log, marker, () -> Path.of("/"), step -> writer.schedule(nextWriteNanos(), step), random, () -> readWriterClock(process));
+    return new LogEnvironment(
+        log,
+        marker,
+        () -> Path.of("/"),
+        step -> writer.schedule(nextWriteNanos(), step),
+        random,
+        () -> readWriterClock(process));
   }
 
   private long nextWriteNanos() {
-    return Math.max(blockedEndNanos - simulator.getNanos(), getSlowWriteNanos() + simulator.nextDelayNanos(TYPICAL_WRITE_NANOS));
+    return Math.max(
+        blockedEndNanos - simulator.getNanos(),
+        getSlowWriteNanos() + simulator.nextDelayNanos(TYPICAL_WRITE_NANOS));
   }
 
   private long getSlowWriteNanos() {
@@ -99,7 +107,8 @@ record Image(StoredState state, MemoryDisk.Image log) {}
   /** Returns whether the faults of this disk explain {@code failure}. */
   boolean explainsFailure(Throwable failure) {
     String message = String.valueOf(failure.getMessage());
-    return Stream.of("disk has halted", "Input/output error", "No space left").anyMatch(message::contains)
+    return Stream.of("disk has halted", "Input/output error", "No space left")
+            .anyMatch(message::contains)
         || (damaged && message.contains("is damaged"))
         || (failure.getCause() != null && explainsFailure(failure.getCause()));
   }
@@ -127,8 +136,8 @@ record Image(StoredState state, MemoryDisk.Image log) {}
   }
 
   void restoreImage(Image image) {
-state = image.state().createCopy();
-log.restoreImage(image.log());
+    state = image.state().createCopy();
+    log.restoreImage(image.log());
   }
 
   void eraseLog() {
@@ -151,7 +160,8 @@ log.restoreImage(image.log());
   }
 
   private void damageFile(Path file) throws IOException {
-    int blockCount = (int) (Objects.requireNonNull(log.findStatus(file)).sizeBytes() / Disk.BLOCK_BYTES);
+    int blockCount =
+        (int) (Objects.requireNonNull(log.findStatus(file)).sizeBytes() / Disk.BLOCK_BYTES);
     if (blockCount == 0 || random.isHit(0.15)) {
       log.deleteFile(file);
       return;
@@ -160,7 +170,8 @@ log.restoreImage(image.log());
     switch (random.nextInt(3)) {
       case 0 -> log.markUnreadable(file, offset, Disk.BLOCK_BYTES);
       case 1 -> log.damageBytes(file, offset, new byte[Disk.SECTOR_BYTES]);
-      default -> log.damageBytes(file, offset + random.nextInt(64), new byte[] {(byte) random.nextInt()});
+      default ->
+          log.damageBytes(file, offset + random.nextInt(64), new byte[] {(byte) random.nextInt()});
     }
   }
 }

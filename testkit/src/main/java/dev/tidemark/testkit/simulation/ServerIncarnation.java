@@ -1,24 +1,24 @@
 package dev.tidemark.testkit.simulation;
 
-import dev.tidemark.server.state.NodeCachingStore;
-import java.util.Arrays;
-import dev.tidemark.storage.ChangeLog;
-import java.util.concurrent.CompletableFuture;
-import java.io.IOException;
-import java.util.List;
 import dev.tidemark.replication.LogListener;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
-import dev.tidemark.replication.microraft.MicroRaftLog;
-import org.jspecify.annotations.Nullable;
-import dev.tidemark.storage.ObjectStore;
-import dev.tidemark.replication.microraft.OfflineLog;
 import dev.tidemark.replication.ReplicatedLog;
-import dev.tidemark.server.state.ReplicatedState;
+import dev.tidemark.replication.microraft.MicroRaftLog;
+import dev.tidemark.replication.microraft.OfflineLog;
+import dev.tidemark.replication.microraft.ReplicationEnvironment;
 import dev.tidemark.server.ServerCore;
 import dev.tidemark.server.ServerEnvironment;
-import dev.tidemark.replication.microraft.ReplicationEnvironment;
+import dev.tidemark.server.state.NodeCachingStore;
+import dev.tidemark.server.state.ReplicatedState;
+import dev.tidemark.storage.ChangeLog;
+import dev.tidemark.storage.ObjectStore;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One server process: the real log and a real {@link ServerCore}, which a store copy replaces. The
@@ -42,7 +42,8 @@ final class ServerIncarnation implements LogListener {
   private byte @Nullable [] lastProposedEntry;
   private byte @Nullable [] lastAppliedEntry;
 
-  ServerIncarnation(Simulator simulator, SimulatedCluster cluster, SimulatedServer server, LogSettings settings) {
+  ServerIncarnation(
+      Simulator simulator, SimulatedCluster cluster, SimulatedServer server, LogSettings settings) {
     this.simulator = simulator;
     this.cluster = cluster;
     this.server = server;
@@ -50,7 +51,9 @@ final class ServerIncarnation implements LogListener {
     memberId = settings.memberId();
     process = new SimulatedProcess(simulator, server.name);
     copyThread = process.createThread();
-    log = new ObservedLog(new MicroRaftLog(settings, createReplicationEnvironment()), this::checkProposal);
+    log =
+        new ObservedLog(
+            new MicroRaftLog(settings, createReplicationEnvironment()), this::checkProposal);
     core = createCore();
   }
 
@@ -59,7 +62,10 @@ final class ServerIncarnation implements LogListener {
     core.start();
     log.start(this, core.getState().getPosition());
     List<SimulatedThread> eventLoops = List.of(process.createThread(), process.createThread());
-    cluster.network.listen(process.name, new SimulatedNetwork.Listener(() -> simulator.random.choose(eventLoops), connection -> core.accept(connection)));
+    cluster.network.listen(
+        process.name,
+        new SimulatedNetwork.Listener(
+            () -> simulator.random.choose(eventLoops), connection -> core.accept(connection)));
   }
 
   ServerCore getCore() {
@@ -78,13 +84,16 @@ final class ServerIncarnation implements LogListener {
 
   /** Returns the state after the intact entries of a stopped server's log, committed or not. */
   ReplicatedState replayLog(LogSettings settings) throws IOException {
-    try (OfflineLog offline = new OfflineLog(settings, disk.createLogEnvironment(process), core.getState().getPosition())) {
-      offline.replayCommands((position, entry) -> {
-        // The oracle knows only commits that the cluster has decided.
-        if (cluster.logMonitor.wasApplied(position)) {
-          core.apply(position, entry);
-        }
-      });
+    try (OfflineLog offline =
+        new OfflineLog(
+            settings, disk.createLogEnvironment(process), core.getState().getPosition())) {
+      offline.replayCommands(
+          (position, entry) -> {
+            // The oracle knows only commits that the cluster has decided.
+            if (cluster.logMonitor.wasApplied(position)) {
+              core.apply(position, entry);
+            }
+          });
     }
     return core.getState();
   }
@@ -105,7 +114,11 @@ final class ServerIncarnation implements LogListener {
 
   @Override
   public void onLeaderChanged(long newTerm, @Nullable Member newLeader) {
-    simulator.trace(() -> "%s has the leader %s in term %s".formatted(process.name, newLeader == null ? null : newLeader.clientAddress(), newTerm));
+    simulator.trace(
+        () ->
+            "%s has the leader %s in term %s"
+                .formatted(
+                    process.name, newLeader == null ? null : newLeader.clientAddress(), newTerm));
     term = newTerm;
     leader = newLeader;
     if (getLedTerm() > 0) {
@@ -127,32 +140,43 @@ final class ServerIncarnation implements LogListener {
   @Override
   public CompletableFuture<LogPosition> installSnapshot(Member source, long minimumIndex) {
     CompletableFuture<LogPosition> result = new CompletableFuture<>();
-    copyThread.execute(() -> startCopy(cluster.getServer(source.clientAddress()), minimumIndex, result));
+    copyThread.execute(
+        () -> startCopy(cluster.getServer(source.clientAddress()), minimumIndex, result));
     return result;
   }
 
-  private void startCopy(SimulatedServer source, long minimumIndex, CompletableFuture<LogPosition> result) {
+  private void startCopy(
+      SimulatedServer source, long minimumIndex, CompletableFuture<LogPosition> result) {
     ServerIncarnation exporter = source.findIncarnation().orElse(null);
-    if (exporter == null || !exporter.process.isRunning() || !cluster.network.isReachable(process.name, source.name)
+    if (exporter == null
+        || !exporter.process.isRunning()
+        || !cluster.network.isReachable(process.name, source.name)
         || source.getDisk().getState().readCheckpoint().getPosition().index() < minimumIndex) {
       if (exporter != null) {
         exporter.copyThread.execute(() -> exporter.core.takeCheckpoint());
       }
-      result.completeExceptionally(new IOException(source.name + " has no export at index " + minimumIndex));
+      result.completeExceptionally(
+          new IOException(source.name + " has no export at index " + minimumIndex));
       return;
     }
     StoredState copy = source.getDisk().getState().createCopy();
     long index = copy.readCheckpoint().getPosition().index();
     long copyNanos = simulator.random.nextDurationNanos(5, 3000);
-    simulator.trace(() -> "%s copies the store of %s at index %s".formatted(process.name, source.name, index));
+    simulator.trace(
+        () -> "%s copies the store of %s at index %s".formatted(process.name, source.name, index));
     simulator.schedule(copyNanos + COPY_HOLD_NANOS, exporter.log.retainFrom(index));
-    copyThread.schedule(copyNanos, () -> {
-      var _ = core.close().thenRunAsync(() -> result.complete(installCopy(copy)), copyThread)
-          .exceptionally(failure -> {
-            onFailure(failure);
-            return null;
-          });
-    });
+    copyThread.schedule(
+        copyNanos,
+        () -> {
+          var _ =
+              core.close()
+                  .thenRunAsync(() -> result.complete(installCopy(copy)), copyThread)
+                  .exceptionally(
+                      failure -> {
+                        onFailure(failure);
+                        return null;
+                      });
+        });
   }
 
   private LogPosition installCopy(StoredState copy) {
@@ -188,7 +212,8 @@ final class ServerIncarnation implements LogListener {
   }
 
   private ServerCore createCore() {
-    return new ServerCore(cluster.settings, createEnvironment(++coreGeneration), disk.getState().readCheckpoint());
+    return new ServerCore(
+        cluster.settings, createEnvironment(++coreGeneration), disk.getState().readCheckpoint());
   }
 
   private ServerEnvironment createEnvironment(int generation) {
@@ -196,7 +221,11 @@ final class ServerIncarnation implements LogListener {
     return new ServerEnvironment(
         memberId,
         // Servers must agree whatever their caches hold, from nothing to every node.
-new NodeCachingStore(simulator.addPreemption(ObjectStore.class, new ObservedStore(simulator, stored.store(), cluster.getHistory())), 1L << simulator.random.nextInt(8, 21)),
+        new NodeCachingStore(
+            simulator.addPreemption(
+                ObjectStore.class,
+                new ObservedStore(simulator, stored.store(), cluster.getHistory())),
+            1L << simulator.random.nextInt(8, 21)),
         simulator.addPreemption(ChangeLog.class, stored.changeLog()),
         log,
         state -> {

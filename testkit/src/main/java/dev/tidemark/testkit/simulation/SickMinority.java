@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-
 /**
  * Makes a minority of the servers sick for the rest of the fault phase, and checks that the others
  * carry on: commits are saved, and every client gets a lease, at least once in each bound.
@@ -33,23 +32,35 @@ final class SickMinority {
 
   /** A majority is healthy only once it is verified, so the sickness waits for that. */
   void start() {
-    simulator.schedule(simulator.random.nextDurationNanos(500, 1500), () -> {
-      if (!cluster.servers.stream().allMatch(SimulatedServer::isCurrent)) {
-        simulator.check(!simulator.isHealed(), () -> "No progress: a cluster without faults has not started");
-        start();
-        return;
-      }
-      Stream.generate(cluster::chooseServer).distinct().limit(cluster.servers.size() / 2).toList().forEach(this::makeSick);
-      lastCommitNanos = simulator.getNanos();
-      checkProgress();
-    });
+    simulator.schedule(
+        simulator.random.nextDurationNanos(500, 1500),
+        () -> {
+          if (!cluster.servers.stream().allMatch(SimulatedServer::isCurrent)) {
+            simulator.check(
+                !simulator.isHealed(),
+                () -> "No progress: a cluster without faults has not started");
+            start();
+            return;
+          }
+          Stream.generate(cluster::chooseServer)
+              .distinct()
+              .limit(cluster.servers.size() / 2)
+              .toList()
+              .forEach(this::makeSick);
+          lastCommitNanos = simulator.getNanos();
+          checkProgress();
+        });
   }
 
   private void makeSick(SimulatedServer server) {
     Sickness sickness = simulator.random.choose(List.of(Sickness.values()));
     sicknesses.add(server.name + " " + sickness);
     simulator.count(Coverage.SICK_SERVER);
-    sickness.applyTo(simulator, cluster, server, Math.max(0, simulator.scenario.faultPhaseNanos() - simulator.getNanos()));
+    sickness.applyTo(
+        simulator,
+        cluster,
+        server,
+        Math.max(0, simulator.scenario.faultPhaseNanos() - simulator.getNanos()));
   }
 
   private void checkProgress() {
@@ -66,13 +77,18 @@ final class SickMinority {
       if (client.hasLease()) {
         lastLeaseNanos.put(client.name, nowNanos);
       }
-      checkGap("no lease for " + client.name, lastLeaseNanos.computeIfAbsent(client.name, _ -> nowNanos));
+      checkGap(
+          "no lease for " + client.name,
+          lastLeaseNanos.computeIfAbsent(client.name, _ -> nowNanos));
     }
     simulator.schedule(CHECK_INTERVAL_NANOS, this::checkProgress);
   }
 
   private void checkGap(String subject, long sinceNanos) {
-    simulator.check(simulator.getNanos() - sinceNanos < MAX_GAP_NANOS,
-        () -> "No progress with a healthy majority: %s in %s ms, with %s".formatted(subject, MAX_GAP_NANOS / 1_000_000, sicknesses));
+    simulator.check(
+        simulator.getNanos() - sinceNanos < MAX_GAP_NANOS,
+        () ->
+            "No progress with a healthy majority: %s in %s ms, with %s"
+                .formatted(subject, MAX_GAP_NANOS / 1_000_000, sicknesses));
   }
 }

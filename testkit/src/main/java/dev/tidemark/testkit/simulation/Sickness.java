@@ -1,12 +1,22 @@
 package dev.tidemark.testkit.simulation;
 
-
 /** The ways in which a server is of little use, although it may look alive. */
 enum Sickness {
-  DOWN, PAUSED, CLIENT_PORT_BLOCKED, PEER_PORT_BLOCKED, CANNOT_SEND, CANNOT_RECEIVE, SLOW_LINK, SLOW_DISK, FULL_DISK, SLOW_APPLY;
+  DOWN,
+  PAUSED,
+  CLIENT_PORT_BLOCKED,
+  PEER_PORT_BLOCKED,
+  CANNOT_SEND,
+  CANNOT_RECEIVE,
+  SLOW_LINK,
+  SLOW_DISK,
+  FULL_DISK,
+  SLOW_APPLY;
 
-  void applyTo(Simulator simulator, SimulatedCluster cluster, SimulatedServer server, long durationNanos) {
-    simulator.trace(() -> "%s is %s for %s ms".formatted(server.name, this, durationNanos / 1_000_000));
+  void applyTo(
+      Simulator simulator, SimulatedCluster cluster, SimulatedServer server, long durationNanos) {
+    simulator.trace(
+        () -> "%s is %s for %s ms".formatted(server.name, this, durationNanos / 1_000_000));
     SimulatedNetwork network = cluster.network;
     switch (this) {
       case DOWN -> server.crashAndRestart(durationNanos);
@@ -23,7 +33,9 @@ enum Sickness {
           }
         }
       }
-      case SLOW_LINK -> network.limitBandwidth(server.name, simulator.random.choose(4_000, 8_000, 16_000, 50_000), durationNanos);
+      case SLOW_LINK ->
+          network.limitBandwidth(
+              server.name, simulator.random.choose(4_000, 8_000, 16_000, 50_000), durationNanos);
       case SLOW_DISK -> server.getDisk().slowDown(durationNanos);
       case FULL_DISK -> server.getDisk().fill(durationNanos);
       case SLOW_APPLY -> server.slowDownApply(durationNanos);

@@ -80,10 +80,12 @@ public final class SimulateCommand implements Callable<Integer> {
     }
     // Simulated clients and servers log every fault that they meet.
     for (String module : List.of("client", "server", "storage", "replication")) {
-      System.setProperty("org.slf4j.simpleLogger.log.dev.tidemark." + module, trace && module.equals("replication") ? "info" : "off");
+      System.setProperty(
+          "org.slf4j.simpleLogger.log.dev.tidemark." + module,
+          trace && module.equals("replication") ? "info" : "off");
     }
     System.setProperty("org.slf4j.simpleLogger.log.io.microraft", trace ? "error" : "off");
-long firstSeed = seed != null ? seed : new SplittableRandom().nextLong(1L << 48);
+    long firstSeed = seed != null ? seed : new SplittableRandom().nextLong(1L << 48);
     long startNanos = System.nanoTime();
     Callable<Object> worker =
         Executors.callable(() -> runSeeds(firstSeed, maxRunCount, startNanos));

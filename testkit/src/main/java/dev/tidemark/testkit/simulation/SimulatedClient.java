@@ -114,10 +114,10 @@ final class SimulatedClient {
   }
 
   boolean hasLease() {
-return incarnation != null && incarnation.monitor().mayServe();
-}
+    return incarnation != null && incarnation.monitor().mayServe();
+  }
 
-MemoryCacheFiles getFiles() {
+  MemoryCacheFiles getFiles() {
     return files;
   }
 

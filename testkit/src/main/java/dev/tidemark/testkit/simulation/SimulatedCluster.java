@@ -1,21 +1,21 @@
 package dev.tidemark.testkit.simulation;
 
-import java.util.ArrayList;
-import dev.tidemark.replication.ClusterKind;
-import java.util.Comparator;
-import dev.tidemark.server.state.DataEnd;
-import java.time.Instant;
-import java.util.stream.IntStream;
-import java.util.List;
-import dev.tidemark.replication.Member;
-import dev.tidemark.storage.MemoryObjectStore;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import dev.tidemark.server.state.ReplicatedState;
-import dev.tidemark.server.ServerSettings;
 import dev.tidemark.protocol.Tids;
-import java.util.UUID;
+import dev.tidemark.replication.ClusterKind;
+import dev.tidemark.replication.Member;
+import dev.tidemark.server.ServerSettings;
+import dev.tidemark.server.state.DataEnd;
+import dev.tidemark.server.state.ReplicatedState;
+import dev.tidemark.storage.MemoryObjectStore;
 import dev.tidemark.testkit.simulation.SimulatedServer.Installation;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The servers of a run, their network, and the history that they should hold. */
 final class SimulatedCluster {
@@ -56,32 +56,47 @@ final class SimulatedCluster {
     network = new SimulatedNetwork(simulator);
     settings = scenario.createServerSettings(simulator.random);
     simulator.trace(settings::toString);
-    int hostCount = scenario.kind() == Scenario.Kind.MEMBERSHIP ? HOST_COUNT : scenario.serverCount();
-    servers = IntStream.range(0, hostCount).mapToObj(index -> new SimulatedServer(simulator, this, "server" + index)).toList();
+    int hostCount =
+        scenario.kind() == Scenario.Kind.MEMBERSHIP ? HOST_COUNT : scenario.serverCount();
+    servers =
+        IntStream.range(0, hostCount)
+            .mapToObj(index -> new SimulatedServer(simulator, this, "server" + index))
+            .toList();
     ReplicatedState state = ReplicatedState.createEmpty(databaseId);
     if (simulator.random.isHit(0.3)) {
       state = createSuccessor(state, ClockMonitor.START_MICROS / 2);
     }
     installFounders(StoredState.create(new MemoryObjectStore(), state));
-    strayServerListed = scenario.kind() == Scenario.Kind.FAULTS && servers.size() > 1 && simulator.random.isHit(0.3);
+    strayServerListed =
+        scenario.kind() == Scenario.Kind.FAULTS
+            && servers.size() > 1
+            && simulator.random.isHit(0.3);
     if (strayServerListed) {
       var _ = new StrayServer(simulator, network, databaseId, createId());
     }
   }
 
   private void installFounders(StoredState state) {
-    List<Member> members = IntStream.range(0, simulator.scenario.serverCount())
-        .mapToObj(id -> new Member(id, servers.get(id).name, servers.get(id).name, true)).toList();
+    List<Member> members =
+        IntStream.range(0, simulator.scenario.serverCount())
+            .mapToObj(id -> new Member(id, servers.get(id).name, servers.get(id).name, true))
+            .toList();
     ClusterKind kind = ClusterKind.forFoundingMembers(members);
     for (Member member : members) {
-      servers.get(member.id()).install(new Installation(clusterId, kind, member.id(), members), state.createCopy(), true);
+      servers
+          .get(member.id())
+          .install(
+              new Installation(clusterId, kind, member.id(), members), state.createCopy(), true);
     }
   }
 
   /** Installs and starts an empty server that is to join {@code members}, which include it. */
   void installMember(Member member, List<Member> members) {
     SimulatedServer server = getServer(member.clientAddress());
-    server.install(new Installation(clusterId, ClusterKind.REPLICATED, member.id(), members), StoredState.createEmpty(databaseId), false);
+    server.install(
+        new Installation(clusterId, ClusterKind.REPLICATED, member.id(), members),
+        StoredState.createEmpty(databaseId),
+        false);
     server.start();
   }
 
@@ -123,13 +138,17 @@ final class SimulatedCluster {
 
   /** Returns the process that leads the highest term, as far as it knows. */
   Optional<ServerIncarnation> findLeader() {
-    return servers.stream().flatMap(server -> server.findIncarnation().stream())
-        .filter(running -> running.getLedTerm() > 0).max(Comparator.comparingLong(ServerIncarnation::getLedTerm));
+    return servers.stream()
+        .flatMap(server -> server.findIncarnation().stream())
+        .filter(running -> running.getLedTerm() > 0)
+        .max(Comparator.comparingLong(ServerIncarnation::getLedTerm));
   }
 
   /** Returns an installed server, which is the leader more often than any other. */
   SimulatedServer chooseServer() {
-    return findLeader().filter(_ -> simulator.random.isHit(0.25)).map(leader -> getServer(leader.process.name))
+    return findLeader()
+        .filter(_ -> simulator.random.isHit(0.25))
+        .map(leader -> getServer(leader.process.name))
         .orElseGet(() -> simulator.random.choose(listInstalledServers()));
   }
 
@@ -167,7 +186,8 @@ final class SimulatedCluster {
     } else if (source != null && simulator.random.isHit(0.5)) {
       startNewCluster(Coverage.RESTORE, source);
     } else {
-      Optional.ofNullable(server.recoverFromFiles()).ifPresent(files -> startNewCluster(Coverage.FORCED_RECOVERY, files));
+      Optional.ofNullable(server.recoverFromFiles())
+          .ifPresent(files -> startNewCluster(Coverage.FORCED_RECOVERY, files));
     }
   }
 
@@ -175,7 +195,9 @@ final class SimulatedCluster {
     simulator.count(cause);
     simulator.clockMonitor.recordRestore();
     forkHistory(cause.toString(), source.state().getLastTid());
-    installFounders(StoredState.create(source.image().state().store(), createSuccessor(source.state(), RESTORE_TID)));
+    installFounders(
+        StoredState.create(
+            source.image().state().store(), createSuccessor(source.state(), RESTORE_TID)));
   }
 
   private ReplicatedState createSuccessor(ReplicatedState state, long nowMicros) {
@@ -195,14 +217,22 @@ final class SimulatedCluster {
 
   /** Returns whether every server is current and has applied every commit. */
   boolean isReplicated() {
-    return listInstalledServers().stream().allMatch(server -> server.isCurrent() && server.getDisk().getState().store().getLastTid() == history.getLastTid());
+    return listInstalledServers().stream()
+        .allMatch(
+            server ->
+                server.isCurrent()
+                    && server.getDisk().getState().store().getLastTid() == history.getLastTid());
   }
 
   void checkStores() {
     long tid = history.getLastTid();
     for (SimulatedServer server : listInstalledServers()) {
       for (long oid : history.getOids()) {
-        history.checkStoredVersion("the store of " + server.name, oid, tid, server.getDisk().getState().store().load(oid, tid));
+        history.checkStoredVersion(
+            "the store of " + server.name,
+            oid,
+            tid,
+            server.getDisk().getState().store().load(oid, tid));
       }
     }
   }

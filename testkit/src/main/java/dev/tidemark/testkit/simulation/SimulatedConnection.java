@@ -23,7 +23,7 @@ final class SimulatedConnection implements Connection {
 
   private final Simulator simulator;
   private final SimulatedNetwork network;
-private final String listenAddress;
+  private final String listenAddress;
   private final SimulatedThread thread;
   private final Function<Connection, ConnectionHandler> handlerFactory;
   private final List<Frame> unflushed = new ArrayList<>();
@@ -41,11 +41,13 @@ private final String listenAddress;
 
   SimulatedConnection(
       Simulator simulator,
-      SimulatedNetwork network, String listenAddress, SimulatedThread thread,
+      SimulatedNetwork network,
+      String listenAddress,
+      SimulatedThread thread,
       Function<Connection, ConnectionHandler> handlerFactory) {
     this.simulator = simulator;
     this.network = network;
-this.listenAddress = listenAddress;
+    this.listenAddress = listenAddress;
     this.thread = thread;
     this.handlerFactory = handlerFactory;
   }
@@ -184,7 +186,8 @@ this.listenAddress = listenAddress;
 
   private void deliverMessages() {
     SimulatedConnection sender = Objects.requireNonNull(peer);
-    long blockedNanos = network.getBlockedNanos(listenAddress, getRemoteAddress(), thread.process.name);
+    long blockedNanos =
+        network.getBlockedNanos(listenAddress, getRemoteAddress(), thread.process.name);
     if (blockedNanos > 0) {
       thread.schedule(blockedNanos, this::deliverMessages);
       return;

@@ -1,18 +1,18 @@
 package dev.tidemark.testkit.simulation;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.TimeUnit;
-import dev.tidemark.replication.microraft.peer.PeerTransport.FrameHandler;
 import dev.tidemark.protocol.transport.Connection;
 import dev.tidemark.protocol.transport.ConnectionHandler;
 import dev.tidemark.protocol.transport.Scheduler;
+import dev.tidemark.replication.microraft.peer.PeerTransport.FrameHandler;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Connects processes. A partition is silent: like TCP, it holds messages back until it heals. */
 final class SimulatedNetwork {
@@ -90,7 +90,10 @@ final class SimulatedNetwork {
 
   /** Limits each of the peer connections of {@code host}. */
   void limitBandwidth(String host, long bytesPerSecond, long durationNanos) {
-    slowLinks.put(host, new SlowLink(TimeUnit.SECONDS.toNanos(1) / bytesPerSecond, simulator.getNanos() + durationNanos));
+    slowLinks.put(
+        host,
+        new SlowLink(
+            TimeUnit.SECONDS.toNanos(1) / bytesPerSecond, simulator.getNanos() + durationNanos));
   }
 
   long getNanosPerByte(String from, String to) {
@@ -102,9 +105,14 @@ final class SimulatedNetwork {
     return link != null && link.endNanos() > simulator.getNanos() ? link.nanosPerByte() : 0;
   }
 
-  /** Returns how long messages on a connection to the client port {@code address} stay blocked, or 0. */
+  /**
+   * Returns how long messages on a connection to the client port {@code address} stay blocked, or
+   * 0.
+   */
   long getBlockedNanos(String address, String from, String to) {
-    return Math.max(getPartitionNanos(from, to, false), clientPortBlockEndNanos.getOrDefault(address, 0L) - simulator.getNanos());
+    return Math.max(
+        getPartitionNanos(from, to, false),
+        clientPortBlockEndNanos.getOrDefault(address, 0L) - simulator.getNanos());
   }
 
   /** Returns how long frames from one log to another stay blocked, or 0. */
@@ -119,7 +127,9 @@ final class SimulatedNetwork {
       long remainingNanos = partition.endNanos() - simulator.getNanos();
       if (remainingNanos <= 0) {
         partitions.remove(index);
-      } else if (partition.from().equals(from) && partition.to().equals(to) && (peerPort || !partition.peersOnly())) {
+      } else if (partition.from().equals(from)
+          && partition.to().equals(to)
+          && (peerPort || !partition.peersOnly())) {
         blockedNanos = Math.max(blockedNanos, remainingNanos);
       }
     }
@@ -127,8 +137,9 @@ final class SimulatedNetwork {
   }
 
   /** Returns whether {@code first} can use the client port of {@code second}. */
-boolean isReachable(String first, String second) {
-    return getBlockedNanos(second, first, second) == 0 && getBlockedNanos(second, second, first) == 0;
+  boolean isReachable(String first, String second) {
+    return getBlockedNanos(second, first, second) == 0
+        && getBlockedNanos(second, second, first) == 0;
   }
 
   Optional<SimulatedConnection> chooseConnection() {
@@ -140,12 +151,12 @@ boolean isReachable(String first, String second) {
   /** Ends a dead process's connections. After a power loss, their peers notice only much later. */
   void disconnectProcess(SimulatedProcess process, boolean powerLoss) {
     listeners.remove(process.name);
-peerListeners.remove(process.name);
-for (SimulatedPeerChannel channel : List.copyOf(openPeerChannels)) {
-if (channel.thread.process.equals(process)) {
-channel.abort(!powerLoss);
-}
-}
+    peerListeners.remove(process.name);
+    for (SimulatedPeerChannel channel : List.copyOf(openPeerChannels)) {
+      if (channel.thread.process.equals(process)) {
+        channel.abort(!powerLoss);
+      }
+    }
     for (SimulatedConnection connection : List.copyOf(openConnections)) {
       if (connection.getScheduler().process.equals(process)) {
         connection.abort(powerLoss ? simulator.random.nextDurationNanos(100, 6000) : 0);
@@ -157,7 +168,10 @@ channel.abort(!powerLoss);
     openConnections.remove(connection);
   }
 
-  private SimulatedConnection createEndpoint(String address, SimulatedThread thread, Function<Connection, ConnectionHandler> handlerFactory) {
+  private SimulatedConnection createEndpoint(
+      String address,
+      SimulatedThread thread,
+      Function<Connection, ConnectionHandler> handlerFactory) {
     openConnections.add(new SimulatedConnection(simulator, this, address, thread, handlerFactory));
     return openConnections.getLast();
   }

@@ -1,11 +1,10 @@
 package dev.tidemark.testkit.simulation;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
 import dev.tidemark.replication.Member;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
-
 
 /**
  * Asks for arbitrary membership changes, one at a time, and leaves it to the log to refuse the
@@ -38,7 +37,8 @@ final class SimulatedOperator {
   /** Returns how many more servers may lose data now, without the loss of a saved commit. */
   int getTolerableLossCount() {
     // The loss of one disk must be tolerable with any number of voters that the log accepts.
-    return Math.max(1, (minVoterCount - 1) / 2) - (int) cluster.servers.stream().filter(SimulatedServer::hasLostData).count();
+    return Math.max(1, (minVoterCount - 1) / 2)
+        - (int) cluster.servers.stream().filter(SimulatedServer::hasLostData).count();
   }
 
   /** Returns whether, after healing, the last change is complete. */
@@ -48,7 +48,10 @@ final class SimulatedOperator {
 
   void scheduleNextChange() {
     if (!finished) {
-      simulator.schedule(random.nextDurationNanos(20, 800), () -> cluster.findLeader().ifPresentOrElse(this::requestChange, this::scheduleNextChange));
+      simulator.schedule(
+          random.nextDurationNanos(20, 800),
+          () ->
+              cluster.findLeader().ifPresentOrElse(this::requestChange, this::scheduleNextChange));
     }
   }
 
@@ -57,23 +60,33 @@ final class SimulatedOperator {
     boolean last = simulator.isHealed();
     List<Member> target = last ? current : chooseTarget(current);
     boolean changesVoters = !listVoters(target).equals(listVoters(current));
-    simulator.trace(() -> "the operator asks %s for %s".formatted(leader.process.name, Traces.describeValue(target)));
+    simulator.trace(
+        () ->
+            "the operator asks %s for %s"
+                .formatted(leader.process.name, Traces.describeValue(target)));
     int formerMinVoterCount = minVoterCount;
     minVoterCount = Math.min(minVoterCount, listVoters(target).size());
     CompletableFuture<Void> result = leader.log.changeMembers(target).copy();
-    simulator.schedule(CHANGE_TIMEOUT_NANOS, () -> result.completeExceptionally(new TimeoutException()));
-    var _ = result.whenComplete((_, failure) -> {
-      simulator.trace(() -> "the change " + (failure == null ? "succeeded" : "failed: " + failure));
-      if (failure == null && (changesVoters || target.equals(current))) {
-        simulator.count(Coverage.VOTER_CHANGE, changesVoters ? 1 : 0);
-        minVoterCount = listVoters(target).size();
-        cluster.servers.stream().filter(server -> !server.isMemberOf(target)).forEach(SimulatedServer::retire);
-        finished = last;
-      } else if (failure != null && failure.getCause() instanceof IllegalArgumentException) {
-        minVoterCount = formerMinVoterCount;
-      }
-      scheduleNextChange();
-    });
+    simulator.schedule(
+        CHANGE_TIMEOUT_NANOS, () -> result.completeExceptionally(new TimeoutException()));
+    var _ =
+        result.whenComplete(
+            (_, failure) -> {
+              simulator.trace(
+                  () -> "the change " + (failure == null ? "succeeded" : "failed: " + failure));
+              if (failure == null && (changesVoters || target.equals(current))) {
+                simulator.count(Coverage.VOTER_CHANGE, changesVoters ? 1 : 0);
+                minVoterCount = listVoters(target).size();
+                cluster.servers.stream()
+                    .filter(server -> !server.isMemberOf(target))
+                    .forEach(SimulatedServer::retire);
+                finished = last;
+              } else if (failure != null
+                  && failure.getCause() instanceof IllegalArgumentException) {
+                minVoterCount = formerMinVoterCount;
+              }
+              scheduleNextChange();
+            });
   }
 
   /** Adds, promotes, removes or replaces one member, or changes nothing. */
@@ -87,8 +100,14 @@ final class SimulatedOperator {
       return target;
     }
     List<Member> replicas = target.stream().filter(member -> !member.voter()).toList();
-    List<SimulatedServer> freeHosts = cluster.servers.stream()
-        .filter(server -> !server.isInstalled() && current.stream().noneMatch(member -> member.clientAddress().equals(server.name))).toList();
+    List<SimulatedServer> freeHosts =
+        cluster.servers.stream()
+            .filter(
+                server ->
+                    !server.isInstalled()
+                        && current.stream()
+                            .noneMatch(member -> member.clientAddress().equals(server.name)))
+            .toList();
     if (!replicas.isEmpty() && random.isHit(0.7)) {
       Member promoted = random.choose(replicas);
       target.set(target.indexOf(promoted), promoted.toVoter());

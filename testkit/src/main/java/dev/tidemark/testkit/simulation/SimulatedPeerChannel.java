@@ -1,24 +1,27 @@
 package dev.tidemark.testkit.simulation;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
-import java.util.List;
-import java.util.Queue;
 import dev.tidemark.replication.microraft.peer.PeerTransport.FrameChannel;
 import dev.tidemark.replication.microraft.peer.PeerTransport.FrameHandler;
 import io.netty.buffer.AbstractByteBufAllocator;
-import io.netty.buffer.UnpooledHeapByteBuf;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledHeapByteBuf;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
 
 /** One end of a connection between two logs. On a slow link, a frame arrives in parts. */
 final class SimulatedPeerChannel implements FrameChannel {
   private static final long PART_INTERVAL_NANOS = SeededRandom.toNanos(20);
   private static final byte[] END_OF_STREAM = new byte[0];
 
-  /** The first byte of {@code bytes} arrives at {@code startNanos}, and the last at {@code endNanos}. */
+  /**
+   * The first byte of {@code bytes} arrives at {@code startNanos}, and the last at {@code
+   * endNanos}.
+   */
   private record Frame(byte[] bytes, long startNanos, long endNanos) {}
 
   final SimulatedThread thread;
@@ -32,7 +35,8 @@ final class SimulatedPeerChannel implements FrameChannel {
   private boolean deliveryScheduled;
   private boolean closed;
 
-  SimulatedPeerChannel(Simulator simulator, SimulatedNetwork network, SimulatedThread thread, FrameHandler handler) {
+  SimulatedPeerChannel(
+      Simulator simulator, SimulatedNetwork network, SimulatedThread thread, FrameHandler handler) {
     this.simulator = simulator;
     this.network = network;
     this.thread = thread;
@@ -71,7 +75,8 @@ final class SimulatedPeerChannel implements FrameChannel {
     if (unflushed.isEmpty()) {
       return;
     }
-    long arrivalNanos = simulator.getNanos() + simulator.nextDelayNanos(simulator.scenario.latencyNanos());
+    long arrivalNanos =
+        simulator.getNanos() + simulator.nextDelayNanos(simulator.scenario.latencyNanos());
     long nanosPerByte = network.getNanosPerByte(thread.process.name, getRemoteAddress());
     for (byte[] bytes : unflushed) {
       long startNanos = Math.max(arrivalNanos, lastArrivalNanos);
@@ -109,8 +114,11 @@ final class SimulatedPeerChannel implements FrameChannel {
     deliveryScheduled = true;
     Frame next = inbox.element();
     long nowNanos = simulator.getNanos();
-    long dueNanos = Math.min(next.endNanos(), Math.max(next.startNanos(), nowNanos) + PART_INTERVAL_NANOS);
-    simulator.schedule(Math.max(dueNanos - nowNanos, getBlockedNanos()), () -> thread.executePromptly(this::deliverFrames));
+    long dueNanos =
+        Math.min(next.endNanos(), Math.max(next.startNanos(), nowNanos) + PART_INTERVAL_NANOS);
+    simulator.schedule(
+        Math.max(dueNanos - nowNanos, getBlockedNanos()),
+        () -> thread.executePromptly(this::deliverFrames));
   }
 
   private long getBlockedNanos() {

@@ -1,9 +1,9 @@
 package dev.tidemark.testkit.simulation;
 
-import org.jspecify.annotations.Nullable;
+import dev.tidemark.replication.microraft.peer.PeerTransport;
 import java.util.Objects;
 import java.util.function.Supplier;
-import dev.tidemark.replication.microraft.peer.PeerTransport;
+import org.jspecify.annotations.Nullable;
 
 /** The peer port of one server process. A server's peer address is the name of its host. */
 final class SimulatedPeerTransport implements PeerTransport {
@@ -28,19 +28,23 @@ final class SimulatedPeerTransport implements PeerTransport {
 
   @Override
   public void connect(String address, FrameHandler handler) {
-    thread.schedule(simulator.nextDelayNanos(simulator.scenario.latencyNanos()), () -> finishConnect(address, handler));
+    thread.schedule(
+        simulator.nextDelayNanos(simulator.scenario.latencyNanos()),
+        () -> finishConnect(address, handler));
   }
 
   private void finishConnect(String address, FrameHandler handler) {
     SimulatedPeerTransport remote = network.findPeerListener(address);
     String name = thread.process.name;
-    if (network.getPeerBlockedNanos(name, address) > 0 || network.getPeerBlockedNanos(address, name) > 0) {
+    if (network.getPeerBlockedNanos(name, address) > 0
+        || network.getPeerBlockedNanos(address, name) > 0) {
       thread.schedule(CONNECT_TIMEOUT_NANOS, handler::onClosed);
     } else if (remote == null) {
       handler.onClosed();
     } else {
       SimulatedPeerChannel local = network.createPeerChannel(thread, handler);
-      SimulatedPeerChannel accepted = network.createPeerChannel(remote.thread, Objects.requireNonNull(remote.acceptor).get());
+      SimulatedPeerChannel accepted =
+          network.createPeerChannel(remote.thread, Objects.requireNonNull(remote.acceptor).get());
       local.openTo(accepted);
       accepted.openTo(local);
     }

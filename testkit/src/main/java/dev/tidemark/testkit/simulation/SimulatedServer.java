@@ -1,25 +1,26 @@
 package dev.tidemark.testkit.simulation;
 
-import java.util.ArrayList;
 import dev.tidemark.replication.ClusterKind;
-import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.time.Instant;
-import java.util.List;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
-import org.jspecify.annotations.Nullable;
+import dev.tidemark.replication.MemberRemovedException;
+import dev.tidemark.server.ServerCore;
+import dev.tidemark.server.state.ReplicatedState;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import dev.tidemark.server.state.ReplicatedState;
-import dev.tidemark.server.ServerCore;
 import java.util.UUID;
-import java.io.UncheckedIOException;
-import dev.tidemark.replication.MemberRemovedException;
+import org.jspecify.annotations.Nullable;
 
 /** A host with a wall clock, on which a member is installed, starts and crashes. */
 final class SimulatedServer {
-  private static final InetSocketAddress UNUSED_ADDRESS = InetSocketAddress.createUnresolved("unused", 0);
+  private static final InetSocketAddress UNUSED_ADDRESS =
+      InetSocketAddress.createUnresolved("unused", 0);
   private static final int MAX_IMAGE_COUNT = 4;
 
   /** An image of the disk together with the state that its server had reached. */
@@ -69,7 +70,8 @@ final class SimulatedServer {
   }
 
   boolean isMemberOf(List<Member> members) {
-    return members.stream().anyMatch(member -> installation != null && member.id() == installation.memberId());
+    return members.stream()
+        .anyMatch(member -> installation != null && member.id() == installation.memberId());
   }
 
   /** Does nothing if the server is up or retired. */
@@ -78,12 +80,14 @@ final class SimulatedServer {
       return;
     }
     simulator.trace(() -> name + " starts");
-    ServerIncarnation started = new ServerIncarnation(simulator, cluster, this, createLogSettings());
+    ServerIncarnation started =
+        new ServerIncarnation(simulator, cluster, this, createLogSettings());
     incarnation = started;
     try {
       started.start();
       bootstrapPending = false;
-      simulator.count(started.log.isVerified() ? Coverage.VERIFIED_START : Coverage.UNVERIFIED_START);
+      simulator.count(
+          started.log.isVerified() ? Coverage.VERIFIED_START : Coverage.UNVERIFIED_START);
     } catch (UncheckedIOException e) {
       onFailure(e);
     }
@@ -91,14 +95,24 @@ final class SimulatedServer {
 
   private LogSettings createLogSettings() {
     Installation member = Objects.requireNonNull(installation);
-    return new LogSettings(ServerDisk.LOG_DIRECTORY, member.clusterId(), member.kind(), member.memberId(), member.members(), UNUSED_ADDRESS,
-        LogSettings.DEFAULT_ELECTION_TIMEOUT, simulator.scenario.retainedLogBytes(), bootstrapPending, null);
+    return new LogSettings(
+        ServerDisk.LOG_DIRECTORY,
+        member.clusterId(),
+        member.kind(),
+        member.memberId(),
+        member.members(),
+        UNUSED_ADDRESS,
+        LogSettings.DEFAULT_ELECTION_TIMEOUT,
+        simulator.scenario.retainedLogBytes(),
+        bootstrapPending,
+        null);
   }
 
   /** A supervisor restarts a server that a fault of its disk has stopped. */
   void onFailure(Throwable failure) {
     simulator.trace(() -> name + " stops after " + failure);
-    if (failure instanceof MemberRemovedException && simulator.scenario.kind() == Scenario.Kind.MEMBERSHIP) {
+    if (failure instanceof MemberRemovedException
+        && simulator.scenario.kind() == Scenario.Kind.MEMBERSHIP) {
       simulator.count(Coverage.REMOVED_SERVER_STOPPED);
       retire();
     } else if (disk.explainsFailure(failure)) {
@@ -178,7 +192,8 @@ final class SimulatedServer {
   Runnable moveToEmptyMachine() {
     crash();
     ServerDisk former = disk;
-    ServerDisk replacement = new ServerDisk(simulator, StoredState.createEmpty(cluster.getDatabaseId()));
+    ServerDisk replacement =
+        new ServerDisk(simulator, StoredState.createEmpty(cluster.getDatabaseId()));
     disk = replacement;
     dataLost = true;
     return () -> {
@@ -198,22 +213,27 @@ final class SimulatedServer {
       return null;
     }
     ReplicatedState state = incarnation.getCore().getState();
-    boolean replayed = state.getLastTid() == disk.getState().changeLog().getLastTid()
-        && state.getLastTid() >= disk.getState().store().getLastTid()
-        && (simulator.scenario.serverCount() > 1 || incarnation.hasAppliedEveryProposal());
+    boolean replayed =
+        state.getLastTid() == disk.getState().changeLog().getLastTid()
+            && state.getLastTid() >= disk.getState().store().getLastTid()
+            && (simulator.scenario.serverCount() > 1 || incarnation.hasAppliedEveryProposal());
     return replayed ? new Backup(disk.takeImage(), state) : null;
   }
 
   /** Stops the server, and returns what a forced recovery finds in its files, if that is usable. */
   @Nullable Backup recoverFromFiles() {
     crash();
-    ServerIncarnation offline = new ServerIncarnation(simulator, cluster, this, createLogSettings());
+    ServerIncarnation offline =
+        new ServerIncarnation(simulator, cluster, this, createLogSettings());
     offline.process.kill();
     try {
       ReplicatedState state = offline.replayLog(createLogSettings());
-      return state.getLastTid() > 0 && state.getLastTid() >= disk.getState().store().getLastTid() ? new Backup(disk.takeImage(), state) : null;
+      return state.getLastTid() > 0 && state.getLastTid() >= disk.getState().store().getLastTid()
+          ? new Backup(disk.takeImage(), state)
+          : null;
     } catch (IOException e) {
-      simulator.check(disk.explainsFailure(e), () -> "The recovery of " + name + " failed with " + e);
+      simulator.check(
+          disk.explainsFailure(e), () -> "The recovery of " + name + " failed with " + e);
       return null;
     }
   }
@@ -247,6 +267,7 @@ final class SimulatedServer {
 
   Instant readWallClock() {
     long elapsedMicros = simulator.scenario.wallClockFrozen() ? 0 : simulator.getNanos() / 1000;
-    return Instant.EPOCH.plusNanos(1000 * (ClockMonitor.START_MICROS + wallClockOffsetMicros + elapsedMicros));
+    return Instant.EPOCH.plusNanos(
+        1000 * (ClockMonitor.START_MICROS + wallClockOffsetMicros + elapsedMicros));
   }
 }

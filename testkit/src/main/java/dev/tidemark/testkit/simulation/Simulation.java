@@ -50,26 +50,31 @@ public final class Simulation {
     cluster.servers.forEach(SimulatedServer::start);
     clients.forEach(SimulatedClient::start);
     SimulatedOperator operator = new SimulatedOperator(simulator, cluster);
-operator.scheduleNextChange();
-if (simulator.scenario.kind() == Scenario.Kind.SICK_MINORITY) {
-new SickMinority(simulator, cluster, clients).start();
-} else {
-new FaultScheduler(simulator, cluster, operator, clients).scheduleNextFault();
-}
+    operator.scheduleNextChange();
+    if (simulator.scenario.kind() == Scenario.Kind.SICK_MINORITY) {
+      new SickMinority(simulator, cluster, clients).start();
+    } else {
+      new FaultScheduler(simulator, cluster, operator, clients).scheduleNextFault();
+    }
     simulator.runUntil(simulator.scenario.faultPhaseNanos(), () -> false);
 
     simulator.trace(() -> "no more faults");
     simulator.heal();
     awaitProgress(
         simulator,
-        () -> clients.stream().allMatch(SimulatedClient::isFinished) && operator.isFinished() && cluster.isReplicated(),
+        () ->
+            clients.stream().allMatch(SimulatedClient::isFinished)
+                && operator.isFinished()
+                && cluster.isReplicated(),
         () ->
             clients.stream()
                     .filter(client -> !client.isFinished())
                     .map(client -> client.name)
                     .toList()
                 + " are unfinished; all commits are replicated: "
-                + cluster.isReplicated() + "; the membership change is complete: " + operator.isFinished());
+                + cluster.isReplicated()
+                + "; the membership change is complete: "
+                + operator.isFinished());
     if (simulator.getViolation() == null) {
       cluster.checkStores();
     }

@@ -1,11 +1,10 @@
 package dev.tidemark.testkit.simulation;
 
 import dev.tidemark.server.state.CheckpointCodec;
+import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.MemoryChangeLog;
 import dev.tidemark.storage.MemoryObjectStore;
-import dev.tidemark.server.state.ReplicatedState;
 import java.util.UUID;
-
 
 /** What a server stores apart from its log. */
 record StoredState(MemoryObjectStore store, MemoryChangeLog changeLog, byte[] checkpoint) {
@@ -15,7 +14,8 @@ record StoredState(MemoryObjectStore store, MemoryChangeLog changeLog, byte[] ch
 
   /** Returns the first state of a cluster. */
   static StoredState create(MemoryObjectStore store, ReplicatedState state) {
-    return new StoredState(store, new MemoryChangeLog(state.getLastTid()), CheckpointCodec.encode(state));
+    return new StoredState(
+        store, new MemoryChangeLog(state.getLastTid()), CheckpointCodec.encode(state));
   }
 
   StoredState createCopy() {

@@ -37,7 +37,7 @@ final class PeerCodec {
 
   private static final int FRAME_HEADER_BYTES = 8;
   private static final int MAX_FRAME_BYTES = 2 * ReplicatedLog.MAX_ENTRY_BYTES;
-  private static final int MAX_FIELD_BYTES = 64;
+  private static final int MAX_FIELD_BYTES = 80;
 
   private static final int APPEND = 1;
   private static final int MANIFEST = 2;
@@ -93,8 +93,8 @@ final class PeerCodec {
     ByteBuf frame =
         allocator.ioBuffer(MAX_FIELD_BYTES + batchBytes).writerIndex(FRAME_HEADER_BYTES);
     switch (message) {
-      case Append(int term, long generation, Admission admission, Batch batch) -> {
-        frame.writeByte(APPEND).writeInt(term).writeLong(generation);
+      case Append(int term, long generation, long serial, Admission admission, Batch batch) -> {
+        frame.writeByte(APPEND).writeInt(term).writeLong(generation).writeLong(serial);
         batch.writeTo(frame.writeLong(admission.nonce()).writeLong(admission.index()));
       }
       case Manifest(int term, long generation, CommitPoint point) ->
@@ -105,11 +105,13 @@ final class PeerCodec {
         frame
             .writeLong(reply.stateIndex())
             .writeLong(reply.appliedIndex())
-            .writeLong(reply.nonce());
+            .writeLong(reply.nonce())
+            .writeLong(reply.serial());
         Health health = reply.health();
         frame
             .writeBoolean(health.cannotUsePrimary())
             .writeBoolean(health.lacksDiskSpace())
+            .writeBoolean(health.suspect())
             .writeInt(health.writeMicros());
       }
       case VoteRequest request -> {
@@ -138,6 +140,7 @@ final class PeerCodec {
           new Append(
               term,
               frame.readLong(),
+              frame.readLong(),
               new Admission(frame.readLong(), frame.readLong()),
               Batch.readFrom(frame));
       case MANIFEST -> new Manifest(term, frame.readLong(), CommitPoint.readFrom(frame));
@@ -150,7 +153,9 @@ final class PeerCodec {
               frame.readLong(),
               frame.readLong(),
               frame.readLong(),
-              new Health(frame.readBoolean(), frame.readBoolean(), frame.readInt()));
+              frame.readLong(),
+              new Health(
+                  frame.readBoolean(), frame.readBoolean(), frame.readBoolean(), frame.readInt()));
       case VOTE_REQUEST ->
           new VoteRequest(
               term,

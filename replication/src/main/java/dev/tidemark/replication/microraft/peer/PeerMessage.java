@@ -23,13 +23,16 @@ public sealed interface PeerMessage {
    *
    * @param cannotUsePrimary whether its confirmations through the primary have stopped completing
    * @param lacksDiskSpace whether it has less free space than commits require
+   * @param suspect whether it has recently handed over because the others could not reach it well
    * @param writeMicros the duration of the fastest of its last few log writes
    */
-  record Health(boolean cannotUsePrimary, boolean lacksDiskSpace, int writeMicros) {
-    public static final Health GOOD = new Health(false, false, 0);
+  record Health(
+      boolean cannotUsePrimary, boolean lacksDiskSpace, boolean suspect, int writeMicros) {
+    public static final Health GOOD = new Health(false, false, false, 0);
   }
 
-  record Append(int term, long generation, Admission admission, Batch batch)
+  /** A {@code serial} counts the messages to one follower, whose echo of it times the link. */
+  record Append(int term, long generation, long serial, Admission admission, Batch batch)
       implements PeerMessage {}
 
   /** Asks a follower whose next entry is purged to resume at {@code point}. */
@@ -40,6 +43,7 @@ public sealed interface PeerMessage {
    *
    * @param index if accepted, the last durable entry that matches the leader's log; else the entry
    *     after which the leader should try next
+   * @param serial that of the last {@link Append} that arrived, written or not
    * @param stateIndex the index that the follower's durable state covers
    * @param appliedIndex the last entry that the follower has applied
    */
@@ -51,6 +55,7 @@ public sealed interface PeerMessage {
       long stateIndex,
       long appliedIndex,
       long nonce,
+      long serial,
       Health health)
       implements PeerMessage {}
 

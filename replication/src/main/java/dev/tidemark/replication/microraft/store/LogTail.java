@@ -77,7 +77,7 @@ public final class LogTail {
     return point;
   }
 
-  synchronized int getTerm(long index) {
+  public synchronized int getTerm(long index) {
     return index == baseIndex ? baseTerm : getEntry(index).term();
   }
 
