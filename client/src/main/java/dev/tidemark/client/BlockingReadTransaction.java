@@ -22,6 +22,7 @@ class BlockingReadTransaction implements ReadTransaction {
 
   final ClientCore core;
   private final Snapshot snapshot;
+  private @Nullable ReadAhead readAhead;
 
   BlockingReadTransaction(ClientCore core, Snapshot snapshot) {
     this.core = core;
@@ -53,13 +54,15 @@ class BlockingReadTransaction implements ReadTransaction {
     try (PinnedVersion pinned = snapshot.pinCached(oid)) {
       if (pinned != null) {
         ByteBuffer envelope = requireExisting(oid, pinned.getEnvelope());
-        return readPinned(pinned.getStartTid(), Compression.expand(envelope), reader);
+        return readPinned(
+            pinned.getStartTid(), noteReferences(Compression.expand(envelope)), reader);
       }
     }
     Version version = fetchAfterMiss(oid);
     ByteBuffer envelope =
         ByteBuffer.wrap(Compression.expand(requireExisting(oid, version.envelope())));
-    return reader.read(version.startTid(), Envelope.viewData(envelope.asReadOnlyBuffer()));
+    return reader.read(
+        version.startTid(), Envelope.viewData(noteReferences(envelope).asReadOnlyBuffer()));
   }
 
   @Override
@@ -74,7 +77,13 @@ class BlockingReadTransaction implements ReadTransaction {
 
   @Override
   public ObjectVersion loadVersion(long oid) {
-    return toObjectVersion(fetch(oid)[0]);
+    awaitLease();
+    if (!snapshot.isLocal(Snapshot.checkOid(oid))) {
+      getReadAhead().handleMiss(oid);
+    }
+    ObjectVersion version = toObjectVersion(fetch(oid)[0]);
+    expectReads(version.referencedOids());
+    return version;
   }
 
   @Override
@@ -118,9 +127,17 @@ class BlockingReadTransaction implements ReadTransaction {
 
   @Override
   public void preload(int referenceDepth, long... oids) {
-    FetchHint.checkReferenceDepth(referenceDepth);
-    awaitLease();
-    await(snapshot.preload(referenceDepth, oids));
+    if (FetchHint.checkReferenceDepth(referenceDepth) > 0 || oids.length > 1) {
+      awaitLease();
+      await(snapshot.preload(referenceDepth, oids));
+    }
+  }
+
+  @Override
+  public void expectReads(long[] oids) {
+    if (oids.length >= ReadAhead.MIN_SEQUENCE_LENGTH) {
+      getReadAhead().addSequence(oids.length, oids[0] + 31 * oids[oids.length - 1], () -> oids);
+    }
   }
 
   @Override
@@ -172,7 +189,40 @@ class BlockingReadTransaction implements ReadTransaction {
 
   /** A lookup also misses without a lease; only then is it worth repeating. */
   private Version fetchAfterMiss(long oid) {
-    return await(awaitLease() ? snapshot.load(oid) : snapshot.loadAfterMiss(oid))[0];
+    if (awaitLease()) {
+      return await(snapshot.load(oid))[0];
+    }
+    if (!snapshot.isLocal(oid)) {
+      getReadAhead().handleMiss(oid);
+    }
+    return await(snapshot.loadAfterMiss(oid))[0];
+  }
+
+  /** Returns the expanded {@code envelope}, after noting its references. */
+  private ByteBuffer noteReferences(ByteBuffer envelope) {
+    if (Envelope.hasReferences(envelope, ReadAhead.MIN_SEQUENCE_LENGTH)) {
+      expectReads(Envelope.getReferencedOids(envelope.duplicate()));
+    }
+    return envelope;
+  }
+
+  final ReadAhead getReadAhead() {
+    if (readAhead == null) {
+      readAhead =
+          new ReadAhead(
+              new ReadAhead.Source() {
+                @Override
+                public boolean isLocal(long oid) {
+                  return snapshot.isLocal(oid);
+                }
+
+                @Override
+                public List<Version> fetchObjects(long[] oids, int referenceDepth) {
+                  return await(snapshot.preload(referenceDepth, oids));
+                }
+              });
+    }
+    return readAhead;
   }
 
   private <T> T await(CompletableFuture<T> reply) {

@@ -67,6 +67,13 @@ public interface ReadTransaction extends AutoCloseable {
    */
   void preload(int referenceDepth, long... oids);
 
+  /**
+   * Notes that {@code oids} may be read one by one, in this order or its reverse. If their misses
+   * then show that, each miss also fetches the next ones. The references of every object that this
+   * transaction reads are noted already. The caller does not modify {@code oids} afterwards.
+   */
+  void expectReads(long[] oids);
+
   /** Gives access to a map of byte keys. {@code cache} may be {@link NodeCache#NONE}. */
   MapReader openMap(MapHandle handle, NodeCache cache);
 

@@ -235,9 +235,10 @@ final class StoredEntries {
         missed = true;
         if (handle.uncached() || (expected && isReadByPage())) {
           MapQuery.Range range = new MapQuery.Range(unread, descending, getPageSize());
-          return fetchPage(
-              intersection == null ? range : new MapQuery.Intersection(range, intersection),
-              referenceDepth);
+          return noteReferences(
+              fetchPage(
+                  intersection == null ? range : new MapQuery.Intersection(range, intersection),
+                  referenceDepth));
         }
         // Beyond what was expected, the tree cursor prefetches only the leaves that are missing.
         node =
@@ -252,7 +253,17 @@ final class StoredEntries {
       if (node.isLeaf() && readCount == 0) {
         recordLeafRead(missed);
       }
-      return node;
+      return node.isLeaf() ? noteReferences(node) : node;
+    }
+
+    private TreeNode noteReferences(TreeNode leaf) {
+      if (referenceDepth == 0 && leaf.getEntryCount() >= ReadAhead.MIN_SEQUENCE_LENGTH) {
+        transaction
+            .getReadAhead()
+            .addSequence(
+                leaf.getEntryCount(), Arrays.hashCode(leaf.lowKey()), leaf::collectReferencedOids);
+      }
+      return leaf;
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.tidemark.objects;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.tidemark.client.NodeCache;
+import dev.tidemark.protocol.AddedReferences;
 import dev.tidemark.tree.TreeNode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,8 @@ final class DecodedCache implements NodeCache {
   private static final int ENTRY_OVERHEAD_BYTES = 400;
   private static final int VALUE_OVERHEAD_BYTES = 64;
 
-  private record Entry(long generation, long startTid, Decoded decoded, int weightBytes) {}
+  record Entry(
+      long generation, long startTid, Decoded decoded, long[] referencedOids, int weightBytes) {}
 
   private final Cache<Long, Entry> entries;
   private volatile long latestGeneration = Long.MIN_VALUE;
@@ -34,12 +36,18 @@ final class DecodedCache implements NodeCache {
   }
 
   /** Returns no node, so that a reference to one is decoded and refused. */
-  @Nullable Decoded find(long generation, long oid, long startTid) {
+  @Nullable Entry find(long generation, long oid, long startTid) {
     Entry entry = findEntry(generation, oid, startTid);
-    return entry == null || entry.decoded().value() instanceof TreeNode ? null : entry.decoded();
+    return entry == null || entry.decoded().value() instanceof TreeNode ? null : entry;
   }
 
-  void put(long generation, long oid, long startTid, Decoded decoded, int encodedBytes) {
+  void put(
+      long generation,
+      long oid,
+      long startTid,
+      Decoded decoded,
+      long[] referencedOids,
+      int encodedBytes) {
     if (generation != latestGeneration) {
       // Only frees memory. The generation in each entry keeps a racing put harmless.
       latestGeneration = generation;
@@ -51,7 +59,12 @@ final class DecodedCache implements NodeCache {
         .asMap()
         .merge(
             oid,
-            new Entry(generation, startTid, decoded, Math.clamp(weightBytes, 0, Integer.MAX_VALUE)),
+            new Entry(
+                generation,
+                startTid,
+                decoded,
+                referencedOids,
+                Math.clamp(weightBytes, 0, Integer.MAX_VALUE)),
             (present, added) ->
                 present.generation() == generation && present.startTid() > startTid
                     ? present
@@ -67,12 +80,24 @@ final class DecodedCache implements NodeCache {
   @Override
   public void putNode(long generation, long oid, long startTid, TreeNode node) {
     int sizeBytes = node.getSizeBytes() + Integer.BYTES * node.getEntryCount();
-    put(generation, oid, startTid, new Decoded(node, List.of(), true, 0), sizeBytes);
+    put(
+        generation,
+        oid,
+        startTid,
+        new Decoded(node, List.of(), true, 0),
+        AddedReferences.NONE,
+        sizeBytes);
   }
 
   /** Records that {@code oid} is the root of a map at {@code tid}, and so at every later TID. */
   void recordMap(long generation, long oid, long tid) {
-    put(generation, ~oid, tid, new Decoded(TreeNode.EMPTY, List.of(), true, 0), 0);
+    put(
+        generation,
+        ~oid,
+        tid,
+        new Decoded(TreeNode.EMPTY, List.of(), true, 0),
+        AddedReferences.NONE,
+        0);
   }
 
   boolean isKnownMap(long generation, long oid, long tid) {

@@ -1,5 +1,6 @@
 package dev.tidemark.objects;
 
+import dev.tidemark.client.FetchHint;
 import dev.tidemark.tree.EntryCursor;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.TreeEntry;
@@ -27,6 +28,7 @@ public final class KeyRange<K, E> {
   private final PersistentSortedMap<K, ?> map;
   private final KeyInterval interval;
   private final boolean descending;
+  private final FetchHint hint;
 
   KeyRange(
       ObjectSnapshot snapshot,
@@ -37,14 +39,20 @@ public final class KeyRange<K, E> {
     this.elementDecoder = elementDecoder;
     interval = KeyInterval.ALL;
     descending = false;
+    hint = FetchHint.NONE;
   }
 
   private KeyRange(
       KeyRange<K, E> base, byte[] lowKey, byte @Nullable [] highKey, boolean descending) {
+    this(base, base.interval.intersect(new KeyInterval(lowKey, highKey)), descending, base.hint);
+  }
+
+  private KeyRange(KeyRange<K, E> base, KeyInterval interval, boolean descending, FetchHint hint) {
     snapshot = base.snapshot;
     map = base.map;
     elementDecoder = base.elementDecoder;
-    interval = base.interval.intersect(new KeyInterval(lowKey, highKey));
+    this.interval = interval;
+    this.hint = hint;
     this.descending = descending;
   }
 
@@ -80,12 +88,30 @@ public final class KeyRange<K, E> {
     return new KeyRange<>(this, interval.lowKey(), null, true);
   }
 
+  /**
+   * Keeps the first {@code maxCount} entries, in the selected order and after every bound. Unlike
+   * the limit of a stream, it lets a miss fetch all of them with one round trip.
+   */
+  public KeyRange<K, E> limit(int maxCount) {
+    if (maxCount < 1) {
+      throw new IllegalArgumentException("maxCount is " + maxCount + "; it must be at least 1");
+    }
+    int count = hint.entryCount() == 0 ? maxCount : Math.min(maxCount, hint.entryCount());
+    return new KeyRange<>(this, interval, descending, new FetchHint(count, hint.referenceDepth()));
+  }
+
+  /** Fetches referenced objects with the entries; see {@link PersistentSortedMap#get}. */
+  public KeyRange<K, E> withReferences(int referenceDepth) {
+    return new KeyRange<>(
+        this, interval, descending, new FetchHint(hint.entryCount(), referenceDepth));
+  }
+
   public Stream<E> stream() {
     return streamEntries().map(elementDecoder);
   }
 
   public Optional<E> findFirst() {
-    return stream().findFirst();
+    return limit(1).stream().findFirst();
   }
 
   /** Counts the entries, which loads every leaf in the range. */
@@ -99,26 +125,28 @@ public final class KeyRange<K, E> {
   }
 
   private Stream<TreeEntry> streamEntries() {
-    EntryCursor cursor = snapshot.openMap(map.handle).openCursor(interval, descending);
-    return StreamSupport.stream(
-        new Spliterators.AbstractSpliterator<TreeEntry>(Long.MAX_VALUE, Spliterator.ORDERED) {
-          @Override
-          public boolean tryAdvance(Consumer<? super TreeEntry> action) {
-            TreeEntry entry = cursor.readNext();
-            if (entry != null) {
-              action.accept(entry);
-            }
-            return entry != null;
-          }
+    EntryCursor cursor = snapshot.openMap(map.handle).openCursor(interval, descending, hint);
+    Stream<TreeEntry> entries =
+        StreamSupport.stream(
+            new Spliterators.AbstractSpliterator<TreeEntry>(Long.MAX_VALUE, Spliterator.ORDERED) {
+              @Override
+              public boolean tryAdvance(Consumer<? super TreeEntry> action) {
+                TreeEntry entry = cursor.readNext();
+                if (entry != null) {
+                  action.accept(entry);
+                }
+                return entry != null;
+              }
 
-          // A snapshot belongs to one thread, so the stream never runs in parallel.
+              // A snapshot belongs to one thread, so the stream never runs in parallel.
 
-          @Override
-          public @Nullable Spliterator<TreeEntry> trySplit() {
-            return null;
-          }
-        },
-        false);
+              @Override
+              public @Nullable Spliterator<TreeEntry> trySplit() {
+                return null;
+              }
+            },
+            false);
+    return hint.entryCount() == 0 ? entries : entries.limit(hint.entryCount());
   }
 
   private byte[] createSuccessor(K key) {

@@ -68,6 +68,15 @@ public sealed class ObjectSnapshot implements AutoCloseable permits ObjectTransa
     return (T) getDecoded(reference.oid()).value();
   }
 
+  /**
+   * Like {@link #get}, but a miss also fetches the objects that up to {@code referenceDepth}
+   * references in a row lead to, in the same round trip.
+   */
+  public <T> T get(Ref<T> reference, int referenceDepth) {
+    transaction.preload(referenceDepth, reference.oid());
+    return get(reference);
+  }
+
   /** Like {@link #get}, but returns empty if the object does not exist. */
   @SuppressWarnings("unchecked")
   public <T> Optional<T> find(Ref<T> reference) {
@@ -164,7 +173,13 @@ public sealed class ObjectSnapshot implements AutoCloseable permits ObjectTransa
   @Nullable Decoded findCached(long oid) {
     readCount++;
     long startTid = transaction.findCachedStartTid(oid);
-    return startTid > 0 ? database.decodedCache.find(generation, oid, startTid) : null;
+    DecodedCache.Entry entry =
+        startTid > 0 ? database.decodedCache.find(generation, oid, startTid) : null;
+    if (entry == null) {
+      return null;
+    }
+    transaction.expectReads(entry.referencedOids());
+    return entry.decoded();
   }
 
   MapReader openMap(MapHandle handle) {
@@ -189,7 +204,12 @@ public sealed class ObjectSnapshot implements AutoCloseable permits ObjectTransa
     Decoded decoded = database.codec.decodeObject(version.oid(), data);
     if (decoded.immutable() && version.startTid() != ObjectVersion.UNCOMMITTED) {
       database.decodedCache.put(
-          generation, version.oid(), version.startTid(), decoded, data.length);
+          generation,
+          version.oid(),
+          version.startTid(),
+          decoded,
+          version.referencedOids(),
+          data.length);
     }
     return decoded;
   }

@@ -75,8 +75,20 @@ public final class PersistentSortedMap<K, V> {
         transaction.unwrap().createMap(maxNodeBytes), keyCodec, valueCodec);
   }
 
+  /** Returns the value of {@code key}. If that is a reference, a miss also fetches its object. */
   public Optional<V> get(ObjectSnapshot snapshot, K key) {
-    return decodeOptionalValue(snapshot.openMap(handle).findEntry(encodeKey(key)));
+    Encoded encodedKey = keyCodec.encode(key);
+    boolean hasOneReference = valueCodec instanceof EntryValueCodec.WithoutBytes codec && codec.isReference() && encodedKey.referencedOids().length == 0;
+    return decodeOptionalValue(
+        snapshot.openMap(handle).findEntry(encodedKey.data(), hasOneReference ? 1 : 0));
+  }
+
+  /**
+   * Also fetches, in the same round trip, the objects that up to {@code referenceDepth} references
+   * in a row lead to: 1 for those that the entry refers to, and at most 4.
+   */
+  public Optional<V> get(ObjectSnapshot snapshot, K key, int referenceDepth) {
+    return decodeOptionalValue(snapshot.openMap(handle).findEntry(encodeKey(key), referenceDepth));
   }
 
   public boolean containsKey(ObjectSnapshot snapshot, K key) {

@@ -105,10 +105,10 @@ class ObjectDatabaseTest {
   void decodedCacheSeparatesGenerations() {
     DecodedCache cache = new DecodedCache(1 << 20);
     Decoded decoded = new Decoded("before the restore", List.of(), true, 0);
-    cache.put(1, 7, 100, decoded, 10);
-    assertThat(cache.find(1, 7, 100)).isSameAs(decoded);
+    cache.put(1, 7, 100, decoded, new long[0], 10);
+    assertThat(cache.find(1, 7, 100).decoded()).isSameAs(decoded);
     assertThat(cache.find(2, 7, 100)).isNull();
-    cache.put(2, 8, 100, decoded, 10);
+    cache.put(2, 8, 100, decoded, new long[0], 10);
     assertThat(cache.find(1, 7, 100)).isNull();
   }
 

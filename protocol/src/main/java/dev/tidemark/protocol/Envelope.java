@@ -106,6 +106,11 @@ public final class Envelope {
     return oids;
   }
 
+  /** Returns whether the envelope that fills {@code envelope} lists {@code count < 128} or more. */
+  public static boolean hasReferences(ByteBuffer envelope, int count) {
+    return Byte.toUnsignedInt(envelope.get(HEADER_BYTES)) >= count;
+  }
+
   /** Returns whether an expanded envelope lists every object that its data refers to. */
   public static boolean hasCompleteReferences(byte[] envelope) {
     return getFormat(envelope[Integer.BYTES]) == FORMAT_NO_REFERENCES

@@ -192,6 +192,7 @@ public final class ClientCore {
         getWatermark(),
         counters.hits.sum(),
         counters.misses.sum(),
+        counters.readRequests.sum(),
         counters.commits.sum(),
         counters.conflicts.sum(),
         counters.retries.sum(),

@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.LongAdder;
 final class Counters {
   final LongAdder hits = new LongAdder();
   final LongAdder misses = new LongAdder();
+  final LongAdder readRequests = new LongAdder();
   final LongAdder commits = new LongAdder();
   final LongAdder conflicts = new LongAdder();
   final LongAdder retries = new LongAdder();

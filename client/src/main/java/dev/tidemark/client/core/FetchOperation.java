@@ -26,6 +26,7 @@ final class FetchOperation extends Operation<Fetched> {
     if (failIfEnded(point.generation())) {
       return;
     }
+    session.counters.readRequests.increment();
     link.sendRequest(
         request,
         new Link.ReplyHandler() {

@@ -2,6 +2,8 @@ package dev.tidemark.client.core;
 
 import dev.tidemark.protocol.Version;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,22 +13,37 @@ import org.jspecify.annotations.Nullable;
  * first.
  */
 final class FetchedVersions {
-  private static final int MAX_BYTES = 4 << 20;
+  private static final int MAX_BYTES = 1 << 20;
   private static final int ENTRY_OVERHEAD_BYTES = 96;
 
   private final Long2ObjectLinkedOpenHashMap<Version> versions =
       new Long2ObjectLinkedOpenHashMap<>(4);
+  private final LongSet unreadOids = new LongOpenHashSet(4);
   private long sizeBytes;
+
+  /** No open range here reflects an invalidation above this. */
+  final long firstWatermark;
+
+  FetchedVersions(long firstWatermark) {
+    this.firstWatermark = firstWatermark;
+  }
 
   void addVersions(List<Version> added) {
     for (Version version : added) {
       if (versions.putIfAbsent(version.oid(), version) == null) {
         sizeBytes += getSizeBytes(version);
+        unreadOids.add(version.oid());
       }
     }
     while (sizeBytes > MAX_BYTES) {
+      unreadOids.remove(versions.firstLongKey());
       sizeBytes -= getSizeBytes(versions.removeFirst());
     }
+  }
+
+  /** Returns whether this is the first read of a fetched version, which counts as a miss. */
+  boolean markRead(long oid) {
+    return unreadOids.remove(oid);
   }
 
   @Nullable Version findVersion(long oid) {

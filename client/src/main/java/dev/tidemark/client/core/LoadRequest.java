@@ -76,6 +76,7 @@ final class LoadRequest implements Link.ReplyHandler {
       for (int index = 0; index < oids.length; index++) {
         oids[index] = fills.get(index).oid;
       }
+      session.counters.readRequests.increment();
       link.sendRequest(new Load(snapshotTid, oids), this);
     }
   }

@@ -12,7 +12,7 @@ import dev.tidemark.protocol.Write;
 import dev.tidemark.tree.MapQuery;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import java.util.Objects;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -174,8 +174,8 @@ public sealed class Snapshot permits WritableSnapshot {
     return recordingReads ? recordReads(loaded) : loaded;
   }
 
-  /** See {@code ReadTransaction.preload}. */
-  public final CompletableFuture<?> preload(int referenceDepth, long... oids) {
+  /** See {@code ReadTransaction.preload}. Returns the versions that it fetched. */
+  public final CompletableFuture<List<Version>> preload(int referenceDepth, long... oids) {
     checkOpen();
     LongArrayList missingOids = new LongArrayList(0);
     for (int index = 0; index < oids.length && missingOids.size() < MAX_PRELOADED_OIDS; index++) {
@@ -185,8 +185,9 @@ public sealed class Snapshot permits WritableSnapshot {
     }
     // A single object gains nothing over its load, which other transactions can share.
     return missingOids.size() < (referenceDepth == 0 ? 2 : 1)
-        ? CompletableFuture.completedFuture(null)
-        : fetch(new Fetch(point.tid(), missingOids.toLongArray(), null, 0, referenceDepth));
+        ? CompletableFuture.completedFuture(List.of())
+        : fetch(new Fetch(point.tid(), missingOids.toLongArray(), null, 0, referenceDepth))
+            .thenApply(Fetched::versions);
   }
 
   /**
@@ -196,6 +197,9 @@ public sealed class Snapshot permits WritableSnapshot {
   public final CompletableFuture<Fetched> fetchQuery(
       long rootOid, MapQuery query, int maxNodeLevel, int referenceDepth) {
     checkOpen();
+    if (maxNodeLevel == Fetch.PAGE) {
+      session.counters.misses.increment();
+    }
     return fetch(
         new Fetch(point.tid(), new long[] {rootOid}, query.encode(), maxNodeLevel, referenceDepth));
   }
@@ -205,7 +209,6 @@ public sealed class Snapshot permits WritableSnapshot {
   }
 
   private CompletableFuture<Fetched> fetch(Fetch request) {
-    session.counters.misses.increment();
     return session
         .submit(new FetchOperation(session, point, request, cacheAdmission))
         .thenApply(this::keepVersions);
@@ -213,13 +216,16 @@ public sealed class Snapshot permits WritableSnapshot {
 
   private Fetched keepVersions(Fetched reply) {
     if (!reply.versions().isEmpty()) {
-      fetched = Objects.requireNonNullElseGet(fetched, FetchedVersions::new);
+      if (fetched == null) {
+        fetched = new FetchedVersions(session.watermark.getTid());
+      }
       fetched.addVersions(reply.versions());
     }
     return reply;
   }
 
-  private boolean isLocal(long oid) {
+  /** Returns whether reading {@code oid} needs no round trip. It counts as no access. */
+  public final boolean isLocal(long oid) {
     return findFetched(oid) != null
         || findOwnWrite(oid) != null
         || session.cache.contains(oid, point.tid());
@@ -227,7 +233,11 @@ public sealed class Snapshot permits WritableSnapshot {
 
   private @Nullable Version findLocalVersion(long oid, boolean lookUp) {
     Version version = findFetched(oid);
-    return version != null || !lookUp ? version : session.cache.get(oid, point.tid());
+    // Only the cache learns where an open range ends.
+    boolean upToDate =
+        version != null && fetched != null && fetched.firstWatermark == session.watermark.getTid();
+    Version cached = lookUp && !upToDate ? session.cache.get(oid, point.tid()) : null;
+    return cached != null ? cached : version;
   }
 
   private @Nullable Version findFetched(long oid) {
@@ -305,7 +315,8 @@ public sealed class Snapshot permits WritableSnapshot {
 
   private void recordHit(long oid, long startTid) {
     point.generation().checkCurrent();
-    session.counters.hits.increment();
+    (fetched != null && fetched.markRead(oid) ? session.counters.misses : session.counters.hits)
+        .increment();
     if (recordingReads) {
       recordRead(oid, startTid);
     }
