@@ -78,7 +78,10 @@ public final class PersistentSortedMap<K, V> {
   /** Returns the value of {@code key}. If that is a reference, a miss also fetches its object. */
   public Optional<V> get(ObjectSnapshot snapshot, K key) {
     Encoded encodedKey = keyCodec.encode(key);
-    boolean hasOneReference = valueCodec instanceof EntryValueCodec.WithoutBytes codec && codec.isReference() && encodedKey.referencedOids().length == 0;
+    boolean hasOneReference =
+        valueCodec instanceof EntryValueCodec.WithoutBytes codec
+            && codec.isReference()
+            && encodedKey.referencedOids().length == 0;
     return decodeOptionalValue(
         snapshot.openMap(handle).findEntry(encodedKey.data(), hasOneReference ? 1 : 0));
   }

@@ -33,7 +33,9 @@ public final class CommitRecord {
     /** The application's bytes. */
     METADATA(4),
     /** {@code oidDelta:varint ...}. */
-    ADDED_REFERENCES(5);
+    ADDED_REFERENCES(5),
+    /** {@code oidDelta:varint ...}. */
+    UNCACHED_NODES(16);
 
     private final int tag;
 
@@ -133,19 +135,36 @@ public final class CommitRecord {
 
   /** Adds the targets of the references that the commit added, in strictly ascending order. */
   public CommitRecord withAddedReferences(long[] targetOids) {
-    ByteBuffer value = ByteBuffer.allocate(Varints.MAX_BYTES * targetOids.length);
+    return withOids(Field.ADDED_REFERENCES, targetOids);
+  }
+
+  /** Adds the changed nodes that the commit's invalidation omits (M8), in ascending order. */
+  public CommitRecord withUncachedNodes(long[] nodeOids) {
+    return withOids(Field.UNCACHED_NODES, nodeOids);
+  }
+
+  public long[] getUncachedNodes() {
+    return getOids(Field.UNCACHED_NODES);
+  }
+
+  private CommitRecord withOids(Field field, long[] oids) {
+    ByteBuffer value = ByteBuffer.allocate(Varints.MAX_BYTES * oids.length);
     long previousOid = 0;
-    for (long oid : targetOids) {
-      Invariant.check(oid >= previousOid, "added references ascend", previousOid, oid);
+    for (long oid : oids) {
+      Invariant.check(oid >= previousOid, "the OIDs of a field ascend", previousOid, oid);
       Varints.put(value, oid - previousOid);
       previousOid = oid;
     }
-    return withField(Field.ADDED_REFERENCES, Arrays.copyOf(value.array(), value.position()));
+    return withField(field, Arrays.copyOf(value.array(), value.position()));
   }
 
   /** Returns the targets of the references that the commit added, in ascending order. */
   public long[] getAddedReferences() {
-    ByteBuffer value = ByteBuffer.wrap(getField(Field.ADDED_REFERENCES));
+    return getOids(Field.ADDED_REFERENCES);
+  }
+
+  private long[] getOids(Field field) {
+    ByteBuffer value = ByteBuffer.wrap(getField(field));
     long[] oids = new long[value.remaining()];
     int oidCount = 0;
     for (long oid = 0; value.hasRemaining(); oidCount++) {

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,7 +113,9 @@ public final class CommitPages {
     Predicate<ChangeLog.Commit> collector =
         commit ->
             commits.add(commit)
-                && batchBytes.addAndGet(commit.invalidation().length) < CHANGE_BATCH_BYTES;
+                && batchBytes.addAndGet(
+                        commit.invalidation().length + commit.record().getBytes().length)
+                    < CHANGE_BATCH_BYTES;
     if (!replica
         .getChangeLog()
         .visitCommits(request.firstTid() - 1, request.lastTid(), collector)) {
@@ -130,7 +133,7 @@ public final class CommitPages {
     return page.encode(commits.isEmpty() ? request.lastTid() : commits.getLast().tid());
   }
 
-  private static final class PageBuilder implements InvalidationRecords.Visitor {
+  private static final class PageBuilder {
     private final ObjectStore store;
     private final Request request;
     private final CommitScanner scanner;
@@ -154,11 +157,16 @@ public final class CommitPages {
 
     void addCommit(ChangeLog.Commit commit) {
       pendingRecord = new Item(commit.tid(), RECORD_OID, commit.record().getBytes());
-      InvalidationRecords.decode(commit.invalidation(), this);
+      LongStream.Builder invalidatedOids = LongStream.builder();
+      InvalidationRecords.decode(commit.invalidation(), (_, oid) -> invalidatedOids.add(oid));
+      // The root of an uncached map is invalidated even if it has no new version.
+      LongStream.concat(invalidatedOids.build(), LongStream.of(commit.record().getUncachedNodes()))
+          .sorted()
+          .distinct()
+          .forEach(oid -> visitOid(commit.tid(), oid));
     }
 
-    @Override
-    public void visitOid(long tid, long oid) {
+    private void visitOid(long tid, long oid) {
       if (firstOmitted != null || (tid == request.firstTid() && oid < request.firstOid())) {
         return;
       }

@@ -15,7 +15,7 @@ import java.util.Objects;
  * @param keyIds the {@linkplain KeyOperations#computeKeyId ID} of each operation's key; none if the
  *     vote writes every key
  */
-record MapFootprint(long rootOid, MapWrite write, long[] keyIds) {
+record MapFootprint(long rootOid, boolean uncached, MapWrite write, long[] keyIds) {
   /** Decodes a map write that passed {@link RequestChecks}. */
   static MapFootprint createFromWrite(Write rootWrite) {
     MapWrite write = MapWrite.decode(viewMapWrite(rootWrite));
@@ -24,7 +24,7 @@ record MapFootprint(long rootOid, MapWrite write, long[] keyIds) {
     for (int index = 0; index < keyIds.length; index++) {
       keyIds[index] = operations.computeKeyId(rootWrite.oid(), index);
     }
-    return new MapFootprint(rootWrite.oid(), write, keyIds);
+    return new MapFootprint(rootWrite.oid(), rootWrite.isUncachedMapWrite(), write, keyIds);
   }
 
   static ByteBuffer viewMapWrite(Write write) {

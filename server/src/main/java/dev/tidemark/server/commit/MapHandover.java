@@ -31,6 +31,7 @@ final class MapHandover {
   private final ObjectStore store;
   private final long rootOid;
   private final int maxNodeBytes;
+  private final boolean uncached;
 
   /** The OID and TID of each plain node, children before parents. */
   private final LongArrayList plainVersions = new LongArrayList();
@@ -38,7 +39,8 @@ final class MapHandover {
   private int nextIndex;
   private long newestTid;
 
-  MapHandover(ObjectStore store, long rootOid, int maxNodeBytes) {
+  MapHandover(ObjectStore store, long rootOid, int maxNodeBytes, boolean uncached) {
+    this.uncached = uncached;
     this.store = store;
     this.rootOid = rootOid;
     this.maxNodeBytes = maxNodeBytes;
@@ -89,7 +91,7 @@ final class MapHandover {
           version.startTid() == tid
               ? NodeEnvelopes.decodeNode(oid, version.envelope())
               : TreeNode.EMPTY; // Never stored, since this write conflicts.
-      byte[] envelope = NodeEnvelopes.encodeNode(oid, node, rootOid, false);
+      byte[] envelope = NodeEnvelopes.encodeNode(oid, node, rootOid, uncached);
       writes.add(new Write(oid, Write.toExplicit(tid), envelope));
       sizeBytes += envelope.length;
     }
@@ -104,7 +106,8 @@ final class MapHandover {
     ObjectKind kind = Envelope.getKind(envelope);
     if (kind == ObjectKind.PLAIN) {
       plainTids.put(oid, version.startTid());
-    } else if (kind != ObjectKind.NODE || NodeEnvelopes.getRootOid(envelope) != rootOid) {
+    } else if (kind != ObjectKind.getNodeKind(false, uncached)
+        || NodeEnvelopes.getRootOid(envelope) != rootOid) {
       throw new MalformedTreeException("node " + oid + " belongs to another map");
     }
     newestTid = Math.max(newestTid, version.startTid());

@@ -60,7 +60,10 @@ final class MapHandovers {
           continue;
         }
         waitersByRoot.put(rootOid, new ArrayList<>());
-        prepareCommit(rootOid, new MapHandover(store, rootOid, map.write().maxNodeBytes()), true);
+        prepareCommit(
+            rootOid,
+            new MapHandover(store, rootOid, map.write().maxNodeBytes(), map.uncached()),
+            true);
       }
       Objects.requireNonNull(waitersByRoot.get(rootOid)).add(waiter);
       return true;

@@ -127,7 +127,13 @@ final class VoteValidation {
       return new Refused(
           ErrorCode.OBJECT_DELETED, "Map " + rootOid + " was deleted at TID " + -rootTid);
     }
-    return kind == ObjectKind.ROOT
+    if (kind.isRoot() && kind.isUncached() != map.uncached()) {
+      return new Refused(
+          ErrorCode.INVALID_REQUEST,
+          "Map %s has uncached=%s, but its handle has uncached=%s"
+              .formatted(rootOid, kind.isUncached(), map.uncached()));
+    }
+    return kind.isRoot()
         ? null
         : new Refused(ErrorCode.INVALID_REQUEST, "Object " + rootOid + " is not the root of a map");
   }

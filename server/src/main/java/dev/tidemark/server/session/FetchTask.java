@@ -11,14 +11,16 @@ import dev.tidemark.protocol.Message.Fetched;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.server.state.ImportGuard;
+import dev.tidemark.server.state.NodeCachingStore;
+import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.tree.MalformedTreeException;
 import dev.tidemark.tree.MapQuery;
 import dev.tidemark.tree.NodeCodec;
-import dev.tidemark.tree.NodeEnvelopes;
 import dev.tidemark.tree.NodeSource;
 import dev.tidemark.tree.TreeNode;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.io.UncheckedIOException;
 import java.nio.BufferUnderflowException;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,7 +73,15 @@ final class FetchTask implements ReadTask {
   }
 
   @Override
-  public Message run(VersionSource source) {
+  public @Nullable Message run(VersionSource source) {
+    try {
+      return createReply(source);
+    } catch (NodeCachingStore.NotResidentException _) {
+      return null;
+    }
+  }
+
+  private Fetched createReply(VersionSource source) {
     // Read before any object, so that every open range below is true at least up to it (I7).
     long publishedTid = context.tail().getLastTid();
     Reply reply = new Reply(source);
@@ -94,15 +104,16 @@ final class FetchTask implements ReadTask {
   /** Returns null unless the objects form a tree. Until a handover, clients may write any bytes. */
   private @Nullable TreeNode readPage(MapQuery mapQuery, Reply reply) {
     long tid = request.snapshotTid();
+    NodeCachingStore store = context.environment().store();
     NodeSource nodes =
-        oid -> {
-          Version version = reply.source.load(oid, tid);
-          return NodeEnvelopes.decodeNode(oid, version == null ? null : version.envelope());
-        };
+        reply.source.isBlocking() ? store.viewNodes(tid) : store.viewResidentNodes(tid);
     try {
       return mapQuery.readPage(
           oid -> {
             reply.source.checkDeadline();
+            if (oid < 0 || oid > Limits.MAX_OID) {
+              throw new MalformedTreeException("a child has the OID " + oid);
+            }
             TreeNode node = nodes.getNode(oid);
             if (node.level() <= request.maxNodeLevel()) {
               reply.addVersion(oid);
@@ -145,7 +156,7 @@ final class FetchTask implements ReadTask {
       if (isFull() || oid < 0 || oid > Limits.MAX_OID || !readOids.add(oid)) {
         return null;
       }
-      Version version = source.load(oid, request.snapshotTid());
+      Version version = loadIfReadable(oid);
       if (version == null || !version.isCacheable()) {
         return null;
       }
@@ -154,6 +165,15 @@ final class FetchTask implements ReadTask {
       // The client expands what it caches, so this also bounds its work.
       sizeBytes += envelope == null ? 0 : Compression.getExpandedBytes(envelope);
       return envelope;
+    }
+
+    /** Nobody may need this object, so only its own load reports that it is damaged. */
+    private @Nullable Version loadIfReadable(long oid) {
+      try {
+        return source.load(oid, request.snapshotTid());
+      } catch (DamagedRecordException | UncheckedIOException _) {
+        return null;
+      }
     }
 
     private boolean isFull() {

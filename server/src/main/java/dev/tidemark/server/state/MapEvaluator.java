@@ -13,7 +13,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -49,32 +48,26 @@ public final class MapEvaluator implements CommitEvaluator {
       Command.Commit commit, long previousTid, LongSupplier oidAllocator, NodeTable table) {
     List<Write> versions = new ArrayList<>(commit.writes().size());
     List<Patch> patches = new ArrayList<>();
+    ChangedOids changedOids = new ChangedOids();
     for (Write write : commit.writes()) {
       if (write.isMapWrite()) {
         byte[] envelope = Compression.expand(Objects.requireNonNull(write.envelope()));
         ChangedNodes nodes = new ChangedNodes(table, commit.tid(), previousTid, oidAllocator);
         TreeUpdate.applyWrite(
             nodes, write.oid(), MapWrite.decode(Envelope.viewData(ByteBuffer.wrap(envelope))));
-        nodes.collectVersions(write, versions, patches);
+        nodes.collectVersions(write, versions, patches, changedOids);
       } else {
         table.removeNode(write.oid());
         versions.add(write);
+        changedOids.addInvalidated(write.oid());
       }
     }
     versions.sort(Comparator.comparingLong(Write::oid));
-    return new Result(versions, patches, listOids(versions, patches), commit.record());
-  }
-
-  private static long[] listOids(List<Write> versions, List<Patch> patches) {
-    long[] oids = new long[versions.size() + patches.size()];
-    for (int index = 0; index < versions.size(); index++) {
-      oids[index] = versions.get(index).oid();
-    }
-    for (int index = 0; index < patches.size(); index++) {
-      oids[versions.size() + index] = patches.get(index).oid();
-    }
-    Arrays.sort(oids);
-    return oids;
+    return new Result(
+        versions,
+        patches,
+        changedOids.listInvalidated(),
+        changedOids.extendRecord(commit.record()));
   }
 
   /**
@@ -87,6 +80,7 @@ public final class MapEvaluator implements CommitEvaluator {
     private final LongSupplier oidAllocator;
     private final Long2ObjectOpenHashMap<TreeNode> nodes = new Long2ObjectOpenHashMap<>(4);
     private final LongOpenHashSet deletedOids = new LongOpenHashSet(0);
+    private final LongOpenHashSet createdOids = new LongOpenHashSet(0);
     private final List<Patch> leafPatches = new ArrayList<>();
 
     ChangedNodes(NodeTable table, long tid, long previousTid, LongSupplier oidAllocator) {
@@ -122,6 +116,7 @@ public final class MapEvaluator implements CommitEvaluator {
     @Override
     public long createNode(TreeNode node) {
       long oid = oidAllocator.getAsLong();
+      createdOids.add(oid);
       nodes.put(oid, node);
       return oid;
     }
@@ -137,11 +132,14 @@ public final class MapEvaluator implements CommitEvaluator {
       deletedOids.add(oid);
     }
 
-    void collectVersions(Write mapWrite, List<Write> versions, List<Patch> patches) {
+    void collectVersions(
+        Write mapWrite, List<Write> versions, List<Patch> patches, ChangedOids changedOids) {
+      changedOids.startMap(mapWrite);
       for (Patch patch : leafPatches) {
         // A merge with its neighbor may have replaced a leaf after it was patched.
         if (!nodes.containsKey(patch.oid()) && !deletedOids.contains(patch.oid())) {
           patches.add(patch);
+          changedOids.addNode(patch.oid(), false);
         }
       }
       boolean uncached = mapWrite.isUncachedMapWrite();
@@ -149,11 +147,13 @@ public final class MapEvaluator implements CommitEvaluator {
           (oid, node) -> {
             CachedNode cached = new CachedNode(oid, mapWrite.oid(), uncached, tid, node);
             table.putNode(cached);
+            changedOids.addNode(oid, createdOids.contains(oid));
             versions.add(new Write(oid, Write.BLIND, cached.encodeEnvelope(node)));
           });
       deletedOids.forEach(
           (long oid) -> {
             table.removeNode(oid);
+            changedOids.addNode(oid, createdOids.contains(oid));
             versions.add(new Write(oid, Write.BLIND, null));
           });
     }
