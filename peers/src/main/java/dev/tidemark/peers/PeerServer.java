@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A peer's server process, with its own empty directory, loopback port and CPUs. */
 final class PeerServer implements AutoCloseable {
-  private static final Duration START_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final String UNPRIVILEGED_USER = "nobody";
 
@@ -25,9 +25,11 @@ final class PeerServer implements AutoCloseable {
   private final Thread shutdownHook = new Thread(this::killProcesses);
   private volatile @Nullable Process process;
 
-  PeerServer(Path directory, String cpuList) throws IOException {
+  /** The server may use every CPU if {@code cpuList} is null. */
+  PeerServer(Path directory, @Nullable String cpuList) throws IOException {
     this.directory = Files.createDirectory(directory);
-    commandPrefix = new ArrayList<>(List.of("taskset", "-c", cpuList));
+    commandPrefix =
+        new ArrayList<>(cpuList == null ? List.of() : List.of("taskset", "-c", cpuList));
     if (System.getProperty("user.name").equals("root")) {
       // PostgreSQL refuses to run as root.
       Files.setPosixFilePermissions(

@@ -42,6 +42,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "peers/run",
     description = "Raise the vandel load until it is not sustained, then measure peak commits.",
+    subcommands = PublishingPeerCommand.class,
     mixinStandardHelpOptions = true,
     showDefaultValues = true)
 public final class PeersCommand implements Callable<Integer> {
@@ -57,7 +58,7 @@ public final class PeersCommand implements Callable<Integer> {
   private static final double MAX_FAILED_SHARE = 0.0001;
   private static final long MAX_BACKLOG_MICROS = 1_000_000;
 
-  @Parameters(description = "tidemark, valkey or postgresql.")
+  @Parameters(arity = "0..1", description = "tidemark, valkey or postgresql.")
   private Database database = Database.TIDEMARK;
 
   @Option(names = "--scale", split = ",", description = "Multiples of the load, in order.")

@@ -1,0 +1,3 @@
+package dev.tidemark.examples.publisher;
+
+public record Author(String name) {}
