@@ -45,6 +45,11 @@ final class GuardedScheduler implements Scheduler {
   }
 
   @Override
+  public void executeInline(Runnable task) {
+    delegate.executeInline(guard(task));
+  }
+
+  @Override
   public void schedule(long delayNanos, Runnable task) {
     delegate.schedule(delayNanos, guard(task));
   }

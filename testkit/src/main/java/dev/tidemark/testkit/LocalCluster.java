@@ -4,8 +4,8 @@ import dev.tidemark.protocol.Units;
 import dev.tidemark.protocol.transport.Connector;
 import dev.tidemark.protocol.transport.ControlClient;
 import dev.tidemark.protocol.transport.ControlException;
-import dev.tidemark.protocol.transport.NettyTransport;
 import dev.tidemark.protocol.transport.Role;
+import dev.tidemark.protocol.transport.SocketTransport;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
@@ -51,7 +51,7 @@ public final class LocalCluster implements AutoCloseable {
 
   private final LocalClusterBuilder options;
   private final Map<Integer, ServerProcess> servers = new ConcurrentHashMap<>();
-  private final NettyTransport transport = new NettyTransport("tidemark-local-cluster", 1);
+  private final SocketTransport transport = new SocketTransport("tidemark-local-cluster", 1);
 
   LocalCluster(LocalClusterBuilder options) {
     this.options = options;
@@ -176,7 +176,7 @@ public final class LocalCluster implements AutoCloseable {
         transport.createConnector(
             ConnectionOptions.loadCredentials(config.findCertificateDirectory().orElse(null)));
     return ControlClient.connect(
-        connector, transport.getNextScheduler(), config.getListenAddress(), null, timeout);
+        connector, transport.createScheduler(), config.getListenAddress(), null, timeout);
   }
 
   /** Returns a server's status, or nothing if it does not answer within two seconds. */

@@ -9,8 +9,8 @@ import dev.tidemark.protocol.Message.ControlHello;
 import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.transport.Connection;
 import dev.tidemark.protocol.transport.ConnectionHandler;
-import dev.tidemark.protocol.transport.NettyTransport;
 import dev.tidemark.protocol.transport.Scheduler;
+import dev.tidemark.protocol.transport.SocketTransport;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -59,7 +59,7 @@ class LargeObjectsTest {
                 return transaction.create(new byte[1]);
               });
 
-      try (NettyTransport transport = new NettyTransport("stopped-readers", 1)) {
+      try (SocketTransport transport = new SocketTransport("stopped-readers", 1)) {
         for (int count = 0; count < READER_COUNT; count++) {
           requestWithoutReading(transport, cluster, new Load(largeTid, new long[] {oid}));
         }
@@ -74,8 +74,8 @@ class LargeObjectsTest {
 
   /** Returns once the server has received {@code load}, and reads no further. */
   private static void requestWithoutReading(
-      NettyTransport transport, LocalCluster cluster, Load load) {
-    Scheduler scheduler = transport.getNextScheduler();
+      SocketTransport transport, LocalCluster cluster, Load load) {
+    Scheduler scheduler = transport.createScheduler();
     CompletableFuture<Connection> opened = new CompletableFuture<>();
     CompletableFuture<Message> received = new CompletableFuture<>();
     ConnectionHandler handler =

@@ -9,9 +9,9 @@ import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.protocol.tls.TlsCredentials;
 import dev.tidemark.protocol.transport.Connection;
 import dev.tidemark.protocol.transport.ConnectionHandler;
-import dev.tidemark.protocol.transport.NettyTransport;
 import dev.tidemark.protocol.transport.Role;
 import dev.tidemark.protocol.transport.Scheduler;
+import dev.tidemark.protocol.transport.ServerTransport;
 import dev.tidemark.server.config.CertificateAuthority;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -47,8 +47,8 @@ public final class TransportBenchmark {
             List.of(new Version(1, 1, Version.OPEN, new byte[Integer.parseInt(arguments[2])])));
     Message request = new Load(1, new long[] {1});
     LongAdder replyCount = new LongAdder();
-    try (NettyTransport server = new NettyTransport("server", 1);
-        NettyTransport client = new NettyTransport("client", 1)) {
+    try (ServerTransport server = new ServerTransport("server", 1);
+        ServerTransport client = new ServerTransport("client", 1)) {
       int port =
           server
               .listen(
@@ -85,7 +85,7 @@ public final class TransportBenchmark {
     }
   }
 
-  private static Sample takeSample(NettyTransport server, LongAdder replyCount) {
+  private static Sample takeSample(ServerTransport server, LongAdder replyCount) {
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     return CompletableFuture.supplyAsync(
             () ->

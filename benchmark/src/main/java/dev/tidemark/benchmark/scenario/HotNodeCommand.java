@@ -7,7 +7,7 @@ import dev.tidemark.benchmark.report.StepReport;
 import dev.tidemark.benchmark.workload.TransactionType;
 import dev.tidemark.benchmark.workload.Workload;
 import dev.tidemark.client.TidemarkClient;
-import dev.tidemark.protocol.transport.NettyTransport;
+import dev.tidemark.protocol.transport.ServerTransport;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.stream.Collectors;
@@ -65,7 +65,7 @@ public final class HotNodeCommand extends ScenarioCommand {
       report.addFigure(
           "direct: render p99, ms", Testbed.getP99Millis(direct, Measurement.Series.RENDER));
     }
-    try (NettyTransport transport = new NettyTransport("reply-delay", PROXY_THREADS)) {
+    try (ServerTransport transport = new ServerTransport("reply-delay", PROXY_THREADS)) {
       String proxies =
           Arrays.stream(testbed.cluster().getServers().split(","))
               .map(address -> ReplyDelayProxy.start(transport, address, maxReplyDelay))

@@ -4,7 +4,7 @@ import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Loaded;
 import dev.tidemark.protocol.transport.Connection;
 import dev.tidemark.protocol.transport.ConnectionHandler;
-import dev.tidemark.protocol.transport.NettyTransport;
+import dev.tidemark.protocol.transport.ServerTransport;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -13,11 +13,11 @@ import java.util.concurrent.ThreadLocalRandom;
  * invalidations pass it. The protocol allows that order; on an idle network it is merely rare.
  */
 final class ReplyDelayProxy {
-  private final NettyTransport transport;
+  private final ServerTransport transport;
   private final String serverAddress;
   private final long maxDelayNanos;
 
-  private ReplyDelayProxy(NettyTransport transport, String serverAddress, Duration maxDelay) {
+  private ReplyDelayProxy(ServerTransport transport, String serverAddress, Duration maxDelay) {
     this.transport = transport;
     this.serverAddress = serverAddress;
     this.maxDelayNanos = maxDelay.toNanos();
@@ -27,7 +27,7 @@ final class ReplyDelayProxy {
    * Starts a proxy on a free loopback port, which ends with {@code transport}, and returns its
    * address.
    */
-  static String start(NettyTransport transport, String serverAddress, Duration maxDelay) {
+  static String start(ServerTransport transport, String serverAddress, Duration maxDelay) {
     ReplyDelayProxy proxy = new ReplyDelayProxy(transport, serverAddress, maxDelay);
     return "127.0.0.1:" + transport.listen("127.0.0.1:0", proxy::accept).getPort();
   }

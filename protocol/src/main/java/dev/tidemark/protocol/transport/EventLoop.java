@@ -1,12 +1,9 @@
 package dev.tidemark.protocol.transport;
 
 import java.io.IOException;
-import java.util.Comparator;
-import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,23 +14,16 @@ import org.slf4j.LoggerFactory;
  */
 final class EventLoop implements Executor {
   private static final Logger LOGGER = LoggerFactory.getLogger(EventLoop.class);
-  private static final long NANOS_PER_MILLI = TimeUnit.MILLISECONDS.toNanos(1);
   private static final int MAX_TASKS_PER_ITERATION = 256;
-
-  private record Timer(long deadlineNanos, long sequence, Runnable task) {}
 
   private final Poller poller;
   private final Thread thread;
-  private final long originNanos = System.nanoTime();
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean sleeping = new AtomicBoolean();
   private volatile boolean closed;
 
   // Confined to the thread.
-  private final Queue<Timer> timers =
-      new PriorityQueue<>(
-          Comparator.comparingLong(Timer::deadlineNanos).thenComparingLong(Timer::sequence));
-  private long timerSequence;
+  private final TimerQueue timers = new TimerQueue();
 
   /** Starts the thread, which closes {@code poller} when it ends. */
   EventLoop(String threadName, Poller poller) throws IOException {
@@ -67,11 +57,11 @@ final class EventLoop implements Executor {
 
   /** Runs {@code task} after {@code delayNanos}, and not before the sockets have been polled. */
   void schedule(long delayNanos, Runnable task) {
-    long deadlineNanos = getElapsedNanos() + Math.min(delayNanos, Long.MAX_VALUE / 2);
+    long deadlineNanos = timers.computeDeadlineNanos(delayNanos);
     if (isCurrentThread()) {
-      addTimer(deadlineNanos, task);
+      timers.add(deadlineNanos, task);
     } else {
-      execute(() -> addTimer(deadlineNanos, task));
+      execute(() -> timers.add(deadlineNanos, task));
     }
   }
 
@@ -83,14 +73,6 @@ final class EventLoop implements Executor {
 
   private boolean isCurrentThread() {
     return Thread.currentThread().equals(thread);
-  }
-
-  private long getElapsedNanos() {
-    return System.nanoTime() - originNanos;
-  }
-
-  private void addTimer(long deadlineNanos, Runnable task) {
-    timers.add(new Timer(deadlineNanos, timerSequence++, task));
   }
 
   private void runUntilClosed() {
@@ -110,28 +92,13 @@ final class EventLoop implements Executor {
   private void runIteration() throws IOException {
     // An interrupt would keep a selector from sleeping.
     var _ = Thread.interrupted();
-    long endSequence = timerSequence;
+    long endSequence = timers.getNextSequence();
     sleeping.set(true);
-    poller.poll(tasks.isEmpty() ? computeTimeoutMillis() : 0);
+    poller.poll(tasks.isEmpty() ? timers.computeTimeoutMillis(timers.getNextDeadlineNanos()) : 0);
     sleeping.set(false);
     for (int count = 0; count < MAX_TASKS_PER_ITERATION && !tasks.isEmpty(); count++) {
       tasks.remove().run();
     }
-    long nowNanos = getElapsedNanos();
-    for (Timer timer = timers.peek();
-        timer != null && timer.deadlineNanos() <= nowNanos && timer.sequence() < endSequence;
-        timer = timers.peek()) {
-      timers.remove().task().run();
-    }
-  }
-
-  private int computeTimeoutMillis() {
-    Timer next = timers.peek();
-    return next == null
-        ? Integer.MAX_VALUE
-        : Math.clamp(
-            Math.ceilDiv(next.deadlineNanos() - getElapsedNanos(), NANOS_PER_MILLI),
-            0,
-            Integer.MAX_VALUE);
+    timers.runDueTimers(endSequence, Runnable::run);
   }
 }

@@ -1,5 +1,7 @@
 package dev.tidemark.protocol.transport;
 
+import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -69,8 +71,8 @@ public final class InlineScheduler implements Scheduler {
     replyPoller.pollUntilDone(result, durable);
   }
 
-  Poller getPoller() {
-    return loop.getPoller();
+  PolledSocket connect(InetSocketAddress address, Runnable readinessTask) throws IOException {
+    return loop.getPoller().connect(address, () -> execute(readinessTask));
   }
 
   /** Notes that the next reply will arrive on {@code connection}. */

@@ -20,6 +20,14 @@ public interface Scheduler extends Executor {
     return 0;
   }
 
+  /**
+   * Like {@link #execute}, but the caller may run {@code task} itself in place of waking a thread.
+   * So the task must be short, and the caller must hold no lock that the scheduler's tasks take.
+   */
+  default void executeInline(Runnable task) {
+    execute(task);
+  }
+
   /** Runs {@code task} after {@code delayNanos}. The task checks whether it is still needed. */
   void schedule(long delayNanos, Runnable task);
 

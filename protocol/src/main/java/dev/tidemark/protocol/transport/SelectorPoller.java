@@ -13,8 +13,8 @@ import java.nio.channels.SocketChannel;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The poller for platforms without epoll. A selector applies a change of interest only when its
- * thread runs, so each cache miss also wakes that thread.
+ * The poller of servers, and of clients on platforms without epoll. A selector applies a change of
+ * interest only when its thread runs, so each cache miss of such a client also wakes that thread.
  */
 final class SelectorPoller implements Poller {
   /** The JDK copies a heap buffer through a native one of its size, which each thread keeps. */
@@ -26,14 +26,26 @@ final class SelectorPoller implements Poller {
   SelectorPoller() throws IOException {}
 
   @Override
-  public synchronized PolledSocket connect(InetSocketAddress address, Runnable readinessHandler)
+  public PolledSocket connect(InetSocketAddress address, Runnable readinessHandler)
       throws IOException {
     SocketChannel channel = SocketChannel.open();
+    PolledSocket socket = adopt(channel, readinessHandler);
+    try {
+      channel.connect(address);
+    } catch (IOException failure) {
+      socket.close();
+      throw failure;
+    }
+    return socket;
+  }
+
+  /** Takes over {@code channel}, and closes it if that fails. */
+  synchronized PolledSocket adopt(SocketChannel channel, Runnable readinessHandler)
+      throws IOException {
     try {
       channel.configureBlocking(false);
       channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
       channel.setOption(StandardSocketOptions.SO_KEEPALIVE, true);
-      channel.connect(address);
       return new SelectedSocket(channel, channel.register(selector, 0, readinessHandler));
     } catch (IOException | ClosedSelectorException failure) {
       channel.close();

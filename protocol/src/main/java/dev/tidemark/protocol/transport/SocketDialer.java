@@ -30,6 +30,11 @@ final class SocketDialer {
     List<InetAddress> resolveHost(String host) throws UnknownHostException;
   }
 
+  /** Starts to connect a socket, whose readiness runs {@code readinessTask} on the scheduler. */
+  interface SocketOpener {
+    PolledSocket connect(InetSocketAddress address, Runnable readinessTask) throws IOException;
+  }
+
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
 
   /** For every IP address but the last, so that the next is tried before a client gives up. */
@@ -37,14 +42,16 @@ final class SocketDialer {
 
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(20);
 
-  private final InlineScheduler scheduler;
+  private final Scheduler scheduler;
+  private final SocketOpener opener;
   private final SocketConnection connection;
   private final Queue<InetSocketAddress> untriedAddresses = new ArrayDeque<>();
-  private final Runnable readinessTask = this::handleReadiness;
   private @Nullable SSLEngine engine;
   private @Nullable PolledSocket connectingSocket;
 
-  SocketDialer(String address, InlineScheduler scheduler, ConnectionHandler handler) {
+  SocketDialer(
+      String address, Scheduler scheduler, SocketOpener opener, ConnectionHandler handler) {
+    this.opener = opener;
     this.scheduler = scheduler;
     connection =
         new SocketConnection(
@@ -106,8 +113,7 @@ final class SocketDialer {
       return;
     }
     try {
-      PolledSocket socket =
-          scheduler.getPoller().connect(address, () -> scheduler.execute(readinessTask));
+      PolledSocket socket = opener.connect(address, this::handleReadiness);
       connectingSocket = socket;
       Duration timeout = untriedAddresses.isEmpty() ? CONNECT_TIMEOUT : FALLBACK_TIMEOUT;
       scheduler.schedule(

@@ -82,7 +82,7 @@ public final class SocketTransport implements Connector, AutoCloseable {
   /** Returns a connector for this transport's schedulers, with TLS unless credentials are null. */
   public Connector createConnector(@Nullable TlsCredentials credentials) {
     return (address, scheduler, handler) ->
-        new SocketDialer(address, (InlineScheduler) scheduler, handler)
+        new SocketDialer(address, scheduler, ((InlineScheduler) scheduler)::connect, handler)
             .dial(credentials, resolver, resolverExecutor);
   }
 

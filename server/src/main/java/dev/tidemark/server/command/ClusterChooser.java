@@ -5,8 +5,8 @@ import dev.tidemark.protocol.tls.TlsCredentials;
 import dev.tidemark.protocol.transport.ClusterSurvey;
 import dev.tidemark.protocol.transport.ClusterTally;
 import dev.tidemark.protocol.transport.Connector;
-import dev.tidemark.protocol.transport.NettyTransport;
 import dev.tidemark.protocol.transport.Scheduler;
+import dev.tidemark.protocol.transport.SocketTransport;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -40,8 +40,8 @@ final class ClusterChooser {
   private static ClusterTally runSurvey(ConnectionOptions options) {
     List<String> addresses = options.getServers();
     TlsCredentials credentials = ConnectionOptions.loadCredentials(options.getCertificates());
-    try (NettyTransport transport = new NettyTransport("tidemark-survey", 1)) {
-      Scheduler scheduler = transport.getNextScheduler();
+    try (SocketTransport transport = new SocketTransport("tidemark-survey", 1)) {
+      Scheduler scheduler = transport.createScheduler();
       Connector connector = transport.createConnector(credentials);
       CompletableFuture<ClusterTally> result = new CompletableFuture<>();
       ClusterSurvey survey = new ClusterSurvey(addresses, scheduler, result::complete);

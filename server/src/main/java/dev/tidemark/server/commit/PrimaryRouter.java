@@ -34,6 +34,10 @@ public final class PrimaryRouter {
   private static final int REQUEST_OVERHEAD_BYTES = 4096;
 
   private static final int OBJECT_OVERHEAD_BYTES = 128;
+
+  /** An event loop may handle a vote up to this cost itself, in about the time of a wake-up. */
+  private static final int MAX_INLINE_VOTE_BYTES = 32 << 10;
+
   private static final long ELECTION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final Refused NO_PRIMARY =
       new Refused(ErrorCode.UNAVAILABLE, "This server has no primary");
@@ -104,12 +108,18 @@ public final class PrimaryRouter {
     if (!isPrimary()) {
       return;
     }
-    scheduler.execute(
+    Runnable task =
         () -> {
           if (endpoint instanceof CommitCoordinator primary && primary.getTerm() == entry.term()) {
             primary.onEntryApplied(entry, results);
           }
-        });
+        };
+    // Entries hold several commands under load, when the apply thread has no time to spare.
+    if (entry.commands().size() == 1) {
+      scheduler.executeInline(task);
+    } else {
+      scheduler.execute(task);
+    }
   }
 
   /** Call it on the commit scheduler. */
@@ -147,7 +157,12 @@ public final class PrimaryRouter {
           heldBytes.addAndGet(-cost);
           reply.accept(answer);
         };
-    scheduler.execute(() -> delivery.accept(request, release));
+    // A finish or an abort is small, but may end a vote of any size.
+    if (request instanceof Vote && cost <= MAX_INLINE_VOTE_BYTES) {
+      scheduler.executeInline(() -> delivery.accept(request, release));
+    } else {
+      scheduler.execute(() -> delivery.accept(request, release));
+    }
   }
 
   private static long getCost(PrimaryRequest request) {

@@ -6,8 +6,9 @@ import dev.tidemark.protocol.tls.TlsCredentials;
 import dev.tidemark.protocol.transport.Addresses;
 import dev.tidemark.protocol.transport.Connection;
 import dev.tidemark.protocol.transport.ConnectionHandler;
-import dev.tidemark.protocol.transport.NettyTransport;
 import dev.tidemark.protocol.transport.Role;
+import dev.tidemark.protocol.transport.ServerTransport;
+import dev.tidemark.protocol.transport.SocketListener;
 import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.ReplicatedLog;
 import dev.tidemark.replication.microraft.MicroRaftLog;
@@ -95,13 +96,17 @@ public final class TidemarkServer implements AutoCloseable {
       if (metricsAddress != null) {
         checkPortIsFree(metricsAddress);
       }
-      NettyTransport clientTransport =
+      PollingController polling = resources.add(new PollingController());
+      ServerTransport clientTransport =
           resources.add(
-              new NettyTransport(
-                  "tidemark-io", config.get(Settings.EVENT_LOOPS), failure::complete));
+              new ServerTransport(
+                  "tidemark-io",
+                  config.get(Settings.EVENT_LOOPS),
+                  polling::getPollNanos,
+                  failure::complete));
       CompletableFuture<Function<Connection, ConnectionHandler>> acceptor =
           new CompletableFuture<>();
-      Supplier<NettyTransport.Listener> listen =
+      Supplier<SocketListener> listen =
           () ->
               clientTransport.listen(
                   config.getListenAddress(),
@@ -110,10 +115,10 @@ public final class TidemarkServer implements AutoCloseable {
                   connection -> DeferredHandler.accept(connection, acceptor));
       // Clients that have no other server gather during recovery and share the first barrier. Later
       // ones would queue behind the backlog of the first (journal/failure-scenarios.md).
-      NettyTransport.Listener earlyListener =
+      SocketListener earlyListener =
           directory.getClusterKind() == ClusterKind.STANDALONE ? resources.add(listen.get()) : null;
-      NettyTransport commitTransport =
-          resources.add(new NettyTransport("tidemark-commit", 1, failure::complete));
+      ServerTransport commitTransport =
+          resources.add(new ServerTransport("tidemark-commit", 1, () -> 0, failure::complete));
       Resources replicaSlot = resources.add(new Resources());
       ReplicatedLog log =
           resources.add(

@@ -42,7 +42,7 @@ abstract sealed class Session implements ConnectionHandler permits ClientSession
     return reply ->
         connection
             .getScheduler()
-            .execute(
+            .executeInline(
                 () -> {
                   openRequestCount--;
                   sendReply(requestId, reply);

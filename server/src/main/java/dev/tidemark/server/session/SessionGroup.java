@@ -40,6 +40,7 @@ public final class SessionGroup {
   private final AtomicBoolean listening = new AtomicBoolean(true);
 
   private boolean closed;
+  private volatile boolean replyWaiting;
   private volatile long pinnedTid = Long.MAX_VALUE;
   private volatile long neededTid = Long.MAX_VALUE;
 
@@ -62,7 +63,11 @@ public final class SessionGroup {
 
   public void onPublished() {
     if (listening.get() && listening.compareAndSet(true, false)) {
-      scheduler.execute(this::servePublication);
+      if (replyWaiting) {
+        scheduler.executeInline(this::servePublication);
+      } else {
+        scheduler.execute(this::servePublication);
+      }
     }
   }
 
@@ -100,6 +105,7 @@ public final class SessionGroup {
   /** Flushes {@code client} again once a commit after {@code sentTid} is published. */
   void awaitPublication(ClientSession client, long sentTid) {
     awaitingPublication.add(client);
+    replyWaiting = true;
     listenAfter(sentTid);
   }
 
@@ -113,6 +119,7 @@ public final class SessionGroup {
   private void servePublication() {
     List<ClientSession> waiting = List.copyOf(awaitingPublication);
     awaitingPublication.clear();
+    replyWaiting = false;
     waiting.forEach(ClientSession::flush);
     fanOut.start();
   }

@@ -6,8 +6,9 @@ import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Hello;
 import dev.tidemark.protocol.transport.Connection;
 import dev.tidemark.protocol.transport.ConnectionHandler;
-import dev.tidemark.protocol.transport.NettyTransport;
 import dev.tidemark.protocol.transport.Scheduler;
+import dev.tidemark.protocol.transport.ServerTransport;
+import dev.tidemark.protocol.transport.SocketListener;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -32,8 +33,8 @@ class DeferredHandlerTest {
     var accepted = new CompletableFuture<Connection>();
     var received = new CompletableFuture<Message>();
     Hello hello = new Hello("early", null);
-    try (NettyTransport transport = new NettyTransport("deferred-test", 2);
-        NettyTransport.Listener listener =
+    try (ServerTransport transport = new ServerTransport("deferred-test", 2);
+        SocketListener listener =
             transport.listen(
                 "127.0.0.1:0",
                 connection -> {

@@ -1,7 +1,6 @@
 package dev.tidemark.replication.microraft.peer;
 
 import dev.tidemark.protocol.transport.Addresses;
-import dev.tidemark.protocol.transport.NettyTransport;
 import dev.tidemark.protocol.transport.Scheduler;
 import dev.tidemark.replication.LogSettings;
 import io.netty.bootstrap.Bootstrap;
@@ -21,8 +20,10 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.*;
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.DecoderException;
@@ -74,7 +75,7 @@ public final class NettyPeerTransport implements PeerTransport, Scheduler, AutoC
         new MultiThreadIoEventLoopGroup(
             1,
             new DefaultThreadFactory("tidemark-raft-" + settings.memberId(), true),
-            NettyTransport.createIoHandlerFactory(0));
+            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     loop = group.next();
   }
 

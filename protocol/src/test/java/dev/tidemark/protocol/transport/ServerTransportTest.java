@@ -25,12 +25,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class NettyTransportTest {
+class ServerTransportTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
-  private final NettyTransport transport = new NettyTransport("test", 2);
-  private final NettyTransport.Listener listener =
-      transport.listen("127.0.0.1:0", EchoHandler::new);
+  private final ServerTransport transport = new ServerTransport("test", 2);
+  private final SocketListener listener = transport.listen("127.0.0.1:0", EchoHandler::new);
   private final String address = "127.0.0.1:" + listener.getPort();
 
   @AfterEach
@@ -74,8 +73,12 @@ class NettyTransportTest {
     scheduler.execute(
         () -> {
           Connection connection =
-              transport.connect(
-                  "host:" + listener.getPort(), null, _ -> ipAddresses, scheduler, handler);
+              new SocketDialer(
+                      "host:" + listener.getPort(),
+                      scheduler,
+                      ((ServerEventLoop) scheduler)::connect,
+                      handler)
+                  .dial(null, _ -> ipAddresses, Runnable::run);
           connection.send(1, new Message.AdminRequest("echo", new byte[0]));
           connection.flush();
         });
@@ -103,7 +106,8 @@ class NettyTransportTest {
 
   @Test
   void aSilentConnectionIsClosed() throws IOException {
-    try (NettyTransport strict = new NettyTransport("strict", 1, _ -> {}, Duration.ofMillis(100));
+    try (ServerTransport strict =
+            new ServerTransport("strict", 1, () -> 0, _ -> {}, Duration.ofMillis(100));
         Socket socket =
             new Socket(
                 InetAddress.getLoopbackAddress(),
@@ -115,7 +119,7 @@ class NettyTransportTest {
   }
 
   @Test
-  void connectionsBeyondTheLimitAreClosedUntilOneEnds() {
+  void connectionsBeyondTheLimitAreRefusedUntilOneEnds() {
     String limited =
         "127.0.0.1:" + transport.listen("127.0.0.1:0", null, 1, EchoHandler::new).getPort();
     Runnable useNewConnection =
@@ -126,7 +130,9 @@ class NettyTransportTest {
         };
     try (ControlClient first = ControlClient.connect(limited, TIMEOUT)) {
       first.runCommand("echo", new byte[0]);
-      assertThatThrownBy(useNewConnection::run).isInstanceOf(ControlException.class);
+      assertThatThrownBy(useNewConnection::run)
+          .isInstanceOf(ControlException.class)
+          .hasMessageContaining("connection limit of 1;");
     }
     await()
         .atMost(TIMEOUT)
@@ -138,7 +144,7 @@ class NettyTransportTest {
   void waitingConnectionsAreAcceptedInFewLoopIterations() throws IOException {
     int connectionCount = 100;
     List<Socket> sockets = new ArrayList<>();
-    try (NettyTransport busy = new NettyTransport("busy", 1)) {
+    try (ServerTransport busy = new ServerTransport("busy", 1)) {
       AtomicInteger acceptedCount = new AtomicInteger();
       Function<Connection, ConnectionHandler> acceptor =
           connection -> {
