@@ -59,7 +59,24 @@ final class CheckedClient {
         });
   }
 
+  /** Sometimes fetches the objects first, with the ones that they refer to (I7). */
   CompletableFuture<Version[]> load(Snapshot snapshot, TrueHistory history, long... oids) {
+    if (!simulator.random.isHit(0.25)) {
+      return loadNamed(snapshot, history, oids);
+    }
+    return snapshot
+        .preload(simulator.random.nextInt(3), oids)
+        .thenCompose(
+            versions -> {
+              if (versions.size() > oids.length) {
+                simulator.count(Coverage.FETCHED_REFERENCE);
+              }
+              return loadNamed(snapshot, history, oids);
+            });
+  }
+
+  private CompletableFuture<Version[]> loadNamed(
+      Snapshot snapshot, TrueHistory history, long[] oids) {
     boolean mayServe = monitor.mayServe();
     CompletableFuture<Version[]> loaded = snapshot.load(oids);
     checkServing(mayServe || !loaded.isDone(), "served a load");

@@ -14,7 +14,6 @@ import dev.tidemark.tree.NodeCodec;
 import dev.tidemark.tree.NodeLimits;
 import dev.tidemark.tree.NodeStore;
 import dev.tidemark.tree.TreeChecker;
-import dev.tidemark.tree.TreeCursor;
 import dev.tidemark.tree.TreeEntry;
 import dev.tidemark.tree.TreeNode;
 import dev.tidemark.tree.TreeUpdate;
@@ -49,6 +48,7 @@ final class MapTransaction {
   private final SeededRandom random;
   private final WritableSnapshot transaction;
   private final LoadedNodes nodes;
+  private final MapHandle handle;
   private final MapAttempt map;
   private final MapChanges changes;
   private final boolean serializable;
@@ -64,9 +64,10 @@ final class MapTransaction {
     this.random = simulator.random;
     this.transaction = transaction;
     this.serializable = serializable;
-    nodes = new LoadedNodes(transaction, thread);
+    handle = new MapHandle(rootOid, NODE_BYTES, rootOid % 3 == 0);
+    nodes = new LoadedNodes(simulator, transaction, handle, thread);
     map = new MapAttempt(rootOid, attempt.history.maps.getEntries(rootOid, attempt.snapshotTid));
-    changes = transaction.getMapChanges(new MapHandle(rootOid, NODE_BYTES));
+    changes = transaction.getMapChanges(handle);
     attempt.maps.add(map);
   }
 
@@ -77,7 +78,7 @@ final class MapTransaction {
     if (plain) {
       entries.reset(MapWrite.Action.CREATE);
     } else {
-      transaction.createMap(new MapHandle(map.rootOid, NODE_BYTES), Write.CREATE);
+      transaction.createMap(handle, Write.CREATE);
     }
     map.writesEveryKey = true;
     for (int count = random.nextInt(30); count > 0; count--) {
@@ -166,8 +167,7 @@ final class MapTransaction {
   private CompletableFuture<?> readKey(int key) {
     return nodes.runRead(
         () -> {
-          TreeEntry entry =
-              changes.findEntry(encodeKey(key), bytes -> nodes.findEntry(map.rootOid, bytes));
+          TreeEntry entry = changes.findEntry(encodeKey(key), nodes::findEntry);
           checkRead("key " + key, entry == null ? null : decodeValue(entry), map.entries.get(key));
           recordRead(key, key + 1);
         });
@@ -182,8 +182,7 @@ final class MapTransaction {
     return nodes.runRead(
         () -> {
           EntryCursor cursor =
-              changes.overlayCursor(
-                  new TreeCursor(nodes, map.rootOid, interval, descending), interval, descending);
+              changes.overlayCursor(nodes.openCursor(interval, descending), interval, descending);
           List<Map.Entry<Integer, Long>> actual = new ArrayList<>();
           for (TreeEntry entry; actual.size() < limit && (entry = cursor.readNext()) != null; ) {
             actual.add(Map.entry((int) entry.key()[KEY_BYTES - 1], decodeValue(entry)));
