@@ -1,6 +1,7 @@
 package dev.tidemark.benchmark.command;
 
 import dev.tidemark.benchmark.driver.Driver;
+import dev.tidemark.benchmark.publishing.AppendsCommand;
 import dev.tidemark.benchmark.publishing.PublishingCommand;
 import dev.tidemark.benchmark.report.BenchmarkReport;
 import dev.tidemark.benchmark.scenario.AbsenceCommand;
@@ -29,6 +30,7 @@ import picocli.CommandLine.Spec;
     sortOptions = false,
     subcommands = {
       PublishingCommand.class,
+      AppendsCommand.class,
       ReadBackCommand.class,
       CheckCommand.class,
       HotNodeCommand.class,
