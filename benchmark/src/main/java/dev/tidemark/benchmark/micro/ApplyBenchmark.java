@@ -1,0 +1,177 @@
+package dev.tidemark.benchmark.micro;
+
+import com.sun.management.ThreadMXBean;
+import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.CommitRecord;
+import dev.tidemark.protocol.Compression;
+import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.ObjectKind;
+import dev.tidemark.protocol.Write;
+import dev.tidemark.replication.LogPosition;
+import dev.tidemark.server.ServerCounters;
+import dev.tidemark.server.state.Command;
+import dev.tidemark.server.state.Entry;
+import dev.tidemark.server.state.EntryCodec;
+import dev.tidemark.server.state.MapEvaluator;
+import dev.tidemark.server.state.NodeCachingStore;
+import dev.tidemark.server.state.ReplicatedState;
+import dev.tidemark.server.state.StateMachine;
+import dev.tidemark.storage.ChangeLog;
+import dev.tidemark.storage.FileChangeLog;
+import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.segment.SegmentObjectStore;
+import dev.tidemark.tree.KeyInterval;
+import dev.tidemark.tree.KeyOperations;
+import dev.tidemark.tree.MapWrite;
+import dev.tidemark.tree.NodeLimits;
+import dev.tidemark.tree.TreeCursor;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * Measures the apply thread alone on the word index of the {@code publishing} workload: from the
+ * log's bytes to the store and the change log. A round is 23,000 commits, which is one second at
+ * scale 20, and ends with a checkpoint. The figures cover the second half of the rounds.
+ *
+ * <p>Arguments: DIRECTORY ARTICLE_COUNT ROUND_COUNT CACHE_MIB.
+ */
+public final class ApplyBenchmark {
+  private static final long ROOT_OID = 1;
+  private static final int ROUND_COMMITS = 23_000;
+  private static final int LOAD_BATCH_ARTICLES = 100;
+  private static final long MICROS_PER_COMMIT = 43;
+  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+  private final NodeCachingStore store;
+  private final ChangeLog changeLog;
+  private final StateMachine machine;
+  private long encodedCount;
+  private long appliedCount;
+  private long keyCount;
+  private long applyNanos;
+  private long allocatedBytes;
+
+  private ApplyBenchmark(ObjectStore objects, ChangeLog changeLog, long cacheBytes) {
+    this.store = new NodeCachingStore(objects, cacheBytes);
+    this.changeLog = changeLog;
+    machine =
+        new StateMachine(
+            ReplicatedState.createEmpty(new UUID(0, 1)),
+            store,
+            changeLog,
+            new MapEvaluator(store),
+            8 << 20,
+            new ServerCounters(),
+            (_, _) -> {});
+  }
+
+  public static void main(String[] arguments) throws IOException {
+    if (arguments.length != 4) {
+      throw new IllegalArgumentException(
+          "Expected the arguments DIRECTORY ARTICLE_COUNT ROUND_COUNT CACHE_MIB");
+    }
+    Path directory = Path.of(arguments[0]);
+    int articleCount = Integer.parseInt(arguments[1]);
+    try (ObjectStore objects = SegmentObjectStore.open(directory.resolve("store"));
+        ChangeLog changeLog = FileChangeLog.open(directory.resolve("changes"), 0)) {
+      ApplyBenchmark benchmark =
+          new ApplyBenchmark(objects, changeLog, Long.parseLong(arguments[3]) << 20);
+      PostingWorkload workload = new PostingWorkload(articleCount);
+      benchmark.loadArticles(workload, articleCount);
+      benchmark.runRounds(workload, Integer.parseInt(arguments[2]));
+      benchmark.checkEntryCount(workload.getEntryCount(), objects);
+    }
+  }
+
+  private void loadArticles(PostingWorkload workload, int articleCount) {
+    applyEntries(
+        List.of(
+            encodeEntry(new Command.StartEpoch(1, new UUID(1, 1), 0)),
+            encodeEntry(new Command.AllocateOids(2, 0)),
+            encodeCommit(MapWrite.Action.CREATE, KeyOperations.of(List.of()))));
+    for (int count = 0; count < articleCount; count += LOAD_BATCH_ARTICLES) {
+      KeyOperations operations = workload.createPublications(LOAD_BATCH_ARTICLES);
+      applyEntries(List.of(encodeCommit(MapWrite.Action.UPDATE, operations)));
+      if (count % (50 * LOAD_BATCH_ARTICLES) == 0) {
+        takeCheckpoint();
+      }
+    }
+    System.out.printf("load: %d keys, %.3f us each%n", keyCount, applyNanos / 1e3 / keyCount);
+  }
+
+  private void runRounds(PostingWorkload workload, int roundCount) throws IOException {
+    long startBytes = 0;
+    for (int round = 0; round < roundCount; round++) {
+      if (round == roundCount / 2) {
+        keyCount = 0;
+        applyNanos = 0;
+        allocatedBytes = 0;
+        startBytes = ProcessCounters.readCounter("io", "wchar");
+      }
+      List<byte[]> entries = new ArrayList<>();
+      while (entries.size() < ROUND_COMMITS) {
+        KeyOperations operations = workload.createMixedCommit();
+        if (operations.getCount() > 0) {
+          entries.add(encodeCommit(MapWrite.Action.UPDATE, operations));
+        }
+      }
+      applyEntries(entries);
+      takeCheckpoint();
+    }
+    System.out.printf(
+        "mix: %d keys; per key %.3f us, %d bytes written, %d bytes allocated; store %d MB%n",
+        keyCount,
+        applyNanos / 1e3 / keyCount,
+        (ProcessCounters.readCounter("io", "wchar") - startBytes) / keyCount,
+        allocatedBytes / keyCount,
+        store.getSizeBytes() / 1_000_000);
+  }
+
+  /** Reads the stored versions, past the cache. */
+  private void checkEntryCount(long expectedCount, ObjectStore objects) {
+    TreeCursor cursor =
+        new TreeCursor(
+            new NodeCachingStore(objects, 1 << 20).viewNodes(store.getLastTid()), ROOT_OID, KeyInterval.ALL, false);
+    long entryCount = 0;
+    while (cursor.readNext() != null) {
+      entryCount++;
+    }
+    if (entryCount != expectedCount) {
+      throw new IllegalStateException(
+          "The index has %s entries; expected %s".formatted(entryCount, expectedCount));
+    }
+  }
+
+  private byte[] encodeCommit(MapWrite.Action action, KeyOperations operations) {
+    keyCount += operations.getCount();
+    long tid = encodedCount * MICROS_PER_COMMIT;
+    byte[] data =
+        new MapWrite(action, NodeLimits.DEFAULT_NODE_BYTES, operations, List.of(), List.of()).encode();
+    byte[] envelope = Envelope.encode(ObjectKind.UNCACHED_MAP_WRITE, data, new long[0], true);
+    Write write = new Write(ROOT_OID, Write.BLIND, Compression.compress(envelope));
+    return encodeEntry(
+        new Command.Commit(tid, new CommitId(1, 1, tid), List.of(write), CommitRecord.EMPTY));
+  }
+
+  private byte[] encodeEntry(Command command) {
+    return EntryCodec.encode(new Entry(1, encodedCount++, List.of(command)));
+  }
+
+  private void applyEntries(List<byte[]> entries) {
+    allocatedBytes -= THREADS.getCurrentThreadAllocatedBytes();
+    applyNanos -= System.nanoTime();
+    entries.forEach(entry -> machine.apply(new LogPosition(1, ++appliedCount), entry));
+    applyNanos += System.nanoTime();
+    allocatedBytes += THREADS.getCurrentThreadAllocatedBytes();
+  }
+
+  private void takeCheckpoint() {
+    changeLog.sync();
+    store.sync();
+    store.setHorizon(store.getLastTid());
+  }
+}

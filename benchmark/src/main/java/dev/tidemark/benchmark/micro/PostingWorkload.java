@@ -1,0 +1,101 @@
+package dev.tidemark.benchmark.micro;
+
+import dev.tidemark.tree.KeyOperations;
+import dev.tidemark.tree.KeyOperations.Kind;
+import dev.tidemark.tree.KeyOperations.Operation;
+import dev.tidemark.tree.TreeEntry;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.apache.commons.rng.UniformRandomProvider;
+import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
+import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
+
+/** The operations of the {@code publishing} workload on its word index. */
+final class PostingWorkload {
+  private static final int WORD_COUNT = 100_000;
+  private static final int WORD_BYTES = 7;
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final UniformRandomProvider provider = random::nextLong;
+  private final DiscreteSampler words = RejectionInversionZipfSampler.of(provider, WORD_COUNT, 1.0);
+  private final DiscreteSampler editedRanks;
+  private final List<int[]> articles = new ArrayList<>();
+  private final int initialArticleCount;
+  private long entryCount;
+
+  PostingWorkload(int initialArticleCount) {
+    this.initialArticleCount = initialArticleCount;
+    editedRanks = RejectionInversionZipfSampler.of(provider, initialArticleCount, 0.6);
+  }
+
+  long getEntryCount() {
+    return entryCount;
+  }
+
+  /** Of 1,150 commits, 1,000 are edits, 138 publications and 12 re-indexes. */
+  KeyOperations createMixedCommit() {
+    int choice = random.nextInt(1150);
+    if (choice < 138) {
+      return createPublications(1);
+    }
+    int article = Math.floorMod(HashCommon.mix(editedRanks.sample()), initialArticleCount);
+    int[] text = choice < 150 ? createText() : articles.get(article).clone();
+    for (int count = random.nextInt(1, 6); count > 0; count--) {
+      text[random.nextInt(text.length)] = words.sample();
+    }
+    List<Operation> operations = new ArrayList<>();
+    addChanges(article, articles.set(article, text), text, operations);
+    return sortOperations(operations);
+  }
+
+  KeyOperations createPublications(int articleCount) {
+    List<Operation> operations = new ArrayList<>();
+    for (int count = 0; count < articleCount; count++) {
+      articles.add(createText());
+      addChanges(articles.size() - 1, new int[0], articles.getLast(), operations);
+    }
+    return sortOperations(operations);
+  }
+
+  private int[] createText() {
+    int length = (int) Math.ceil(350 * Math.exp(0.6 * random.nextGaussian() - 0.18));
+    return IntStream.generate(words::sample).limit(length).toArray();
+  }
+
+  private void addChanges(int article, int[] oldText, int[] newText, List<Operation> operations) {
+    IntSet oldWords = new IntOpenHashSet(oldText);
+    for (int word : new IntOpenHashSet(newText)) {
+      if (!oldWords.remove(word)) {
+        operations.add(new Operation(Kind.PUT, new TreeEntry(createKey(word, article), new byte[0], new long[] {article + 100_000L})));
+        entryCount++;
+      }
+    }
+    for (int word : oldWords) {
+      operations.add(new Operation(Kind.REMOVE, TreeEntry.ofKey(createKey(word, article))));
+      entryCount--;
+    }
+  }
+
+  /** The word, a terminator, the time of publication and the article. */
+  private static byte[] createKey(int word, int article) {
+    ByteBuffer key = ByteBuffer.allocate(WORD_BYTES + 1 + Long.BYTES + Integer.BYTES);
+    for (long letters = HashCommon.murmurHash3((long) word) >>> 1; key.position() < WORD_BYTES; letters /= 26) {
+      key.put((byte) ('a' + letters % 26));
+    }
+    return key.put((byte) 0).putLong(1_800_000_000_000_000L + article * 7_246L).putInt(article).array();
+  }
+
+  private static KeyOperations sortOperations(List<Operation> operations) {
+    operations.sort(
+        Comparator.comparing(operation -> operation.entry().key(), Arrays::compareUnsigned));
+    return KeyOperations.of(operations);
+  }
+}
