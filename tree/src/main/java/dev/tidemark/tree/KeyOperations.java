@@ -1,6 +1,7 @@
 package dev.tidemark.tree;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import java.io.ByteArrayOutputStream;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -139,6 +140,11 @@ public record KeyOperations(byte[] data, int[] offsets) {
       index++;
     }
     return index;
+  }
+
+  /** Appends the encoded operations in {@code [start, end)} to {@code output}. */
+  void copyOperations(int start, int end, ByteArrayOutputStream output) {
+    output.write(data, offsets[start], getSizeBytes(start, end));
   }
 
   /** Returns whether one of the operations in {@code [start, end)} is a {@link Kind#REMOVE}. */

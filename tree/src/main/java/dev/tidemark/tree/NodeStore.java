@@ -9,13 +9,17 @@ public interface NodeStore extends NodeSource {
 
   /**
    * Applies the operations in {@code [start, end)} to a leaf below the root and returns true, or
-   * does nothing. It may apply them only if the leaf's size then is in {@code [minBytes,
-   * maxBytes]}. The tree is the same either way, but a store may be able to do this without copying
-   * the leaf.
+   * does nothing. It may apply them only if it can tell, without reading the leaf, that its size is
+   * then in {@code [minBytes, maxBytes]}. The commit has not changed that leaf before.
    */
   default boolean patchLeaf(
       long oid, KeyOperations operations, int start, int end, int minBytes, int maxBytes) {
     return false;
+  }
+
+  /** Stores the {@code leaf} that results from operations which {@link #patchLeaf} declined. */
+  default void updateLeaf(long oid, TreeNode leaf, KeyOperations operations, int start, int end) {
+    setNode(oid, leaf);
   }
 
   void deleteNode(long oid);

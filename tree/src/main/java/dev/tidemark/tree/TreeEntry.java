@@ -2,7 +2,10 @@ package dev.tidemark.tree;
 
 import dev.tidemark.protocol.Varints;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
@@ -21,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 public record TreeEntry(byte[] key, byte[] value, long[] referencedOids) {
   static final int HEADER_BYTES = 6;
 
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
   private static final byte[] NO_VALUE = {};
   private static final long[] NO_OIDS = {};
 
@@ -95,9 +100,28 @@ public record TreeEntry(byte[] key, byte[] value, long[] referencedOids) {
   }
 
   static int compareKey(byte[] data, int offset, byte[] key, int keyStart, int keyEnd) {
-    int start = offset + HEADER_BYTES;
-    return Arrays.compareUnsigned(
-        data, start, start + getKeyLength(data, offset), key, keyStart, keyEnd);
+    return compareBytes(
+        data, offset + HEADER_BYTES, getKeyLength(data, offset), key, keyStart, keyEnd - keyStart);
+  }
+
+  /** Compares unsigned. Keys are too short for the vector loop of {@link Arrays#compareUnsigned}. */
+  static int compareBytes(
+      byte[] data, int start, int length, byte[] other, int otherStart, int otherLength) {
+    int commonLength = Math.min(length, otherLength);
+    int index = 0;
+    for (; index + Long.BYTES <= commonLength; index += Long.BYTES) {
+      long word = (long) LONGS.get(data, start + index);
+      long otherWord = (long) LONGS.get(other, otherStart + index);
+      if (word != otherWord) {
+        return Long.compareUnsigned(word, otherWord);
+      }
+    }
+    for (; index < commonLength; index++) {
+      if (data[start + index] != other[otherStart + index]) {
+        return Byte.compareUnsigned(data[start + index], other[otherStart + index]);
+      }
+    }
+    return length - otherLength;
   }
 
   static int compareKeys(byte[] data, int offset, byte[] otherData, int otherOffset) {

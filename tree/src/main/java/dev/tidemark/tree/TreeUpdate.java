@@ -1,5 +1,6 @@
 package dev.tidemark.tree;
 
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,18 +18,20 @@ import org.jspecify.annotations.Nullable;
  * was written since.
  */
 public final class TreeUpdate {
+  private static final int PREFETCH_OPERATIONS = 64;
+
   private final NodeStore store;
   private final KeyOperations operations;
   private final int maxNodeBytes;
 
-  private TreeUpdate(NodeStore store, MapWrite write) {
+  private TreeUpdate(NodeStore store, KeyOperations operations, int maxNodeBytes) {
     this.store = store;
-    this.operations = write.operations();
-    this.maxNodeBytes = write.maxNodeBytes();
+    this.operations = operations;
+    this.maxNodeBytes = maxNodeBytes;
   }
 
   public static void applyWrite(NodeStore store, long rootOid, MapWrite write) {
-    TreeUpdate update = new TreeUpdate(store, write);
+    TreeUpdate update = new TreeUpdate(store, write.operations(), write.maxNodeBytes());
     switch (write.action()) {
       case UPDATE -> {}
       case CREATE -> store.setNode(rootOid, TreeNode.EMPTY);
@@ -41,9 +44,58 @@ public final class TreeUpdate {
         store.deleteNode(rootOid);
       }
     }
-    if (write.operations().getCount() > 0) {
-      update.updateRoot(rootOid);
+    if (write.operations().getCount() == 0) {
+      return;
     }
+    TreeNode root = store.getNode(rootOid);
+    KeyOperations remainder =
+        root.isLeaf() ? write.operations() : update.updateLeavesInPlace(rootOid, root);
+    if (remainder.getCount() > 0) {
+      new TreeUpdate(store, remainder, write.maxNodeBytes()).updateRoot(rootOid);
+    }
+  }
+
+  /** Updates the leaves that neither split nor merge, and returns the operations of the others. */
+  private KeyOperations updateLeavesInPlace(long rootOid, TreeNode root) {
+    long[] leafOids = LeafRouter.findLeafOids(store, rootOid, root, operations);
+    ByteArrayOutputStream remainder = new ByteArrayOutputStream(0);
+    int prefetchedCount = 0;
+    for (int start = 0, end = 0; start < leafOids.length; start = end) {
+      if (start >= prefetchedCount) {
+        prefetchedCount = Math.min(leafOids.length, start + PREFETCH_OPERATIONS);
+        store.prefetchNodes(Arrays.copyOfRange(leafOids, start, prefetchedCount));
+      }
+      while (end < leafOids.length && leafOids[end] == leafOids[start]) {
+        end++;
+      }
+      if (!updateLeafInPlace(leafOids[start], start, end)) {
+        operations.copyOperations(start, end, remainder);
+      }
+    }
+    return KeyOperations.wrapBytes(remainder.toByteArray());
+  }
+
+  private boolean updateLeafInPlace(long oid, int start, int end) {
+    int minBytes = getMinBytes(start, end);
+    if (store.patchLeaf(oid, operations, start, end, minBytes, maxNodeBytes)) {
+      return true;
+    }
+    TreeNode leaf = store.getNode(oid);
+    TreeNode changed = leaf.applyOperations(operations, start, end);
+    if (changed.getSizeBytes() > maxNodeBytes || isUnderfull(leaf, changed, minBytes)) {
+      return false;
+    }
+    store.updateLeaf(oid, changed, operations, start, end);
+    return true;
+  }
+
+  /** Only a removal merges, so that a small leaf takes puts without being read. */
+  private int getMinBytes(int start, int end) {
+    return operations.hasRemoval(start, end) ? maxNodeBytes / 4 : 0;
+  }
+
+  private static boolean isUnderfull(TreeNode node, TreeNode changed, int minBytes) {
+    return changed.getSizeBytes() < Math.min(minBytes, node.getSizeBytes());
   }
 
   private void updateRoot(long rootOid) {
@@ -87,19 +139,13 @@ public final class TreeUpdate {
       long childOid = parent.getChildOid(index);
       int childStart = next;
       next = parent.skipChildOperations(index, operations, childStart, end);
-      // Only a removal merges, so that a small leaf which takes puts need not be read.
-      int minBytes = operations.hasRemoval(childStart, next) ? maxNodeBytes / 4 : 0;
-      if (parent.level() == 1
-          && store.patchLeaf(childOid, operations, childStart, next, minBytes, maxNodeBytes)) {
-        continue;
-      }
       TreeNode child = store.getNode(childOid);
       TreeNode changed = applyOperations(child, childStart, next);
       if (changed == null) {
         continue;
       }
       int sizeBytes = changed.getSizeBytes();
-      boolean underfull = sizeBytes < minBytes && sizeBytes < child.getSizeBytes();
+      boolean underfull = isUnderfull(child, changed, getMinBytes(childStart, next));
       if (underfull && parent.getEntryCount() > 1) {
         changedParent = mergeChild(parent, index, changed);
       } else if (sizeBytes > maxNodeBytes) {

@@ -97,20 +97,45 @@ final class CachedNode {
     return patches.length;
   }
 
+  /** Loads what an append writes to into the CPU's cache. The result only keeps the load alive. */
+  int touchBuffer() {
+    byte[] buffer = patches;
+    int offset = (int) PATCH_BYTES.get(this) + PATCH_HEADER_BYTES;
+    return maxEntryBytes + (offset < buffer.length ? buffer[offset] : 0);
+  }
+
   /**
-   * Appends the operations in {@code [start, end)} as the version of {@code tid}. Returns null
-   * instead if the chain is full, or the leaf's size would leave {@code [minBytes, maxBytes]}.
+   * Appends the operations in {@code [start, end)} as the version of {@code tid}, if that certainly
+   * keeps the leaf's size in {@code [minBytes, maxBytes]}: an operation adds at most its own entry,
+   * and takes away at most one. Returns null otherwise, or if the chain is full.
+   */
+  @Nullable Patch appendWithinBounds(
+      long tid, KeyOperations operations, int start, int end, int minBytes, int maxBytes) {
+    long lowBytes = Math.max(0, minSizeBytes - (long) (end - start) * maxEntryBytes);
+    int highBytes = maxSizeBytes + operations.getSizeBytes(start, end) - (end - start);
+    return lowBytes < minBytes || highBytes > maxBytes
+        ? null
+        : appendPatch(tid, operations, start, end, (int) lowBytes, highBytes);
+  }
+
+  /**
+   * Appends operations after which the leaf's size is in {@code [lowBytes, highBytes]}. Returns null
+   * if the chain is full.
    */
   @Nullable Patch appendPatch(
-      long tid, KeyOperations operations, int start, int end, int minBytes, int maxBytes) {
+      long tid, KeyOperations operations, int start, int end, int lowBytes, int highBytes) {
     int length = operations.getSizeBytes(start, end);
     int offset = (int) PATCH_BYTES.get(this);
     int endOffset = offset + PATCH_HEADER_BYTES + length;
     if (patchCount == Patch.MAX_CHAIN_LENGTH
         || length > Patch.MAX_OPERATION_BYTES
-        || endOffset > MAX_BUFFER_BYTES
-        || !updateSizeBounds(operations, start, end, minBytes, maxBytes)) {
+        || endOffset > MAX_BUFFER_BYTES) {
       return null;
+    }
+    minSizeBytes = lowBytes;
+    maxSizeBytes = highBytes;
+    for (int index = start; index < end; index++) {
+      maxEntryBytes = Math.max(maxEntryBytes, operations.getSizeBytes(index, index + 1));
     }
     byte[] buffer = patches;
     if (endOffset > buffer.length) {
@@ -127,29 +152,6 @@ final class CachedNode {
     lastTid = tid;
     patchCount++;
     return patch;
-  }
-
-  /**
-   * An operation adds at most its own entry and takes away at most one. Only if that leaves the
-   * answer open is the leaf built.
-   */
-  private boolean updateSizeBounds(
-      KeyOperations operations, int start, int end, int minBytes, int maxBytes) {
-    int lowBytes = Math.max(0, minSizeBytes - (end - start) * maxEntryBytes);
-    int highBytes = maxSizeBytes + operations.getSizeBytes(start, end) - (end - start);
-    if (lowBytes < minBytes || highBytes > maxBytes) {
-      lowBytes = createLatestNode().applyOperations(operations, start, end).getSizeBytes();
-      highBytes = lowBytes;
-      if (lowBytes < minBytes || highBytes > maxBytes) {
-        return false;
-      }
-    }
-    minSizeBytes = lowBytes;
-    maxSizeBytes = highBytes;
-    for (int index = start; index < end; index++) {
-      maxEntryBytes = Math.max(maxEntryBytes, operations.getSizeBytes(index, index + 1));
-    }
-    return true;
   }
 
   /** Returns the version at {@code tid}, or null if that is older than the cache keeps. */

@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces each write of map operations with versions of the nodes that it changes (M4), and keeps
@@ -28,6 +29,9 @@ import java.util.function.LongSupplier;
  */
 public final class MapEvaluator implements CommitEvaluator {
   private final NodeCachingStore store;
+
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the prefetching loads.
+  private int touchedSum;
 
   public MapEvaluator(NodeCachingStore store) {
     this.store = store;
@@ -79,6 +83,7 @@ public final class MapEvaluator implements CommitEvaluator {
     private final long previousTid;
     private final LongSupplier oidAllocator;
     private final Long2ObjectOpenHashMap<TreeNode> nodes = new Long2ObjectOpenHashMap<>(4);
+    private final Long2ObjectOpenHashMap<TreeNode> builtLeaves = new Long2ObjectOpenHashMap<>(4);
     private final LongOpenHashSet deletedOids = new LongOpenHashSet(0);
     private final LongOpenHashSet createdOids = new LongOpenHashSet(0);
     private final List<Patch> leafPatches = new ArrayList<>();
@@ -93,24 +98,64 @@ public final class MapEvaluator implements CommitEvaluator {
     @Override
     public TreeNode getNode(long oid) {
       TreeNode node = nodes.get(oid);
-      return node != null ? node : store.getCurrentNode(oid, previousTid).createLatestNode();
+      if (node != null) {
+        return node;
+      }
+      CachedNode cached = store.getCurrentNode(oid, previousTid);
+      return cached.getBufferBytes() == 0
+          ? cached.base
+          : builtLeaves.computeIfAbsent(oid, (long _) -> cached.createLatestNode());
+    }
+
+    @Override
+    public List<TreeNode> getNodes(long[] oids) {
+      @Nullable CachedNode[] entries = table.findNodes(oids);
+      List<TreeNode> result = new ArrayList<>(oids.length);
+      for (int index = 0; index < oids.length; index++) {
+        CachedNode cached = entries[index];
+        if (cached == null || cached.getBufferBytes() > 0 || nodes.containsKey(cached.oid)) {
+          result.add(getNode(oids[index]));
+        } else {
+          cached.markReferenced();
+          result.add(cached.base);
+        }
+      }
+      return result;
+    }
+
+    @Override
+    public void prefetchNodes(long[] oids) {
+      int sum = 0;
+      for (CachedNode cached : table.findNodes(oids)) {
+        sum += cached == null ? 0 : cached.touchBuffer();
+      }
+      touchedSum = sum;
     }
 
     @Override
     public boolean patchLeaf(
         long oid, KeyOperations operations, int start, int end, int minBytes, int maxBytes) {
-      if (nodes.containsKey(oid)) {
-        return false;
-      }
       CachedNode leaf = store.getCurrentNode(oid, previousTid);
       int bufferBytes = leaf.getBufferBytes();
-      Patch patch = leaf.appendPatch(tid, operations, start, end, minBytes, maxBytes);
-      if (patch == null) {
-        return false;
+      Patch patch = leaf.appendWithinBounds(tid, operations, start, end, minBytes, maxBytes);
+      return addPatch(patch, leaf.getBufferBytes() - bufferBytes);
+    }
+
+    @Override
+    public void updateLeaf(long oid, TreeNode node, KeyOperations operations, int start, int end) {
+      builtLeaves.remove(oid);
+      CachedNode leaf = store.getCurrentNode(oid, previousTid);
+      int bufferBytes = leaf.getBufferBytes();
+      int sizeBytes = node.getSizeBytes();
+      Patch patch = leaf.appendPatch(tid, operations, start, end, sizeBytes, sizeBytes);
+      if (!addPatch(patch, leaf.getBufferBytes() - bufferBytes)) {
+        setNode(oid, node);
       }
-      table.addBytes(leaf.getBufferBytes() - bufferBytes);
-      leafPatches.add(patch);
-      return true;
+    }
+
+    private boolean addPatch(@Nullable Patch patch, int growthBytes) {
+      table.addBytes(growthBytes);
+      return patch != null && leafPatches.add(patch);
     }
 
     @Override

@@ -42,6 +42,26 @@ final class NodeTable {
     }
   }
 
+  /** For the thread that changes the table. Each step is one loop, so that its cache misses overlap. */
+  @Nullable CachedNode[] findNodes(long[] oids) {
+    AtomicReferenceArray<@Nullable CachedNode> array = slots;
+    @Nullable CachedNode[] nodes = new CachedNode[oids.length];
+    for (int index = 0; index < oids.length; index++) {
+      nodes[index] = array.getPlain(getHomeIndex(array, oids[index]));
+    }
+    long[] homeOids = new long[oids.length];
+    for (int index = 0; index < oids.length; index++) {
+      CachedNode node = nodes[index];
+      homeOids[index] = node == null ? -1 : node.oid;
+    }
+    for (int index = 0; index < oids.length; index++) {
+      if (homeOids[index] != oids[index]) {
+        nodes[index] = findNode(oids[index]);
+      }
+    }
+    return nodes;
+  }
+
   /** Adds a node. An entry that it replaces stays readable for a while, for older snapshots. */
   void putNode(CachedNode node) {
     int index = findIndex(slots, node.oid);
@@ -57,7 +77,7 @@ final class NodeTable {
     node.markReferenced();
     sizeBytes += node.getWeightBytes();
     slots.setRelease(index, node);
-    if (entryCount > slots.length() / 3) {
+    if (entryCount > slots.length() / 4) {
       growTable();
     }
   }

@@ -103,16 +103,16 @@ final class ChainMerger {
       if (head == null || envelope == null) {
         return;
       }
-      replaceChain(address, head, envelope);
+      replaceChain(address, baseAddress, head, envelope);
       address = store.index.getAddress(oid);
     }
   }
 
-  private void replaceChain(long address, RecordHeader head, byte[] envelope) {
+  private void replaceChain(long address, long baseAddress, RecordHeader head, byte[] envelope) {
     long oid = head.oid();
     RecordHeader header =
         RecordHeader.createHeader(
-            oid, head.tid(), envelope, head.previousAddress(), head.skipAddress());
+            oid, head.tid(), envelope, head.previousAddress(), baseAddress);
     store.relocationLock.lock();
     try {
       store.coldWriter.prepareSegment(store.lastTid);

@@ -16,16 +16,14 @@ final class PatchAppender {
   private static final int BATCH_SIZE = 64;
 
   private final StoreState store;
-  private final SkipPointers skipPointers;
   private final ByteBuffer buffer =
       ByteBuffer.allocate(BATCH_SIZE * RecordAddress.MAX_PATCH_RECORD_BYTES);
   private final IndexPage[] pages = new IndexPage[BATCH_SIZE];
   private final long[] previousAddresses = new long[BATCH_SIZE];
   private final long[] addresses = new long[BATCH_SIZE];
 
-  PatchAppender(StoreState store, SkipPointers skipPointers) {
+  PatchAppender(StoreState store) {
     this.store = store;
-    this.skipPointers = skipPointers;
   }
 
   /**
@@ -82,9 +80,8 @@ final class PatchAppender {
         "a patch fits its record",
         patch.oid(),
         patch.getOperationBytes());
-    long skipAddress = skipPointers.addVersion(patch.oid(), previousAddress);
     int headerOffset = buffer.position();
-    int payloadOffset = headerOffset + RecordHeader.getHeaderBytes(skipAddress);
+    int payloadOffset = headerOffset + RecordHeader.MIN_BYTES;
     patch.encode(tid, buffer.position(payloadOffset));
     RecordHeader.createHeader(
             patch.oid(),
@@ -93,7 +90,7 @@ final class PatchAppender {
             payloadOffset,
             buffer.position(),
             previousAddress,
-            skipAddress)
+            RecordAddress.NONE)
         .writeHeader(buffer, headerOffset);
   }
 

@@ -67,10 +67,6 @@ record RecordHeader(
         checksum, endOffset - startOffset, oid, tid, previousAddress, skipAddress);
   }
 
-  static int getHeaderBytes(long skipAddress) {
-    return skipAddress == RecordAddress.NONE ? MIN_BYTES : MAX_BYTES;
-  }
-
   byte[] encodeHeader() {
     ByteBuffer buffer = ByteBuffer.allocate(getHeaderBytes());
     writeHeader(buffer, 0);
@@ -95,7 +91,7 @@ record RecordHeader(
   }
 
   int getHeaderBytes() {
-    return getHeaderBytes(skipAddress);
+    return skipAddress == RecordAddress.NONE ? MIN_BYTES : MAX_BYTES;
   }
 
   int getRecordBytes() {

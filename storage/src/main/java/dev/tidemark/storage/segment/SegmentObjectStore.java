@@ -59,7 +59,7 @@ public final class SegmentObjectStore implements ObjectStore {
     store = new StoreState(directory, settings, manifest);
     reader = new VersionReader(store);
     checkpointer = new Checkpointer(store, manifest);
-    patchAppender = new PatchAppender(store, skipPointers);
+    patchAppender = new PatchAppender(store);
     maintenance = new Maintenance(store, reader, checkpointer);
   }
 
@@ -128,6 +128,9 @@ public final class SegmentObjectStore implements ObjectStore {
       previousAddress = restoreTombstone(oid, tid);
     }
     long skipAddress = skipPointers.addVersion(oid, previousAddress);
+    if (skipAddress == RecordAddress.NONE && RecordAddress.isPatch(previousAddress)) {
+      skipAddress = store.index.getWholeAddress(oid);
+    }
     appendRecord(
         RecordHeader.createHeader(oid, tid, envelope, previousAddress, skipAddress), envelope);
     return supersededBytes;
