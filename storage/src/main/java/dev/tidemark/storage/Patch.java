@@ -13,7 +13,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A version of a leaf below a map's root, as the operations that turn the previous version into it.
+ * A version of a node below a map's root, as the operations that turn the previous version into it.
  * The operations are a slice of the commit's, so creating a patch copies nothing.
  *
  * <pre>

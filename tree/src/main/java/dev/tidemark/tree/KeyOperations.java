@@ -1,8 +1,8 @@
 package dev.tidemark.tree;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import java.io.ByteArrayOutputStream;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collection;

@@ -23,11 +23,11 @@ public final class NodeEnvelopes {
     return Envelope.encode(kind, NodeCodec.encode(node), references, true);
   }
 
-  /** Returns the envelope of a leaf below a root after {@code operations}. */
+  /** Returns the envelope of a node below a root after {@code operations}. */
   public static byte[] applyOperations(long oid, byte[] envelope, KeyOperations operations) {
     byte[] plain = Compression.expand(envelope);
-    TreeNode leaf = decodeNode(oid, plain).applyOperations(operations, 0, operations.getCount());
-    return encodeNode(oid, leaf, getRootOid(plain), Envelope.getKind(plain).isUncached());
+    TreeNode node = decodeNode(oid, plain).applyOperations(operations, 0, operations.getCount());
+    return encodeNode(oid, node, getRootOid(plain), Envelope.getKind(plain).isUncached());
   }
 
   /** Decodes an intact envelope, or throws a {@link MalformedTreeException}. */

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public record TreeEntry(byte[] key, byte[] value, long[] referencedOids) {
   static final int HEADER_BYTES = 6;
 
+  private static final int TYPICAL_ENTRY_BYTES = 20;
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
   private static final byte[] NO_VALUE = {};
@@ -104,7 +105,9 @@ public record TreeEntry(byte[] key, byte[] value, long[] referencedOids) {
         data, offset + HEADER_BYTES, getKeyLength(data, offset), key, keyStart, keyEnd - keyStart);
   }
 
-  /** Compares unsigned. Keys are too short for the vector loop of {@link Arrays#compareUnsigned}. */
+  /**
+   * Compares unsigned. Keys are too short for the vector loop of {@link Arrays#compareUnsigned}.
+   */
   static int compareBytes(
       byte[] data, int start, int length, byte[] other, int otherStart, int otherLength) {
     int commonLength = Math.min(length, otherLength);
@@ -165,9 +168,12 @@ public record TreeEntry(byte[] key, byte[] value, long[] referencedOids) {
    */
   static int[] findOffsets(byte[] data, int prefixBytes) {
     int minBytes = prefixBytes + HEADER_BYTES;
-    int[] offsets = new int[data.length / minBytes + 1];
+    int[] offsets = new int[data.length / TYPICAL_ENTRY_BYTES + 2];
     int count = 0;
     while (offsets[count] <= data.length - minBytes) {
+      if (count + 1 == offsets.length) {
+        offsets = Arrays.copyOf(offsets, data.length / minBytes + 1);
+      }
       offsets[count + 1] = getEndOffset(data, offsets[count] + prefixBytes);
       count++;
     }

@@ -2,6 +2,7 @@ package dev.tidemark.tree;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -89,12 +90,12 @@ public record TreeNode(
     return index >= 0 ? index : -index - 1;
   }
 
-  /** Returns this leaf after the operations in {@code [start, end)}, whatever its size then is. */
+  /** Returns this node after the operations in {@code [start, end)}, whatever its size then is. */
   public TreeNode applyOperations(KeyOperations operations, int start, int end) {
     ByteBuffer output = ByteBuffer.allocate(data.length + operations.getSizeBytes(start, end));
     int copiedCount = 0;
     for (int operation = start; operation < end; operation++) {
-      int found = search(operations, operation);
+      int found = search(operations, operation, copiedCount);
       int index = found >= 0 ? found : -found - 1;
       output.put(data, offsets[copiedCount], offsets[index] - offsets[copiedCount]);
       copiedCount = found >= 0 ? index + 1 : index;
@@ -111,10 +112,66 @@ public record TreeNode(
     return of(level, lowKey, highKey, Arrays.copyOf(output.array(), output.position()));
   }
 
+  /**
+   * Returns the operations that turn this node into {@code other}, or null if the ranges differ.
+   */
+  public @Nullable KeyOperations computeDifference(TreeNode other) {
+    if (level != other.level
+        || !Arrays.equals(lowKey, other.lowKey)
+        || !Arrays.equals(highKey, other.highKey)) {
+      return null;
+    }
+    int start = 0;
+    int end = getEntryCount();
+    int otherEnd = other.getEntryCount();
+    while (start < Math.min(end, otherEnd) && hasEqualEntry(start, other, start)) {
+      start++;
+    }
+    while (start < Math.min(end, otherEnd) && hasEqualEntry(end - 1, other, otherEnd - 1)) {
+      end--;
+      otherEnd--;
+    }
+    List<KeyOperations.Operation> operations = new ArrayList<>();
+    for (int index = start, otherIndex = start; index < end || otherIndex < otherEnd; ) {
+      int order =
+          index == end
+              ? 1
+              : otherIndex == otherEnd
+                  ? -1
+                  : TreeEntry.compareKeys(
+                      data, offsets[index], other.data, other.offsets[otherIndex]);
+      if (order < 0) {
+        operations.add(
+            new KeyOperations.Operation(KeyOperations.Kind.REMOVE, TreeEntry.ofKey(getKey(index))));
+      } else if (order > 0 || !hasEqualEntry(index, other, otherIndex)) {
+        operations.add(
+            new KeyOperations.Operation(KeyOperations.Kind.PUT, other.getEntry(otherIndex)));
+      }
+      index += order <= 0 ? 1 : 0;
+      otherIndex += order >= 0 ? 1 : 0;
+    }
+    return KeyOperations.of(operations);
+  }
+
+  private boolean hasEqualEntry(int index, TreeNode other, int otherIndex) {
+    return Arrays.equals(
+        data,
+        offsets[index],
+        offsets[index + 1],
+        other.data,
+        other.offsets[otherIndex],
+        other.offsets[otherIndex + 1]);
+  }
+
   /** Returns the index of the key of an operation, or {@code -insertionIndex - 1}. */
   int search(KeyOperations operations, int operation) {
+    return search(operations, operation, 0);
+  }
+
+  private int search(KeyOperations operations, int operation, int firstIndex) {
     int keyStart = operations.getKeyOffset(operation);
-    return search(operations.data(), keyStart, keyStart + operations.getKeyLength(operation));
+    int keyEnd = keyStart + operations.getKeyLength(operation);
+    return search(operations.data(), keyStart, keyEnd, firstIndex);
   }
 
   /**
@@ -175,11 +232,11 @@ public record TreeNode(
   }
 
   private int search(byte[] key) {
-    return search(key, 0, key.length);
+    return search(key, 0, key.length, 0);
   }
 
-  private int search(byte[] key, int keyStart, int keyEnd) {
-    int low = 0;
+  private int search(byte[] key, int keyStart, int keyEnd, int firstIndex) {
+    int low = firstIndex;
     int high = getEntryCount() - 1;
     while (low <= high) {
       int middle = (low + high) >>> 1;

@@ -57,7 +57,7 @@ class TreeUpdateTest {
                 crc.update(data);
               });
     }
-    assertThat(crc.getValue()).isEqualTo(1990216241L);
+    assertThat(crc.getValue()).isEqualTo(1101906018L);
   }
 
   @Test

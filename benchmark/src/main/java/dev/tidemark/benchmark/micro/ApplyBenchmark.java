@@ -135,7 +135,10 @@ public final class ApplyBenchmark {
   private void checkEntryCount(long expectedCount, ObjectStore objects) {
     TreeCursor cursor =
         new TreeCursor(
-            new NodeCachingStore(objects, 1 << 20).viewNodes(store.getLastTid()), ROOT_OID, KeyInterval.ALL, false);
+            new NodeCachingStore(objects, 1 << 20).viewNodes(store.getLastTid()),
+            ROOT_OID,
+            KeyInterval.ALL,
+            false);
     long entryCount = 0;
     while (cursor.readNext() != null) {
       entryCount++;
@@ -150,7 +153,8 @@ public final class ApplyBenchmark {
     keyCount += operations.getCount();
     long tid = encodedCount * MICROS_PER_COMMIT;
     byte[] data =
-        new MapWrite(action, NodeLimits.DEFAULT_NODE_BYTES, operations, List.of(), List.of()).encode();
+        new MapWrite(action, NodeLimits.DEFAULT_NODE_BYTES, operations, List.of(), List.of())
+            .encode();
     byte[] envelope = Envelope.encode(ObjectKind.UNCACHED_MAP_WRITE, data, new long[0], true);
     Write write = new Write(ROOT_OID, Write.BLIND, Compression.compress(envelope));
     return encodeEntry(

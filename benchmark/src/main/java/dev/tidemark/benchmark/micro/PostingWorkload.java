@@ -74,7 +74,11 @@ final class PostingWorkload {
     IntSet oldWords = new IntOpenHashSet(oldText);
     for (int word : new IntOpenHashSet(newText)) {
       if (!oldWords.remove(word)) {
-        operations.add(new Operation(Kind.PUT, new TreeEntry(createKey(word, article), new byte[0], new long[] {article + 100_000L})));
+        operations.add(
+            new Operation(
+                Kind.PUT,
+                new TreeEntry(
+                    createKey(word, article), new byte[0], new long[] {article + 100_000L})));
         entryCount++;
       }
     }
@@ -87,10 +91,15 @@ final class PostingWorkload {
   /** The word, a terminator, the time of publication and the article. */
   private static byte[] createKey(int word, int article) {
     ByteBuffer key = ByteBuffer.allocate(WORD_BYTES + 1 + Long.BYTES + Integer.BYTES);
-    for (long letters = HashCommon.murmurHash3((long) word) >>> 1; key.position() < WORD_BYTES; letters /= 26) {
+    for (long letters = HashCommon.murmurHash3((long) word) >>> 1;
+        key.position() < WORD_BYTES;
+        letters /= 26) {
       key.put((byte) ('a' + letters % 26));
     }
-    return key.put((byte) 0).putLong(1_800_000_000_000_000L + article * 7_246L).putInt(article).array();
+    return key.put((byte) 0)
+        .putLong(1_800_000_000_000_000L + article * 7_246L)
+        .putInt(article)
+        .array();
   }
 
   private static KeyOperations sortOperations(List<Operation> operations) {

@@ -27,10 +27,14 @@ final class CachedNode {
    *
    * @param patchBytes the length of the prefix of the patches that it includes
    */
-  record Selection(CachedNode node, long startTid, long endTid, int patchBytes) {}
+  record Selection(CachedNode node, long startTid, long endTid, int patchBytes) {
+    boolean isStoredAsPatch() {
+      return patchBytes > 0 || node.baseChainLength > 0;
+    }
+  }
 
   private static final int PATCH_HEADER_BYTES = Long.BYTES + Short.BYTES;
-  private static final int MIN_BUFFER_BYTES = 240;
+  private static final int MIN_BUFFER_BYTES = 176;
   private static final int MAX_BUFFER_BYTES = 8192;
 
   /** The objects and array headers of an entry, and its table slots. */
@@ -48,6 +52,9 @@ final class CachedNode {
   final boolean uncached;
   final long baseTid;
   final TreeNode base;
+
+  /** The patches that the store needs for the base, as far as known. */
+  final int baseChainLength;
 
   /** The versions just before {@link #baseTid}, for as long as the cache keeps them. */
   volatile @Nullable CachedNode previous;
@@ -67,7 +74,10 @@ final class CachedNode {
   private int maxSizeBytes;
   private int maxEntryBytes;
 
-  CachedNode(long oid, long rootOid, boolean uncached, long baseTid, TreeNode base) {
+  CachedNode(
+      long oid, long rootOid, boolean uncached, long baseTid, TreeNode base, int baseChainLength) {
+    this.baseChainLength = baseChainLength;
+    patchCount = baseChainLength;
     this.oid = oid;
     this.rootOid = rootOid;
     this.uncached = uncached;
@@ -119,8 +129,8 @@ final class CachedNode {
   }
 
   /**
-   * Appends operations after which the leaf's size is in {@code [lowBytes, highBytes]}. Returns null
-   * if the chain is full.
+   * Appends operations after which the leaf's size is in {@code [lowBytes, highBytes]}. Returns
+   * null if the chain is full.
    */
   @Nullable Patch appendPatch(
       long tid, KeyOperations operations, int start, int end, int lowBytes, int highBytes) {
@@ -139,7 +149,7 @@ final class CachedNode {
     }
     byte[] buffer = patches;
     if (endOffset > buffer.length) {
-      int capacity = Math.clamp(3L * buffer.length, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
+      int capacity = Math.clamp(4L * buffer.length, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
       buffer = Arrays.copyOf(buffer, Math.max(endOffset, capacity));
       patches = buffer;
     }
@@ -152,6 +162,20 @@ final class CachedNode {
     lastTid = tid;
     patchCount++;
     return patch;
+  }
+
+  /**
+   * Returns the patch that turns this inner node into {@code successor}, or null. Searches read an
+   * inner node at every commit, so its next version gets an entry of its own.
+   */
+  @Nullable Patch createInnerPatch(TreeNode successor) {
+    KeyOperations difference =
+        base.isLeaf() || oid == rootOid || baseChainLength == Patch.MAX_CHAIN_LENGTH
+            ? null
+            : base.computeDifference(successor);
+    return difference == null || difference.data().length > Patch.MAX_OPERATION_BYTES
+        ? null
+        : new Patch(oid, baseTid, difference.data(), 0, difference.data().length);
   }
 
   /** Returns the version at {@code tid}, or null if that is older than the cache keeps. */

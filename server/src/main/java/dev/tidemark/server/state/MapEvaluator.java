@@ -190,10 +190,18 @@ public final class MapEvaluator implements CommitEvaluator {
       boolean uncached = mapWrite.isUncachedMapWrite();
       nodes.forEach(
           (oid, node) -> {
-            CachedNode cached = new CachedNode(oid, mapWrite.oid(), uncached, tid, node);
+            CachedNode previous = table.findNode(oid);
+            Patch patch = previous == null ? null : previous.createInnerPatch(node);
+            int chainLength = previous == null || patch == null ? 0 : previous.baseChainLength + 1;
+            CachedNode cached =
+                new CachedNode(oid, mapWrite.oid(), uncached, tid, node, chainLength);
             table.putNode(cached);
             changedOids.addNode(oid, createdOids.contains(oid));
-            versions.add(new Write(oid, Write.BLIND, cached.encodeEnvelope(node)));
+            if (patch == null) {
+              versions.add(new Write(oid, Write.BLIND, cached.encodeEnvelope(node)));
+            } else {
+              patches.add(patch);
+            }
           });
       deletedOids.forEach(
           (long oid) -> {

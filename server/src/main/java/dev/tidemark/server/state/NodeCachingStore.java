@@ -97,7 +97,7 @@ public final class NodeCachingStore extends ForwardingObjectStore {
     // During a replay the store knows of commits that the cache does not.
     Selection selection =
         storeTid > cacheTid ? null : selectVersion(oid, Math.min(snapshotTid, cacheTid));
-    if (selection == null || selection.patchBytes() == 0 || selection.endTid() <= snapshotTid) {
+    if (selection == null || !selection.isStoredAsPatch() || selection.endTid() <= snapshotTid) {
       return null;
     }
     return new Version(
@@ -158,7 +158,7 @@ public final class NodeCachingStore extends ForwardingObjectStore {
       return null;
     }
     long rootOid = kind.isRoot() ? version.oid() : NodeEnvelopes.getRootOid(envelope);
-    return new CachedNode(version.oid(), rootOid, kind.isUncached(), version.startTid(), node);
+    return new CachedNode(version.oid(), rootOid, kind.isUncached(), version.startTid(), node, 0);
   }
 
   private BuiltVersion buildVersion(Selection selection, boolean withEnvelope) {

@@ -42,7 +42,9 @@ final class NodeTable {
     }
   }
 
-  /** For the thread that changes the table. Each step is one loop, so that its cache misses overlap. */
+  /**
+   * For the thread that changes the table. Each step is one loop, so that its cache misses overlap.
+   */
   @Nullable CachedNode[] findNodes(long[] oids) {
     AtomicReferenceArray<@Nullable CachedNode> array = slots;
     @Nullable CachedNode[] nodes = new CachedNode[oids.length];

@@ -111,8 +111,7 @@ final class ChainMerger {
   private void replaceChain(long address, long baseAddress, RecordHeader head, byte[] envelope) {
     long oid = head.oid();
     RecordHeader header =
-        RecordHeader.createHeader(
-            oid, head.tid(), envelope, head.previousAddress(), baseAddress);
+        RecordHeader.createHeader(oid, head.tid(), envelope, head.previousAddress(), baseAddress);
     store.relocationLock.lock();
     try {
       store.coldWriter.prepareSegment(store.lastTid);

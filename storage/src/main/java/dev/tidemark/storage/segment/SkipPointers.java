@@ -5,8 +5,8 @@ import java.util.stream.Stream;
 /**
  * Gives every 32nd version of a frequently written object a pointer 32 versions back, and every
  * 1,024th a pointer 1,024 back, so that an old snapshot does not walk through all later versions.
- * It counts only whole records; one that ends a chain of patches otherwise points to the base.
- * The table is direct-mapped; a slot goes to the object that writes it most. The store's write lock
+ * It counts only whole records; one that ends a chain of patches otherwise points to the base. The
+ * table is direct-mapped; a slot goes to the object that writes it most. The store's write lock
  * guards it.
  */
 final class SkipPointers {
