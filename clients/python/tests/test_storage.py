@@ -1,6 +1,8 @@
 import json
 import select
 import socket
+import threading
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import closing
 
 import pytest
@@ -15,6 +17,7 @@ from ZODB.POSException import ReadConflictError, StorageTransactionError, Unsupp
 from ZODB.utils import load_current, z64
 
 from tidemark_zodb import TidemarkStorage
+from tidemark_zodb.conflicts import WriteBuilder
 
 
 class CooperativeSocket(socket.socket):
@@ -58,6 +61,36 @@ class TestHealthyDeployment:
             second.commit()
             first.begin()
             assert first_root["length"]() == second_root["length"]() == 3
+
+    def test_large_commit_merges_once_beside_an_editor(self, shared_deployment, monkeypatch):
+        with open_database(shared_deployment) as database, ThreadPoolExecutor() as executor:
+            batch, root = open_connection(database)
+            root["total"] = Length()
+            batch.commit()
+
+            def add_one():
+                with database.transaction() as connection:
+                    connection.root()["total"].change(1)
+
+            edits = []
+            merge_write = WriteBuilder.merge_write
+
+            def merge_during_edit(*arguments):
+                if threading.current_thread() is threading.main_thread():
+                    # Without a reservation this edit is saved, and the next vote loses to it.
+                    edits.append(executor.submit(add_one))
+                    wait(edits, timeout=1.5)
+                    assert len(edits) == 1
+                return merge_write(*arguments)
+
+            monkeypatch.setattr(WriteBuilder, "merge_write", merge_during_edit)
+            root["imported"] = [PersistentMapping() for _ in range(100)]
+            root["total"].change(100)
+            add_one()
+            batch.commit()
+            edits[0].result()
+            batch.begin()
+            assert root["total"]() == 102
 
     def test_read_current_conflicts(self, shared_deployment):
         with open_database(shared_deployment) as database:

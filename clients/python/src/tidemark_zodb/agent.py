@@ -123,8 +123,12 @@ class AgentConnection(Transport):
         checks: Mapping[bytes, int],
         snapshot: bytes,
         allow_dangling_references: bool,
+        reserve_after_conflict: bool,
     ) -> bytes:
-        """Vote on ``writes`` and ``checks`` (read TID by OID), and return the commit ID."""
+        """Vote on ``writes`` and ``checks`` (read TID by OID), and return the commit ID.
+
+        A reservation keeps other writers waiting until this connection's next vote or ``abort``.
+        """
         sizes = [len(write.stored_bytes or b"") for write in writes.values()]
         _check_limit("objects in a commit", len(writes) + len(checks), _MAX_COMMIT_OBJECTS)
         _check_limit("bytes in an object", max(sizes, default=0), MAX_OBJECT_BYTES)
@@ -139,7 +143,7 @@ class AgentConnection(Transport):
                 parts += _COUNT.pack(len(referenced_oids or ())), *(referenced_oids or ())
         parts.append(_COUNT.pack(len(checks)))
         parts += (_OID_AND_TID.pack(oid, read_tid) for oid, read_tid in checks.items())
-        parts += snapshot, bytes([allow_dangling_references])
+        parts += snapshot, bytes([allow_dangling_references, reserve_after_conflict])
         return self._call(b"".join(parts))
 
     def finish(self) -> int:

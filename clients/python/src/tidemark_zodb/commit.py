@@ -1,6 +1,7 @@
 """One two-phase commit: its vote with conflict resolution, and its finish."""
 
 import contextlib
+import functools
 import os
 import time
 
@@ -17,6 +18,9 @@ from tidemark_zodb.serials import to_tid
 _MAX_VOTES = 100
 _MAX_FINISHES = 10
 
+# A vote this large takes long enough to lose again, so its first conflict starts a reservation.
+_LARGE_COMMIT_WRITES = 64
+
 
 class ImportTransaction(TransactionMetaData):
     """A batch of an import. Its records keep ``serials``, and may refer to later batches."""
@@ -30,7 +34,7 @@ class ImportTransaction(TransactionMetaData):
 class PendingCommit:
     """What ZODB has stored since ``tpc_begin``. One thread uses it at a time.
 
-    From the vote on it owns a connection, whose end releases the vote's locks.
+    From the vote on it owns a connection, whose end releases the vote's locks or its reservation.
     """
 
     def __init__(self, pool: ConnectionPool, transaction: TransactionMetaData) -> None:
@@ -117,16 +121,20 @@ class PendingCommit:
 
     def _vote_until_granted(self, builder: WriteBuilder, may_merge: bool) -> None:
         self._commit_id = b""
-        for _ in range(_MAX_VOTES):
+        self._release_connection()
+        for vote_index in range(_MAX_VOTES):
+            may_reserve = may_merge and (
+                vote_index > 0 or len(self._writes) >= _LARGE_COMMIT_WRITES
+            )
             try:
                 self._commit_id = self._pool.retry_while_disconnected(
-                    lambda: self._send_vote(builder.snapshot)
+                    functools.partial(self._send_vote, builder.snapshot, may_reserve)
                 )
                 return
             except VoteConflict as conflict:
-                conflicting_oids = list(conflict.current_tids)
-                self._release_connection()
-                for oid in conflicting_oids:
+                if not may_reserve:
+                    self._release_connection()
+                for oid in conflict.current_tids:
                     self._resolve_conflict(builder, oid, may_merge)
             except DanglingReference:
                 self._release_connection()
@@ -134,11 +142,17 @@ class PendingCommit:
                 self._allow_dangling_references = True
         raise ConflictError(f"The objects changed again in each of {_MAX_VOTES} votes")
 
-    def _send_vote(self, snapshot: bytes) -> bytes:
-        self._release_connection()
-        self._connection = self._pool.take_connection()
+    def _send_vote(self, snapshot: bytes, may_reserve: bool) -> bytes:
+        if self._connection is None or self._connection.is_broken:
+            self._release_connection()
+            self._connection = self._pool.take_connection()
         return self._connection.vote(
-            self._label, self._writes, self._checked_tids, snapshot, self._allow_dangling_references
+            self._label,
+            self._writes,
+            self._checked_tids,
+            snapshot,
+            self._allow_dangling_references,
+            may_reserve,
         )
 
     def _resolve_conflict(self, builder: WriteBuilder, oid: bytes, may_merge: bool) -> None:

@@ -17,13 +17,15 @@ import org.jspecify.annotations.Nullable;
  * @param checks pairs of an OID and the TID that must be current, or 0 if it must never have
  *     existed
  * @param snapshot the snapshot that the worker read, if any
+ * @param reservesAfterConflict whether the worker will merge what conflicts and vote again
  */
 record VoteRequest(
     String label,
     List<ObjectWrite> writes,
     long[] checks,
     @Nullable SnapshotToken snapshot,
-    boolean allowsDanglingReferences) {
+    boolean allowsDanglingReferences,
+    boolean reservesAfterConflict) {
   private static final int MAX_REFERENCES = Limits.ENVELOPE_ALLOWANCE_BYTES;
 
   private static final long IMPOSSIBLE_TID = 1;
@@ -55,7 +57,12 @@ record VoteRequest(
     }
     long[] checks = channel.readLongs(2 * channel.readCount(Limits.MAX_COMMIT_OBJECTS));
     return new VoteRequest(
-        label, writes, checks, SnapshotToken.read(channel.in), channel.in.readBoolean());
+        label,
+        writes,
+        checks,
+        SnapshotToken.read(channel.in),
+        channel.in.readBoolean(),
+        channel.in.readBoolean());
   }
 
   /** Returns the highest OID that the commit creates, or 0. */

@@ -65,7 +65,7 @@ final class WorkerSession implements AutoCloseable {
     this.channel = channel;
     this.snapshot = snapshot;
     this.issuedOids = issuedOids;
-    this.vote = new WorkerVote(snapshot, issuedOids);
+    this.vote = new WorkerVote(client, snapshot, issuedOids);
   }
 
   /** Serves requests until the worker disconnects or breaks the protocol, or the agent stops. */

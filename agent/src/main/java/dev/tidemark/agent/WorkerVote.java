@@ -1,39 +1,74 @@
 package dev.tidemark.agent;
 
+import dev.tidemark.client.ConflictException;
+import dev.tidemark.client.ReadTransaction;
+import dev.tidemark.client.Reservation;
+import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.protocol.CommitId;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** The vote that one connection holds. The connection's thread owns it. */
+/**
+ * The vote, or the reservation for the next one, that one connection holds. The connection's thread
+ * owns it.
+ */
 final class WorkerVote implements AutoCloseable {
+  private final TidemarkClient client;
   private final WorkerSnapshot snapshot;
   private final IssuedOids issuedOids;
   private @Nullable Transaction voted;
+  private @Nullable Reservation reservation;
   private volatile CommitId commitId = new CommitId(0, 0, 0);
 
-  WorkerVote(WorkerSnapshot snapshot, IssuedOids issuedOids) {
+  WorkerVote(TidemarkClient client, WorkerSnapshot snapshot, IssuedOids issuedOids) {
+    this.client = client;
     this.snapshot = snapshot;
     this.issuedOids = issuedOids;
   }
 
   /** Votes, and returns the ID under which {@link #finish} commits. */
   CommitId vote(VoteRequest request) {
-    close();
+    abortVote();
     SnapshotToken token = request.snapshot();
-    Transaction transaction = snapshot.beginAfter(token);
-    try {
+    Transaction transaction = null;
+    try (Reservation consumed = reservation) {
+      reservation = null;
+      transaction = consumed == null ? snapshot.beginAfter(token) : consumed.begin();
       if (token != null) {
         snapshot.checkContinuation(token, transaction);
       }
       request.addTo(transaction);
       issuedOids.claimOids(request.findHighestCreatedOid());
       transaction.observeCommitIds(id -> commitId = id).vote();
-    } catch (RuntimeException e) {
-      transaction.close();
-      throw e;
+      voted = transaction;
+      return commitId;
+    } catch (ConflictException e) {
+      throw transaction != null && request.reservesAfterConflict() ? reserve(transaction, e) : e;
+    } finally {
+      if (voted == null && transaction != null) {
+        transaction.close();
+      }
     }
-    voted = transaction;
-    return commitId;
+  }
+
+  /** Reserves the vote's objects, and adds those that changed before the grant to its conflict. */
+  private ConflictException reserve(Transaction conflicted, ConflictException conflict) {
+    Reservation granted = client.reserve(conflicted).orElse(null);
+    reservation = granted;
+    if (granted == null) {
+      return conflict;
+    }
+    long[] oids =
+        LongStream.concat(
+                LongStream.of(conflict.getOids()), LongStream.of(granted.getChangedOids()))
+            .distinct()
+            .toArray();
+    try (ReadTransaction current = client.beginRead()) {
+      current.prefetch(oids);
+      long[] currentTids = LongStream.of(oids).map(current::getStartTid).toArray();
+      return new ConflictException(conflict.getSnapshotTid(), oids, currentTids);
+    }
   }
 
   long finish() {
@@ -51,9 +86,17 @@ final class WorkerVote implements AutoCloseable {
     return voted != null;
   }
 
-  /** Aborts an unfinished vote. */
+  /** Aborts an unfinished vote, and releases a reservation. */
   @Override
   public void close() {
+    abortVote();
+    if (reservation != null) {
+      reservation.close();
+      reservation = null;
+    }
+  }
+
+  private void abortVote() {
     if (voted != null) {
       voted.close();
       voted = null;

@@ -1,6 +1,7 @@
 package dev.tidemark.client;
 
 import dev.tidemark.client.core.ClientCore;
+import dev.tidemark.client.core.ReservationPlan;
 import dev.tidemark.client.core.SnapshotPoint;
 import dev.tidemark.client.core.WritableSnapshot;
 import dev.tidemark.protocol.ClusterIdentity;
@@ -83,6 +84,15 @@ final class BlockingClient implements TidemarkClient {
   @Override
   public <R extends @Nullable Object> R read(TransactionFunction<ReadTransaction, R> body) {
     return new TransactionRunner(core, options.retryTimeout()).read(this::beginRead, body);
+  }
+
+  @Override
+  public Optional<Reservation> reserve(Transaction conflicted) {
+    ReservationPlan plan = new ReservationPlan();
+    plan.addAttempt(((BlockingTransaction) conflicted).snapshot, new long[0]);
+    return options.reservations() && plan.getLockCount() > 0
+        ? Optional.of(new BlockingReservation(plan, this::begin))
+        : Optional.empty();
   }
 
   @Override

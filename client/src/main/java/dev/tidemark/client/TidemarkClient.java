@@ -3,6 +3,7 @@ package dev.tidemark.client;
 import dev.tidemark.protocol.ClusterIdentity;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.OidGaps;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -95,6 +96,12 @@ public interface TidemarkClient extends AutoCloseable {
           return true;
         });
   }
+
+  /**
+   * Reserves what {@code conflicted} wrote and checked, for a retry loop that does not use {@link
+   * #run}. Returns nothing if it did not vote, only created objects, or reservations are off.
+   */
+  Optional<Reservation> reserve(Transaction conflicted);
 
   /** Returns the watermark: the TID up to which this client has applied every invalidation. */
   long getLastTid();

@@ -1,27 +1,27 @@
 package dev.tidemark.client;
 
 import dev.tidemark.client.core.ClientCore;
+import dev.tidemark.client.core.ReservationPlan;
 import dev.tidemark.client.core.WritableSnapshot;
 import dev.tidemark.protocol.Limits;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The attempts of one {@code run} or {@code read} call. Confined to the calling thread.
  *
- * <p>A transaction that writes many objects conflicts with some small commit on almost every
- * attempt. So after a conflict it reserves its objects before it chooses the next snapshot, and
- * other writers of those objects wait for its vote.
+ * <p>A transaction that writes many objects or keys conflicts with some small commit on almost
+ * every attempt. So after a conflict it reserves them before it chooses the next snapshot, and
+ * their other writers wait for its vote.
  */
 final class TransactionRunner {
-  /** A transaction that contends for this many objects reserves them after its first conflict. */
-  private static final int LARGE_TRANSACTION_OIDS = 8;
+  /** A transaction with this many locks reserves them after its first conflict. */
+  private static final int LARGE_TRANSACTION_LOCKS = 8;
 
   /** A smaller transaction reserves its objects after this many conflicts. */
   private static final int CONFLICTS_BEFORE_RESERVATION = 2;
@@ -33,8 +33,9 @@ final class TransactionRunner {
   private final long deadlineNanos;
   private int failureCount;
   private int conflictCount;
-  private long reservationId;
-  private long[] reservedOids = {};
+
+  /** Null until the first conflict. */
+  private @Nullable ReservationPlan plan;
 
   /** The reserved objects that the next attempt will probably read again. */
   private long[] rereadOids = {};
@@ -62,18 +63,20 @@ final class TransactionRunner {
       boolean reservations,
       ScopedValue<BlockingTransaction> runningAttempt) {
     boolean reserve = false;
+    boolean reservable = reservations;
     while (true) {
       BlockingTransaction transaction = null;
+      BlockingReservation reservation = null;
+      long grantNanos = 0;
       try {
         if (reserve) {
-          reservationId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
-          Futures.await(core.reserve(reservationId, reservedOids));
-        }
-        transaction = transactionFactory.get();
-        transaction.snapshot.setReservationId(reservationId);
-        if (reserve) {
+          reservation = new BlockingReservation(Objects.requireNonNull(plan), transactionFactory);
+          grantNanos = System.nanoTime();
+          transaction = reservation.begin();
           // Others wait from now on, so whatever has changed is loaded in one round trip.
           transaction.prefetch(rereadOids);
+        } else {
+          transaction = transactionFactory.get();
         }
         BlockingTransaction attempt = transaction;
         return ScopedValue.where(runningAttempt, attempt).call(() -> runAttempt(attempt, body));
@@ -82,13 +85,22 @@ final class TransactionRunner {
           transaction.checkRepeatable(e);
         }
         countRetryOrThrow(e);
-        reserve =
-            reservations
-                && transaction != null
-                && e instanceof ConflictException conflict
-                && planReservation(transaction.snapshot, conflict);
+        // An attempt that outlasts its reservation only stalls the other writers.
+        reservable &=
+            reservation == null
+                || System.nanoTime() - grantNanos < Limits.MAX_RESERVATION_DURATION.toNanos();
+        if (transaction != null && e instanceof ConflictException conflict) {
+          reserve = reservable && planReservation(transaction.snapshot, conflict);
+        } else {
+          reserve = false;
+        }
       } finally {
-        endAttempt(transaction);
+        if (transaction != null) {
+          transaction.close();
+        }
+        if (reservation != null) {
+          reservation.close();
+        }
       }
       if (!reserve) {
         backOff();
@@ -103,32 +115,14 @@ final class TransactionRunner {
     return result;
   }
 
-  private void endAttempt(@Nullable BlockingTransaction transaction) {
-    if (transaction != null) {
-      transaction.close();
-    }
-    if (reservationId != 0 && (transaction == null || !transaction.snapshot.hasSubmittedVote())) {
-      // A release that fails is harmless, because reservations expire.
-      var _ = core.reserve(reservationId, new long[0]);
-    }
-    reservationId = 0;
-  }
-
-  /** Chooses what to reserve, objects that conflicted first, and returns whether to do so. */
+  /** Adds the attempt to what the next one would reserve, and returns whether it should. */
   private boolean planReservation(WritableSnapshot snapshot, ConflictException conflict) {
-    reservedOids =
-        Stream.of(
-                Arrays.stream(conflict.getOids()),
-                snapshot.streamContendedOids(),
-                Arrays.stream(reservedOids))
-            .flatMapToLong(oids -> oids)
-            .distinct()
-            .limit(Limits.MAX_REQUEST_OIDS)
-            .sorted()
-            .toArray();
-    rereadOids = snapshot.selectCachedReads(reservedOids);
-    return ++conflictCount >= CONFLICTS_BEFORE_RESERVATION
-        || reservedOids.length >= LARGE_TRANSACTION_OIDS;
+    plan = plan == null ? new ReservationPlan() : plan;
+    plan.addAttempt(snapshot, conflict.getOids());
+    rereadOids = snapshot.selectCachedReads(plan.listFirstOids(Limits.MAX_REQUEST_OIDS));
+    long minLockCount =
+        ++conflictCount >= CONFLICTS_BEFORE_RESERVATION ? 1 : LARGE_TRANSACTION_LOCKS;
+    return plan.getLockCount() >= minLockCount;
   }
 
   private void countRetryOrThrow(TidemarkException failure) {

@@ -19,12 +19,15 @@ public final class Limits {
   /** How long renewals keep a granted vote's locks. */
   public static final Duration MAX_VOTE_DURATION = Duration.ofSeconds(60);
 
+  /** How long renewals keep a reservation. Those who wait for it give up after 30 s by default. */
+  public static final Duration MAX_RESERVATION_DURATION = Duration.ofSeconds(20);
+
   public static final long MAX_OID = (1L << 40) - 1;
 
   /** Clients get OIDs below this one. The rest are left for the nodes of commits in flight. */
   public static final long END_CLIENT_OID = MAX_OID + 1 - (1L << 30);
 
-  /** The most OIDs in one load, audit or reservation request. */
+  /** The most OIDs in one load or audit request. */
   public static final int MAX_REQUEST_OIDS = 4096;
 
   /** How many references in a row one request follows. */

@@ -227,11 +227,48 @@ public sealed interface Message {
   record QueryOutcome(CommitId commitId) implements PrimaryRequest {}
 
   /**
-   * Makes other writers of {@code oids} wait until a vote consumes the reservation or it expires.
-   * Answered by {@link Done} once it is held. Replaces an earlier reservation with the same random
-   * ID, so an empty {@code oids} releases it.
+   * Reserves either locks or memory, until it is released or expires. Answered by {@link Reserved}
+   * once it is held. Other writers wait for the locks until a vote consumes them. It replaces an
+   * earlier reservation with the same random ID, so an empty one is a release, answered by {@link
+   * Done}.
+   *
+   * @param snapshotTid the snapshot of the attempt that conflicted
+   * @param mapWrites in strictly ascending OID order; they lock what they would in a vote
+   * @param uploadBytes the {@link VoteCost} of a vote that the client is about to send, or 0
+   * @param holdsLocks whether that vote consumes a reservation of locks
    */
-  record Reserve(long reservationId, long[] oids) implements PrimaryRequest {}
+  record Reserve(
+      long reservationId,
+      long snapshotTid,
+      long[] writtenOids,
+      long[] checkedOids,
+      long[] deletedOids,
+      List<Write> mapWrites,
+      long uploadBytes,
+      boolean holdsLocks)
+      implements PrimaryRequest, Bulk {
+    private static final long[] NONE = {};
+
+    /** Reserves objects for writing. */
+    public Reserve(long reservationId, long[] writtenOids) {
+      this(reservationId, 0, writtenOids, NONE, NONE, List.of(), 0, false);
+    }
+
+    public static Reserve createRelease(long reservationId) {
+      return new Reserve(reservationId, NONE);
+    }
+
+    public static Reserve createUpload(long reservationId, long uploadBytes, boolean holdsLocks) {
+      return new Reserve(reservationId, 0, NONE, NONE, NONE, List.of(), uploadBytes, holdsLocks);
+    }
+
+    public long getOidCount() {
+      return (long) writtenOids.length + checkedOids.length + deletedOids.length;
+    }
+  }
+
+  /** Extends a granted reservation by a period. Answered by {@link Done} or {@link Refused}. */
+  record RenewReservation(long reservationId) implements PrimaryRequest {}
 
   /**
    * Answered by an {@link OidBlock} that starts at or above {@code minimumOid}. A {@code count} of
@@ -262,6 +299,14 @@ public sealed interface Message {
 
   /** The vote holds its locks for {@code timeoutMillis} more. */
   record Voted(long timeoutMillis) implements PrimaryReply {}
+
+  /**
+   * The reservation is held for {@code periodMillis} unless it is renewed.
+   *
+   * @param changedOids the first reserved objects that changed after the request's snapshot
+   */
+  record Reserved(long periodMillis, long[] changedOids, long requiredTid)
+      implements PrimaryReply {}
 
   record Saved(long tid) implements PrimaryReply {
     @Override

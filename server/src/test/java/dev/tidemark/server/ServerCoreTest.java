@@ -12,7 +12,6 @@ import dev.tidemark.protocol.Message.Abort;
 import dev.tidemark.protocol.Message.AllocateOids;
 import dev.tidemark.protocol.Message.Changes;
 import dev.tidemark.protocol.Message.Conflict;
-import dev.tidemark.protocol.Message.Done;
 import dev.tidemark.protocol.Message.Finish;
 import dev.tidemark.protocol.Message.Goodbye;
 import dev.tidemark.protocol.Message.KeepAlive;
@@ -27,6 +26,7 @@ import dev.tidemark.protocol.Message.ReadChanges;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.RenewVote;
 import dev.tidemark.protocol.Message.Reserve;
+import dev.tidemark.protocol.Message.Reserved;
 import dev.tidemark.protocol.Message.Saved;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Message.Voted;
@@ -218,7 +218,7 @@ class ServerCoreTest {
     first.commit(write(2, Write.BLIND));
     assertThat(second.getReply(queued)).isNull();
     first.call(new Reserve(7, new long[0]));
-    assertThat(second.getReply(queued)).isInstanceOf(Done.class);
+    assertThat(second.getReply(queued)).isInstanceOf(Reserved.class);
   }
 
   @Test
@@ -230,7 +230,7 @@ class ServerCoreTest {
       first.submit(new Reserve(id, new long[] {2 - id % 2}));
       first.call(new Reserve(id - 1, new long[0]));
     }
-    assertThat(second.getReply(large)).isInstanceOf(Done.class);
+    assertThat(second.getReply(large)).isInstanceOf(Reserved.class);
   }
 
   @Test

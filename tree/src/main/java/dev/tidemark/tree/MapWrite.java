@@ -54,6 +54,25 @@ public record MapWrite(
     return action == Action.UPDATE && operations.getCount() == 0;
   }
 
+  /** Returns a write without values that locks the same keys and ranges. */
+  public MapWrite toKeyLocks() {
+    List<KeyOperations.Operation> locks = new ArrayList<>(operations.getCount());
+    for (int index = 0; index < operations.getCount(); index++) {
+      locks.add(
+          operations.getKind(index) == KeyOperations.Kind.ADD
+              ? new KeyOperations.Operation(KeyOperations.Kind.ADD, operations.getEntry(index))
+              : new KeyOperations.Operation(
+                  KeyOperations.Kind.REMOVE, TreeEntry.ofKey(operations.getKey(index))));
+    }
+    return new MapWrite(Action.UPDATE, maxNodeBytes, KeyOperations.of(locks), checks, List.of());
+  }
+
+  /** Returns a write that locks every key. */
+  public MapWrite toWholeMapLock() {
+    return new MapWrite(
+        Action.CLEAR, maxNodeBytes, KeyOperations.of(List.of()), List.of(), List.of());
+  }
+
   @SuppressWarnings("EnumOrdinal") // The order is part of the format.
   public byte[] encode() {
     int maxBytes = 1 + 4 * Varints.MAX_BYTES + operations.data().length;

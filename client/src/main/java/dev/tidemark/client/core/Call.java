@@ -2,7 +2,6 @@ package dev.tidemark.client.core;
 
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Refused;
-import dev.tidemark.protocol.Message.Reserve;
 import org.jspecify.annotations.Nullable;
 
 /** A request that is safe to repeat, with a single reply of type {@code R}. */
@@ -24,11 +23,6 @@ final class Call<R extends Message> extends Operation<R> implements Link.ReplyHa
     if (generation == null || !failIfEnded(generation)) {
       link.sendRequest(request, this);
     }
-  }
-
-  @Override
-  boolean queuesForLocks() {
-    return request instanceof Reserve reserve && reserve.oids().length > 0;
   }
 
   @Override

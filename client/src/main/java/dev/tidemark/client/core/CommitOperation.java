@@ -34,6 +34,7 @@ final class CommitOperation extends Operation<Long> implements Link.ReplyHandler
       Link link, long requestId, CommitId commitId, long sendNanos, PendingFills.Fill[] fills) {}
 
   private final CommitRequest request;
+  private final UploadPermit uploadPermit;
   private final boolean twoPhase;
   private final boolean newIdAllowed;
   private final long lastVoteNanos;
@@ -53,6 +54,7 @@ final class CommitOperation extends Operation<Long> implements Link.ReplyHandler
       Session session, CommitRequest request, @Nullable CommitId votedId, boolean newIdAllowed) {
     super(session, session.options.unavailableTimeout());
     this.request = request;
+    this.uploadPermit = new UploadPermit(this, request);
     this.votedId = votedId;
     this.twoPhase = votedId != null;
     this.voteNeeded = votedId == null;
@@ -68,6 +70,9 @@ final class CommitOperation extends Operation<Long> implements Link.ReplyHandler
     ConflictException conflict = voteNeeded ? request.findKnownConflict(session) : null;
     if (conflict != null) {
       failWithConflict(conflict);
+      return;
+    }
+    if (voteNeeded && !uploadPermit.tryAcquire()) {
       return;
     }
     CommitId commitId = votedId == null ? request.createCommitId(this) : votedId;
@@ -126,7 +131,7 @@ final class CommitOperation extends Operation<Long> implements Link.ReplyHandler
 
   @Override
   void onDeadline() {
-    if (savedTid != 0) {
+    if (savedTid != 0 || uploadPermit.failIfWaiting()) {
       return;
     }
     if (attempt == null) {
@@ -223,6 +228,7 @@ final class CommitOperation extends Operation<Long> implements Link.ReplyHandler
   private Attempt endAttempt() {
     Attempt ended = Objects.requireNonNull(attempt);
     attempt = null;
+    uploadPermit.release();
     for (PendingFills.Fill fill : ended.fills()) {
       ended.link().fills.unregister(fill);
     }

@@ -5,6 +5,7 @@ import dev.tidemark.client.TidemarkException;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Message.Conflict;
 import dev.tidemark.protocol.Message.Vote;
+import dev.tidemark.protocol.VoteCost;
 import dev.tidemark.protocol.Write;
 import it.unimi.dsi.fastutil.longs.Long2LongSortedMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -67,6 +68,11 @@ record CommitRequest(
   /** Returns whether the primary would have nothing to validate. */
   boolean isEmpty() {
     return compressedWrites.isEmpty() && checkedOids.length == 0;
+  }
+
+  long computeCostBytes() {
+    return VoteCost.computeBytes(
+        compressedWrites, (long) checkedOids.length + addedReferences.length);
   }
 
   private boolean isLarge() {

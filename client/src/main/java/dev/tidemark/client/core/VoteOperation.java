@@ -18,6 +18,7 @@ final class VoteOperation extends Operation<VoteOperation.Grant> implements Link
   record Grant(Link link, CommitId commitId, long timeoutMillis) {}
 
   private final CommitRequest request;
+  private final UploadPermit uploadPermit;
   private @Nullable CommitId commitId;
   private @Nullable Link link;
 
@@ -25,12 +26,13 @@ final class VoteOperation extends Operation<VoteOperation.Grant> implements Link
   VoteOperation(Session session, CommitRequest request, @Nullable CommitId commitId) {
     super(session, session.options.unavailableTimeout());
     this.request = request;
+    this.uploadPermit = new UploadPermit(this, request);
     this.commitId = commitId;
   }
 
   @Override
   void start(Link servingLink) {
-    if (failIfEnded(request.point().generation())) {
+    if (failIfEnded(request.point().generation()) || !uploadPermit.tryAcquire()) {
       return;
     }
     link = servingLink;
@@ -47,6 +49,7 @@ final class VoteOperation extends Operation<VoteOperation.Grant> implements Link
 
   @Override
   public boolean onReply(Message reply) {
+    uploadPermit.release();
     Link usedLink = Objects.requireNonNull(link);
     CommitId usedId = Objects.requireNonNull(commitId);
     switch (reply) {
@@ -61,6 +64,14 @@ final class VoteOperation extends Operation<VoteOperation.Grant> implements Link
 
   @Override
   public void onLinkLost() {
+    uploadPermit.release();
     restart();
+  }
+
+  @Override
+  void onDeadline() {
+    if (!uploadPermit.failIfWaiting()) {
+      super.onDeadline();
+    }
   }
 }

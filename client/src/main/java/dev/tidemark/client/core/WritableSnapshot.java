@@ -21,7 +21,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +46,7 @@ public final class WritableSnapshot extends Snapshot {
   private byte[] metadata = new byte[0];
   private Consumer<CommitId> commitIdObserver = _ -> {};
   private long reservationId;
-  private boolean voteStarted;
+  private @Nullable CommitRequest votedRequest;
   private @Nullable GrantedVote grantedVote;
 
   WritableSnapshot(Session session, SnapshotPoint point) {
@@ -158,16 +157,12 @@ public final class WritableSnapshot extends Snapshot {
 
   /** Returns whether a vote with writes has been submitted. */
   public boolean hasSubmittedVote() {
-    return voteStarted && hasWrites();
+    return votedRequest != null && hasWrites();
   }
 
-  /** Returns the existing objects that this transaction writes or checks explicitly. */
-  public LongStream streamContendedOids() {
-    return LongStream.concat(
-        writes.values().stream()
-            .filter(write -> write.readTid() != Write.CREATE)
-            .mapToLong(Write::oid),
-        checkedTids.keySet().longStream());
+  /** Returns what the vote asked for, or null before the vote. */
+  @Nullable CommitRequest findVotedRequest() {
+    return votedRequest;
   }
 
   /** Returns those of {@code oids} that this transaction has read into the cache. */
@@ -225,7 +220,7 @@ public final class WritableSnapshot extends Snapshot {
   /** Throws unless the transaction is open and has not voted. */
   public void checkWritable() {
     checkOpen();
-    if (voteStarted) {
+    if (votedRequest != null) {
       throw new IllegalStateException("The transaction has voted; call finish() or abort()");
     }
   }
@@ -268,7 +263,7 @@ public final class WritableSnapshot extends Snapshot {
 
   private CompletableFuture<Long> finishVote(boolean newIdAllowed) {
     checkOpen();
-    if (!voteStarted) {
+    if (votedRequest == null) {
       throw new IllegalStateException("finish() needs an earlier vote()");
     }
     GrantedVote granted = grantedVote;
@@ -309,21 +304,22 @@ public final class WritableSnapshot extends Snapshot {
     Arrays.setAll(
         resolvedTids,
         index -> resolveCondition(checkedOids[index], checkedTids.get(checkedOids[index])));
-    voteStarted = true;
-    return new CommitRequest(
-        point,
-        sortedWrites,
-        mergeWrites(sortedWrites, mapWrites),
-        checkedOids,
-        resolvedTids,
-        addedReferences,
-        danglingAllowed,
-        commitIdObserver,
-        session.options.name(),
-        label,
-        metadata,
-        reservationId,
-        isAdmittedToCache());
+    votedRequest =
+        new CommitRequest(
+            point,
+            sortedWrites,
+            mergeWrites(sortedWrites, mapWrites),
+            checkedOids,
+            resolvedTids,
+            addedReferences,
+            danglingAllowed,
+            commitIdObserver,
+            session.options.name(),
+            label,
+            metadata,
+            reservationId,
+            isAdmittedToCache());
+    return votedRequest;
   }
 
   /**

@@ -38,8 +38,10 @@ import dev.tidemark.protocol.Message.Pong;
 import dev.tidemark.protocol.Message.QueryOutcome;
 import dev.tidemark.protocol.Message.ReadChanges;
 import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.Message.RenewReservation;
 import dev.tidemark.protocol.Message.RenewVote;
 import dev.tidemark.protocol.Message.Reserve;
+import dev.tidemark.protocol.Message.Reserved;
 import dev.tidemark.protocol.Message.Saved;
 import dev.tidemark.protocol.Message.Verdict;
 import dev.tidemark.protocol.Message.Vote;
@@ -119,7 +121,18 @@ final class MessageDecoder {
       case RENEW_VOTE -> new RenewVote(in.getCommitId());
       case ABORT -> new Abort(in.getCommitId());
       case QUERY_OUTCOME -> new QueryOutcome(in.getCommitId());
-      case RESERVE -> new Reserve(in.getLong(), in.getLongs(MAX_ELEMENTS));
+      case RESERVE ->
+          new Reserve(
+              in.getLong(),
+              in.getLong(),
+              in.getLongs(MAX_ELEMENTS),
+              in.getLongs(MAX_ELEMENTS),
+              in.getLongs(MAX_ELEMENTS),
+              decodeWrites(in),
+              in.getLong(),
+              in.getBoolean());
+      case RENEW_RESERVATION -> new RenewReservation(in.getLong());
+      case RESERVED -> new Reserved(in.getLong(), in.getLongs(MAX_ELEMENTS), in.getLong());
       case ALLOCATE_OIDS -> new AllocateOids(in.getInt(), in.getLong());
       case BARRIER ->
           new Barrier(
@@ -159,14 +172,19 @@ final class MessageDecoder {
     return new Audit(snapshotTid, oids, in.getParallelLongs(oids), in.getParallelInts(oids));
   }
 
-  private static Vote decodeVote(FieldReader in) {
-    CommitId commitId = in.getCommitId();
-    long snapshotTid = in.getLong();
+  private static List<Write> decodeWrites(FieldReader in) {
     int count = in.getCount(2 * Long.BYTES + Integer.BYTES, MAX_ELEMENTS);
     List<Write> writes = new ArrayList<>(count);
     for (int index = 0; index < count; index++) {
       writes.add(new Write(in.getLong(), in.getLong(), in.getNullableBytes()));
     }
+    return writes;
+  }
+
+  private static Vote decodeVote(FieldReader in) {
+    CommitId commitId = in.getCommitId();
+    long snapshotTid = in.getLong();
+    List<Write> writes = decodeWrites(in);
     long[] checkedOids = in.getLongs(MAX_ELEMENTS);
     return new Vote(
         commitId,

@@ -38,8 +38,10 @@ import dev.tidemark.protocol.Message.Pong;
 import dev.tidemark.protocol.Message.QueryOutcome;
 import dev.tidemark.protocol.Message.ReadChanges;
 import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.Message.RenewReservation;
 import dev.tidemark.protocol.Message.RenewVote;
 import dev.tidemark.protocol.Message.Reserve;
+import dev.tidemark.protocol.Message.Reserved;
 import dev.tidemark.protocol.Message.Saved;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Message.Voted;
@@ -69,6 +71,11 @@ final class MessageEncoder {
         }
         yield bytes;
       }
+      case Reserve reserve ->
+          Long.BYTES * reserve.getOidCount()
+              + reserve.mapWrites().stream()
+                  .mapToLong(write -> estimateObjectBytes(write.envelope()))
+                  .sum();
       case Changes changes -> changes.batch().records().length;
       case AdminRequest request -> request.body().length;
       case AdminReply reply -> reply.body().length;
@@ -140,8 +147,19 @@ final class MessageEncoder {
       case RenewVote m -> out.putEnum(MessageType.RENEW_VOTE).putCommitId(m.commitId());
       case Abort m -> out.putEnum(MessageType.ABORT).putCommitId(m.commitId());
       case QueryOutcome m -> out.putEnum(MessageType.QUERY_OUTCOME).putCommitId(m.commitId());
-      case Reserve m ->
-          out.putEnum(MessageType.RESERVE).putLong(m.reservationId()).putLongs(m.oids());
+      case Reserve m -> {
+        out.putEnum(MessageType.RESERVE).putLong(m.reservationId()).putLong(m.snapshotTid());
+        out.putLongs(m.writtenOids()).putLongs(m.checkedOids()).putLongs(m.deletedOids());
+        encodeWrites(m.mapWrites(), out);
+        out.putLong(m.uploadBytes()).putBoolean(m.holdsLocks());
+      }
+      case RenewReservation m ->
+          out.putEnum(MessageType.RENEW_RESERVATION).putLong(m.reservationId());
+      case Reserved m ->
+          out.putEnum(MessageType.RESERVED)
+              .putLong(m.periodMillis())
+              .putLongs(m.changedOids())
+              .putLong(m.requiredTid());
       case AllocateOids m ->
           out.putEnum(MessageType.ALLOCATE_OIDS).putInt(m.count()).putLong(m.minimumOid());
       case Barrier m ->
@@ -203,11 +221,15 @@ final class MessageEncoder {
     }
   }
 
-  private static void encodeVote(Vote vote, FieldWriter out) {
-    out.putCommitId(vote.commitId()).putLong(vote.snapshotTid()).putInt(vote.writes().size());
-    for (Write write : vote.writes()) {
+  private static void encodeWrites(List<Write> writes, FieldWriter out) {
+    out.putInt(writes.size());
+    for (Write write : writes) {
       out.putLong(write.oid()).putLong(write.readTid()).putBytes(write.envelope());
     }
+  }
+
+  private static void encodeVote(Vote vote, FieldWriter out) {
+    encodeWrites(vote.writes(), out.putCommitId(vote.commitId()).putLong(vote.snapshotTid()));
     out.putLongs(vote.checkedOids()).putLongs(vote.checkedTids());
     out.putLongs(vote.addedReferences()).putBoolean(vote.danglingAllowed());
     out.putString(vote.clientName()).putString(vote.label()).putBytes(vote.metadata());

@@ -38,8 +38,10 @@ import dev.tidemark.protocol.Message.Pong;
 import dev.tidemark.protocol.Message.QueryOutcome;
 import dev.tidemark.protocol.Message.ReadChanges;
 import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.Message.RenewReservation;
 import dev.tidemark.protocol.Message.RenewVote;
 import dev.tidemark.protocol.Message.Reserve;
+import dev.tidemark.protocol.Message.Reserved;
 import dev.tidemark.protocol.Message.Saved;
 import dev.tidemark.protocol.Message.Verdict;
 import dev.tidemark.protocol.Message.Vote;
@@ -114,7 +116,9 @@ public final class SampleMessages {
         new RenewVote(commitId),
         new Abort(commitId),
         new QueryOutcome(commitId),
-        new Reserve(1, oids),
+        new Reserve(1, 2, oids, oids, oids, List.of(new Write(3, 0, new byte[4])), 5, true),
+        new Reserved(1, oids, 2),
+        new RenewReservation(1),
         new AllocateOids(1, 2),
         new Barrier(1, 2, 3, 4, 5, 6),
         new BarrierProposed(7),

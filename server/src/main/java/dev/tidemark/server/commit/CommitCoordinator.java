@@ -15,6 +15,7 @@ import dev.tidemark.protocol.Message.PrimaryReply;
 import dev.tidemark.protocol.Message.PrimaryRequest;
 import dev.tidemark.protocol.Message.QueryOutcome;
 import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.Message.RenewReservation;
 import dev.tidemark.protocol.Message.RenewVote;
 import dev.tidemark.protocol.Message.Reserve;
 import dev.tidemark.protocol.Message.Saved;
@@ -88,6 +89,7 @@ final class CommitCoordinator implements PrimaryEndpoint {
         reply.accept(new Done(0));
       }
       case Reserve reserve -> votes.reserve(reserve, reply);
+      case RenewReservation renewal -> votes.renewReservation(renewal.reservationId(), reply);
       case QueryOutcome query -> queryOutcome(query.commitId(), reply);
       case AllocateOids allocation -> allocateOids(allocation, reply);
       case Barrier barrier -> {

@@ -26,6 +26,9 @@ final class ConflictIndex {
   /** The memory of keys, in change log tails. It should outlast nearly every transaction. */
   private static final int KEY_MEMORY_RATIO = 8;
 
+  /** While a reservation pins it, the memory of keys grows to this fraction of the heap. */
+  private static final int HEAP_BYTES_PER_KEY_BYTE = 10;
+
   private final LockTable lockTable = new LockTable();
   private final CommitContext context;
   private final ObjectStore store;
@@ -37,8 +40,9 @@ final class ConflictIndex {
     this.store = context.environment().store();
     // Both hold the end of the change log, so one setting sizes them.
     this.recentCommits = new RecentCommits(context.settings().changeTailBytes());
-    this.recentKeys =
-        new RecentKeys((long) KEY_MEMORY_RATIO * context.settings().changeTailBytes());
+    long maxKeyBytes = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_KEY_BYTE;
+    long keyBytes = (long) KEY_MEMORY_RATIO * context.settings().changeTailBytes();
+    this.recentKeys = new RecentKeys(Math.min(keyBytes, maxKeyBytes / 2), maxKeyBytes);
   }
 
   /** Starts to record. The commits up to {@code epochTid} were validated in other terms. */
@@ -50,6 +54,11 @@ final class ConflictIndex {
   /** Returns the table in which votes and reservations take their locks. */
   LockTable getLockTable() {
     return lockTable;
+  }
+
+  /** Returns the memory of keys, which reservations pin. */
+  RecentKeys getRecentKeys() {
+    return recentKeys;
   }
 
   /** Returns a rejection that is final with or without the locks, or null. It reads no disk. */

@@ -2,73 +2,76 @@ package dev.tidemark.server.commit;
 
 import dev.tidemark.protocol.Invariant;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Per-object locks, granted all at once. A request that waits holds nothing and waits only for
- * holders and lower tickets, so there is no deadlock. The commit scheduler owns it.
+ * Locks on objects, keys and key ranges, granted all at once. A request that waits holds nothing
+ * and waits only for holders and lower tickets, so there is no deadlock. The commit scheduler owns
+ * it.
  *
  * <p>A waiting vote does not delay later writers. It waits for a writer and so will probably
  * conflict, and making others queue behind it would turn one contended object into a convoy over
  * all the objects of all waiters. It cannot starve either: a writer that passes it makes it fail.
  * Only {@link Request#reserving reserving} requests keep later writers out while they wait.
+ *
+ * <p>A lock that only one request names costs one insertion and one removal, and no allocation.
  */
 final class LockTable {
-  /** A request for exclusive and shared locks. */
+  /** The table never shrinks below this, or it would be rebuilt for each commit of many keys. */
+  private static final int MIN_CAPACITY = 4096;
+
+  /** Added to the ticket of a granted reservation, so that its vote precedes every waiter. */
+  private static final long HOLDER_TICKET_OFFSET = Long.MIN_VALUE;
+
+  /** A request for the locks of one vote or reservation. */
   static final class Request {
-    private final long ticket;
-    private final long[] exclusiveOids;
-    private final long[] sharedOids;
+    private final LockSet locks;
     private final Runnable onGranted;
     private final Runnable onBlocked;
 
-    /** Whether this is a reservation, or the vote that consumes one. */
-    private final boolean reserving;
+    /** Each stands in the table for all the locks of its mode that no other request names. */
+    private final Claim soleExclusive = new Claim(this, true, 0);
 
-    private final Claim[] claims;
+    private final Claim soleShared = new Claim(this, false, 0);
+
+    /** The claims on locks that another request has named too. */
+    private final List<Claim> queuedClaims = new ArrayList<>(0);
+
+    /** The requests that wait for one of its ranges, or for one of its keys in their ranges. */
+    private final List<Request> rangeWaiters = new ArrayList<>(0);
+
+    private long ticket;
+
+    /** Whether this is a reservation, or the vote that consumes one. */
+    private boolean reserving;
+
     private State state = State.BLOCKED;
 
-    /** Where the last check stopped, so that only a release of that object repeats the check. */
+    /** Where the last check stopped, so that only a release of that lock repeats the check. */
     private int blockedIndex;
 
     /**
-     * The arrays hold OIDs or other lock IDs. The callbacks may call the table. {@code onBlocked}
-     * follows each check that finds a lock taken.
+     * The callbacks may call the table. {@code onBlocked} follows each check that finds a lock
+     * taken.
      */
-    Request(
-        long ticket,
-        boolean reserving,
-        long[] exclusiveOids,
-        long[] sharedOids,
-        Runnable onGranted,
-        Runnable onBlocked) {
+    Request(LockSet locks, boolean reserving, Runnable onGranted, Runnable onBlocked) {
+      this.locks = locks;
       this.reserving = reserving;
-      this.onBlocked = onBlocked;
-      this.ticket = ticket;
-      this.exclusiveOids = exclusiveOids;
-      this.sharedOids = sharedOids;
       this.onGranted = onGranted;
-      this.claims = new Claim[getCount()];
-      Arrays.setAll(claims, index -> new Claim(this, isExclusive(index)));
+      this.onBlocked = onBlocked;
     }
 
-    long getTicket() {
-      return ticket;
+    List<MapFootprint> getMaps() {
+      return locks.maps();
     }
 
-    private int getCount() {
-      return exclusiveOids.length + sharedOids.length;
-    }
-
-    private long getOid(int index) {
-      return isExclusive(index) ? exclusiveOids[index] : sharedOids[index - exclusiveOids.length];
-    }
-
-    private boolean isExclusive(int index) {
-      return index < exclusiveOids.length;
+    /** Returns whether it delays {@code other}, whose lock is incompatible with one of its own. */
+    boolean precedes(Request other, boolean otherIsExclusive) {
+      return state == State.GRANTED || (ticket < other.ticket && (reserving || !otherIsExclusive));
     }
   }
 
@@ -80,32 +83,36 @@ final class LockTable {
   }
 
   /**
-   * A node of one object's queue, which holds its granted and waiting requests. Exclusive claims
-   * come first, so a shared lock costs the same however many others share it.
+   * A node of one lock's queue, which holds its granted and waiting requests. Exclusive claims come
+   * first, so a shared lock costs the same however many others share it.
    */
   private static final class Claim {
     final Request request;
     final boolean exclusive;
+    final long lockId;
     @Nullable Claim previous;
     @Nullable Claim next;
 
-    Claim(Request request, boolean exclusive) {
+    Claim(Request request, boolean exclusive, long lockId) {
       this.request = request;
       this.exclusive = exclusive;
+      this.lockId = lockId;
+    }
+
+    boolean isSole() {
+      return equals(exclusive ? request.soleExclusive : request.soleShared);
     }
   }
 
-  private final Long2ObjectOpenHashMap<Claim> queues = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectOpenHashMap<Claim> queues = new Long2ObjectOpenHashMap<>(MIN_CAPACITY);
+  private final RangeLocks rangeLocks = new RangeLocks();
   private final PriorityQueue<Request> candidates =
-      new PriorityQueue<>(Comparator.comparingLong(Request::getTicket));
+      new PriorityQueue<>(Comparator.comparingLong(request -> request.ticket));
   private long lastTicket;
   private boolean granting;
 
-  long issueTicket() {
-    return ++lastTicket;
-  }
-
   void acquire(Request request) {
+    request.ticket = ++lastTicket;
     enqueue(request);
     grantCandidates();
   }
@@ -117,56 +124,84 @@ final class LockTable {
   }
 
   /** Swaps a reservation for its vote, with no grant to anyone in between. */
-  void replace(Request released, Request acquired) {
-    dequeue(released);
-    acquire(acquired);
+  void replace(Request reservation, Request vote) {
+    vote.reserving = true;
+    vote.ticket =
+        reservation.ticket + (reservation.state == State.GRANTED ? HOLDER_TICKET_OFFSET : 0);
+    dequeue(reservation);
+    enqueue(vote);
+    grantCandidates();
   }
 
   private void enqueue(Request request) {
-    for (int index = 0; index < request.getCount(); index++) {
-      insertClaim(request.getOid(index), request.claims[index]);
-    }
+    insertClaims(request.locks.exclusiveIds(), request.soleExclusive);
+    insertClaims(request.locks.sharedIds(), request.soleShared);
+    rangeLocks.addRequest(request);
     addCandidate(request);
   }
 
-  private void insertClaim(long oid, Claim claim) {
-    Claim next = queues.putIfAbsent(oid, claim);
-    if (next == null) {
-      return;
+  private void insertClaims(long[] lockIds, Claim sole) {
+    for (long lockId : lockIds) {
+      Claim next = queues.putIfAbsent(lockId, sole);
+      if (next == null) {
+        continue;
+      }
+      next = next.isSole() ? createQueuedClaim(next, lockId) : next;
+      queues.put(lockId, next);
+      Claim claim = createQueuedClaim(sole, lockId);
+      for (; next != null && next.exclusive && !claim.exclusive; next = next.next) {
+        claim.previous = next;
+      }
+      linkClaims(lockId, claim.previous, claim);
+      linkClaims(lockId, claim, next);
     }
-    for (; next != null && next.exclusive && !claim.exclusive; next = next.next) {
-      claim.previous = next;
-    }
-    linkClaims(oid, claim.previous, claim);
-    linkClaims(oid, claim, next);
+  }
+
+  private static Claim createQueuedClaim(Claim sole, long lockId) {
+    Claim claim = new Claim(sole.request, sole.exclusive, lockId);
+    sole.request.queuedClaims.add(claim);
+    return claim;
   }
 
   private void dequeue(Request request) {
     Invariant.check(request.state != State.RELEASED, "a lock request is released once");
     request.state = State.RELEASED;
-    for (int index = 0; index < request.getCount(); index++) {
-      long oid = request.getOid(index);
-      Claim released = request.claims[index];
-      if (released.previous == null && released.next == null) {
-        queues.remove(oid);
-        continue;
+    for (long lockId : request.locks.exclusiveIds()) {
+      queues.remove(lockId, request.soleExclusive);
+    }
+    for (long lockId : request.locks.sharedIds()) {
+      queues.remove(lockId, request.soleShared);
+    }
+    request.queuedClaims.forEach(this::removeQueuedClaim);
+    rangeLocks.removeRequest(request);
+    for (Request waiter : request.rangeWaiters) {
+      if (waiter.state == State.BLOCKED) {
+        addCandidate(waiter);
       }
-      linkClaims(oid, released.previous, released.next);
-      for (Claim claim = queues.get(oid);
-          claim != null && (released.exclusive || claim.exclusive);
-          claim = claim.next) {
-        Request other = claim.request;
-        if (other.state == State.BLOCKED && other.getOid(other.blockedIndex) == oid) {
-          addCandidate(other);
-        }
+    }
+  }
+
+  private void removeQueuedClaim(Claim released) {
+    if (released.previous == null && released.next == null) {
+      queues.remove(released.lockId);
+      return;
+    }
+    linkClaims(released.lockId, released.previous, released.next);
+    for (Claim claim = queues.get(released.lockId);
+        claim != null && (released.exclusive || claim.exclusive);
+        claim = claim.next) {
+      Request other = claim.request;
+      if (other.state == State.BLOCKED
+          && claim.equals(other.queuedClaims.get(other.blockedIndex))) {
+        addCandidate(other);
       }
     }
   }
 
   /** Makes {@code second} follow {@code first}, or head the queue if that is null. */
-  private void linkClaims(long oid, @Nullable Claim first, @Nullable Claim second) {
+  private void linkClaims(long lockId, @Nullable Claim first, @Nullable Claim second) {
     if (first == null) {
-      queues.put(oid, second);
+      queues.put(lockId, second);
     } else {
       first.next = second;
     }
@@ -189,7 +224,7 @@ final class LockTable {
       if (request.state != State.CANDIDATE) {
         continue;
       }
-      if (isGrantable(request)) {
+      if (areClaimsGrantable(request) && areRangesGrantable(request)) {
         request.state = State.GRANTED;
         request.onGranted.run();
       } else {
@@ -200,24 +235,28 @@ final class LockTable {
     granting = false;
   }
 
-  private boolean isGrantable(Request request) {
-    int count = request.getCount();
+  private boolean areClaimsGrantable(Request request) {
+    int count = request.queuedClaims.size();
     for (int step = 0; step < count; step++) {
       int index = (request.blockedIndex + step) % count;
-      boolean exclusive = request.isExclusive(index);
-      for (Claim claim = queues.get(request.getOid(index));
-          claim != null && (exclusive || claim.exclusive);
+      Claim own = request.queuedClaims.get(index);
+      for (Claim claim = queues.get(own.lockId);
+          claim != null && (own.exclusive || claim.exclusive);
           claim = claim.next) {
-        Request other = claim.request;
-        boolean ahead =
-            other.state == State.GRANTED
-                || (other.ticket < request.ticket && (other.reserving || !exclusive));
-        if (ahead) {
+        if (claim.request.precedes(request, own.exclusive)) {
           request.blockedIndex = index;
           return false;
         }
       }
     }
     return true;
+  }
+
+  private boolean areRangesGrantable(Request request) {
+    Request blocker = rangeLocks.findBlocker(request);
+    if (blocker != null) {
+      blocker.rangeWaiters.add(request);
+    }
+    return blocker == null;
   }
 }

@@ -174,7 +174,7 @@ public final class PrimaryRouter {
                       * (vote.writes().size()
                           + (long) vote.checkedOids().length
                           + vote.addedReferences().length);
-          case Reserve reserve -> (long) OBJECT_OVERHEAD_BYTES * reserve.oids().length;
+          case Reserve reserve -> (long) OBJECT_OVERHEAD_BYTES * reserve.getOidCount();
           default -> 0;
         };
   }

@@ -7,7 +7,10 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys that the commits above a floor wrote (M2). The commit scheduler owns it.
@@ -15,6 +18,9 @@ import java.util.List;
  * <p>It keeps many small generations, and drops the oldest whole. A vote searches only those that
  * end after its snapshot. That is nearly always just the newest, which stays in the CPU's cache
  * however far back the memory reaches.
+ *
+ * <p>A {@link Pin} keeps the floor down for a long transaction, up to a larger bound. Generations
+ * then grow with the memory, so that their number stays small.
  */
 final class RecentKeys {
   private static final int GENERATION_COUNT = 32;
@@ -23,6 +29,15 @@ final class RecentKeys {
   private static final int KEY_BYTES = 36;
 
   private static final int WRITE_BYTES = 128;
+
+  /** Keeps the writes after {@code tid}. Equal only to itself. */
+  static final class Pin {
+    private final long tid;
+
+    private Pin(long tid) {
+      this.tid = tid;
+    }
+  }
 
   private record RecordedWrite(long tid, KeyOperations operations) {}
 
@@ -48,12 +63,31 @@ final class RecentKeys {
   }
 
   private final long capacityBytes;
+  private final long pinnedCapacityBytes;
+
+  /** In ascending TID order. */
+  private final SequencedSet<Pin> pins = new LinkedHashSet<>();
+
   private final Deque<Generation> generations = new ArrayDeque<>(List.of(new Generation(0)));
   private long sizeBytes;
   private long floorTid;
 
-  RecentKeys(long capacityBytes) {
+  RecentKeys(long capacityBytes, long pinnedCapacityBytes) {
     this.capacityBytes = capacityBytes;
+    this.pinnedCapacityBytes = pinnedCapacityBytes;
+  }
+
+  /** Keeps the writes after {@code tid}, which does not descend from call to call. */
+  Pin pinAfter(long tid) {
+    Pin pin = new Pin(tid);
+    pins.add(pin);
+    return pin;
+  }
+
+  void unpin(@Nullable Pin pin) {
+    if (pin != null) {
+      pins.remove(pin);
+    }
   }
 
   /** Returns the TID above which every write is recorded. */
@@ -77,7 +111,7 @@ final class RecentKeys {
     KeyOperations operations = map.write().operations();
     long writeBytes =
         WRITE_BYTES + operations.data().length + (long) KEY_BYTES * operations.getCount();
-    if (writeBytes > capacityBytes) {
+    if (writeBytes > getCapacityFor(tid)) {
       raiseFloor(tid);
       return;
     }
@@ -157,10 +191,15 @@ final class RecentKeys {
     return 0;
   }
 
+  /** Returns the size up to which the memory keeps a write at {@code tid}. */
+  private long getCapacityFor(long tid) {
+    return !pins.isEmpty() && tid > pins.getFirst().tid ? pinnedCapacityBytes : capacityBytes;
+  }
+
   /** Makes room, and returns the map's history in the newest generation. */
   private MapHistory prepareHistory(long tid, long rootOid, long addedBytes) {
     Generation newest = generations.getFirst();
-    if (newest.sizeBytes + addedBytes > capacityBytes / GENERATION_COUNT) {
+    if (newest.sizeBytes + addedBytes > Math.max(capacityBytes, sizeBytes) / GENERATION_COUNT) {
       long lastTid = newest.lastTid;
       long maxKeyCount = capacityBytes / GENERATION_COUNT / KEY_BYTES;
       newest = new Generation((int) Math.min(newest.keyTids.size(), maxKeyCount));
@@ -170,7 +209,7 @@ final class RecentKeys {
     newest.lastTid = Math.max(newest.lastTid, tid);
     newest.sizeBytes += addedBytes;
     sizeBytes += addedBytes;
-    while (sizeBytes > capacityBytes && generations.size() > 1) {
+    while (generations.size() > 1 && sizeBytes > getCapacityFor(generations.getLast().lastTid)) {
       Generation dropped = generations.removeLast();
       sizeBytes -= dropped.sizeBytes;
       raiseFloor(dropped.lastTid);

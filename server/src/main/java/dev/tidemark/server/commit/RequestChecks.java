@@ -13,6 +13,7 @@ import dev.tidemark.tree.MalformedTreeException;
 import dev.tidemark.tree.MapWrite;
 import java.nio.BufferUnderflowException;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The checks of a request that need no state, made on the thread that received it. */
@@ -23,15 +24,44 @@ final class RequestChecks {
   static @Nullable String findError(PrimaryRequest request) {
     return switch (request) {
       case Vote vote -> findVoteError(vote);
-      case Reserve reserve when reserve.oids().length > Limits.MAX_REQUEST_OIDS ->
-          "A reservation is limited to " + Limits.MAX_REQUEST_OIDS + " objects";
-      case Reserve reserve when reserve.reservationId() == 0 -> "reservationId must not be 0";
+      case Reserve reserve -> findReserveError(reserve);
       case AllocateOids(int count, long minimumOid)
           when count < 0 || minimumOid < 0 || minimumOid > Limits.MAX_OID ->
           "Cannot allocate %s OIDs from %s; OIDs range from 0 to %s"
               .formatted(count, minimumOid, Limits.MAX_OID);
       default -> null;
     };
+  }
+
+  private static @Nullable String findReserveError(Reserve reserve) {
+    if (reserve.reservationId() == 0 || reserve.uploadBytes() < 0) {
+      return "reservationId must not be 0, and uploadBytes must not be negative";
+    }
+    for (long[] oids :
+        List.of(reserve.writtenOids(), reserve.checkedOids(), reserve.deletedOids())) {
+      if (oids.length > Limits.MAX_COMMIT_OBJECTS) {
+        return "A reservation is limited to " + Limits.MAX_COMMIT_OBJECTS + " objects";
+      }
+      for (long oid : oids) {
+        if (oid < 0 || oid > Limits.MAX_OID) {
+          return "OID %s is not in the range from 0 to %s".formatted(oid, Limits.MAX_OID);
+        }
+      }
+    }
+    if (!isAscending(getOids(reserve.mapWrites()))) {
+      return "The maps of a reservation must ascend strictly, from 0 to " + Limits.MAX_OID;
+    }
+    for (Write write : reserve.mapWrites()) {
+      byte[] envelope = write.envelope();
+      String error =
+          envelope != null && Envelope.isIntact(envelope) && write.isMapWrite()
+              ? findMapWriteError(write)
+              : "they are not an intact map write";
+      if (error != null) {
+        return "The reserved keys of map " + write.oid() + " are malformed: " + error;
+      }
+    }
+    return null;
   }
 
   private static @Nullable String findVoteError(Vote vote) {
@@ -48,7 +78,7 @@ final class RequestChecks {
     if (checkedOids.length != vote.checkedTids().length) {
       return "checkedOids and checkedTids differ in length";
     }
-    long[] writtenOids = getWrittenOids(vote);
+    long[] writtenOids = getOids(vote.writes());
     if (!isAscending(writtenOids)
         || !isAscending(checkedOids)
         || !isAscending(vote.addedReferences())) {
@@ -98,9 +128,9 @@ final class RequestChecks {
     }
   }
 
-  private static long[] getWrittenOids(Vote vote) {
-    long[] oids = new long[vote.writes().size()];
-    Arrays.setAll(oids, index -> vote.writes().get(index).oid());
+  private static long[] getOids(List<Write> writes) {
+    long[] oids = new long[writes.size()];
+    Arrays.setAll(oids, index -> writes.get(index).oid());
     return oids;
   }
 

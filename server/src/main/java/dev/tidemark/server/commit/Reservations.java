@@ -1,256 +1,229 @@
 package dev.tidemark.server.commit;
 
 import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message.Done;
 import dev.tidemark.protocol.Message.PrimaryReply;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.Reserve;
+import dev.tidemark.protocol.Message.Reserved;
 import dev.tidemark.protocol.transport.Scheduler;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.SequencedMap;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Locks that a client holds before it reads, so that its large transaction cannot lose again. They
- * affect progress only: the vote is validated like any other. The commit scheduler owns it.
+ * What a client holds before it votes: locks, so that its transaction cannot lose again, or the
+ * memory for a large upload. They affect progress only: the vote is validated like any other. The
+ * commit scheduler owns it.
  *
- * <p>A request in the lock table delays every later one that shares an object with it. A queue of
- * reservations for one contended object would therefore stall the writers of all their other
- * objects. So a reservation is admitted to the table only when no admitted one overlaps it. Smaller
- * and later reservations can overtake it meanwhile. None starves, because the oldest is admitted
- * regardless once it has been overtaken {@link #MAX_OVERTAKES} times (journal/reservations.md).
- *
- * <p>A waiter queues at one object that an admitted reservation has. A hand-over looks only at the
- * heads of the freed objects' queues, so its cost does not grow with their length.
+ * <p>A grant lasts one period, so a client that is gone delays others by no more. A live one renews
+ * it, up to {@link Limits#MAX_RESERVATION_DURATION}.
  */
 final class Reservations {
-  private static final int MAX_OVERTAKES = 4;
-  private static final int MAX_SMALL_OIDS = 8;
-
   /**
    * A queue behind this many expiries is refused, since it may consist of clients that are gone.
    */
   private static final int MAX_AWAITED_EXPIRIES = 2;
 
-  /** Small transactions go first, since they hold their objects only briefly. */
-  private static final Comparator<Reservation> ADMISSION_ORDER =
-      Comparator.<Reservation, Boolean>comparing(waiter -> waiter.oids.length > MAX_SMALL_OIDS)
-          .thenComparingLong(waiter -> waiter.arrivalIndex);
+  private static final Refused ENDED =
+      new Refused(ErrorCode.VOTE_EXPIRED, "The reservation has expired or was consumed");
+
+  /**
+   * A reservation that a vote consumes.
+   *
+   * @param locks which the vote must replace or release
+   * @param keyPin null if it was not granted; otherwise the vote must release it
+   */
+  record Consumed(LockTable.Request locks, RecentKeys.@Nullable Pin keyPin) {}
 
   private final class Reservation {
-    final long id;
-    final long arrivalIndex = arrivalCount++;
-    final long[] oids;
+    final Reserve request;
+    final LockSet lockSet;
 
-    /** The object at which it queues, while it is not admitted. */
-    long awaitedOid;
-
-    /** Null until it is admitted. */
+    /** Null until it leaves the {@link ReservationQueue}. */
     LockTable.@Nullable Request locks;
 
+    UploadPermits.@Nullable Permit uploadPermit;
+    RecentKeys.@Nullable Pin keyPin;
+
+    /** Null once it is granted or refused. */
     @Nullable Consumer<PrimaryReply> reply;
-    int overtakeCount;
+
+    long expiryNanos;
+    long maxExpiryNanos;
     int awaitedExpiryCount;
 
-    Reservation(Reserve request, Consumer<PrimaryReply> reply) {
-      this.id = request.reservationId();
+    Reservation(Reserve request, LockSet lockSet, Consumer<PrimaryReply> reply) {
+      this.request = request;
+      this.lockSet = lockSet;
       this.reply = reply;
-      this.oids = Arrays.stream(request.oids()).sorted().distinct().toArray();
     }
 
-    boolean isPending() {
-      return equals(reservations.get(id));
+    void acquireLocks() {
+      LockTable.Request acquired = new LockTable.Request(lockSet, true, this::grantLocks, () -> {});
+      locks = acquired;
+      lockTable.acquire(acquired);
     }
 
-    private void onGranted() {
-      answer(new Done(lastTid.getAsLong()));
-      scheduler.schedule(
-          timeoutNanos,
-          () -> {
-            if (isPending()) {
-              expire();
-            }
-          });
+    private void grantLocks() {
+      long grantTid = lastTid.getAsLong();
+      keyPin = recentKeys.pinAfter(grantTid);
+      grant(grantTid);
     }
 
-    private void expire() {
-      for (Reservation waiter : listWaiters(this)) {
-        if (++waiter.awaitedExpiryCount >= MAX_AWAITED_EXPIRIES) {
-          waiter.answer(
-              new Refused(
-                  ErrorCode.OVERLOADED,
-                  "The reservation waited for " + MAX_AWAITED_EXPIRIES + " others that expired"));
-          release(waiter.id);
-        }
-      }
-      release(id);
+    void grant(long requiredTid) {
+      long nowNanos = scheduler.getNanos();
+      expiryNanos = nowNanos + periodNanos;
+      maxExpiryNanos = nowNanos + Math.max(periodNanos, Limits.MAX_RESERVATION_DURATION.toNanos());
+      scheduleExpiry(request.reservationId(), periodNanos);
+      answer(
+          new Reserved(
+              TimeUnit.NANOSECONDS.toMillis(periodNanos), listChangedOids(request), requiredTid));
     }
 
     void answer(PrimaryReply answer) {
-      if (reply != null) {
-        reply.accept(answer);
-        reply = null;
+      Consumer<PrimaryReply> pending = reply;
+      reply = null;
+      if (pending != null) {
+        pending.accept(answer);
       }
     }
   }
 
-  private final SequencedMap<Long, Reservation> reservations = new LinkedHashMap<>();
-
-  /** The latest admitted reservation of each object. */
-  private final Long2ObjectOpenHashMap<Reservation> admittedByOid = new Long2ObjectOpenHashMap<>();
-
-  /** No queue is empty, and the object of each is in {@link #admittedByOid}. */
-  private final Long2ObjectOpenHashMap<NavigableSet<Reservation>> waitersByOid =
-      new Long2ObjectOpenHashMap<>();
-
+  private final Map<Long, Reservation> reservations = new LinkedHashMap<>();
+  private final ReservationQueue<Reservation> queue =
+      new ReservationQueue<>(Reservation::acquireLocks);
   private final LockTable lockTable;
+  private final RecentKeys recentKeys;
+  private final UploadPermits uploadPermits;
   private final Scheduler scheduler;
-  private final long timeoutNanos;
+  private final long periodNanos;
   private final LongSupplier lastTid;
-  private long arrivalCount;
+  private final LongUnaryOperator currentTids;
 
-  Reservations(LockTable lockTable, Scheduler scheduler, Duration timeout, LongSupplier lastTid) {
+  Reservations(
+      LockTable lockTable,
+      RecentKeys recentKeys,
+      UploadPermits uploadPermits,
+      Scheduler scheduler,
+      Duration period,
+      LongSupplier lastTid,
+      LongUnaryOperator currentTids) {
     this.lockTable = lockTable;
+    this.recentKeys = recentKeys;
+    this.uploadPermits = uploadPermits;
     this.scheduler = scheduler;
-    this.timeoutNanos = timeout.toNanos();
+    this.periodNanos = period.toNanos();
     this.lastTid = lastTid;
+    this.currentTids = currentTids;
   }
 
-  /** A replacement queues behind the waiters, so that renewing cannot starve them. */
-  void reserve(Reserve request, Consumer<PrimaryReply> reply) {
+  /** A replacement queues behind the waiters, so that it cannot starve them. */
+  void reserve(Reserve request, List<MapFootprint> maps, Consumer<PrimaryReply> reply) {
     release(request.reservationId());
-    if (request.oids().length == 0) {
+    LockSet lockSet = LockSet.createFromReserve(request, maps);
+    if (lockSet.isEmpty() && request.uploadBytes() == 0) {
       reply.accept(new Done(0));
       return;
     }
-    Reservation reservation = new Reservation(request, reply);
-    reservations.put(reservation.id, reservation);
-    admitOrQueue(reservation);
+    Reservation reservation = new Reservation(request, lockSet, reply);
+    reservations.put(request.reservationId(), reservation);
+    if (request.uploadBytes() == 0) {
+      queue.add(reservation, lockSet.exclusiveIds());
+    } else {
+      reservation.uploadPermit =
+          uploadPermits.acquire(
+              request.uploadBytes(), request.holdsLocks(), () -> reservation.grant(0));
+    }
   }
 
-  /**
-   * Ends a reservation and hands its lock request to the caller, who must replace or release it.
-   * Returns null if it expired or was not admitted yet.
-   */
-  LockTable.@Nullable Request take(long reservationId) {
+  /** Extends a granted reservation by a period. */
+  void renew(long reservationId, Consumer<PrimaryReply> reply) {
+    Reservation reservation = reservations.get(reservationId);
+    if (reservation == null || reservation.reply != null) {
+      reply.accept(ENDED);
+      return;
+    }
+    long nowNanos = scheduler.getNanos();
+    reservation.expiryNanos =
+        nowNanos + Math.min(periodNanos, reservation.maxExpiryNanos - nowNanos);
+    reply.accept(new Done(0));
+  }
+
+  /** Ends a reservation. Returns null if it had expired or was not in the lock table yet. */
+  @Nullable Consumed consume(long reservationId) {
     Reservation reservation = reservations.remove(reservationId);
     if (reservation == null) {
       return null;
     }
-    reservation.answer(new Done(0));
-    if (reservation.locks == null) {
-      dequeue(reservation);
-    } else {
-      handOver(reservation);
+    reservation.answer(ENDED);
+    if (reservation.uploadPermit != null) {
+      uploadPermits.release(reservation.uploadPermit);
+      return null;
     }
-    return reservation.locks;
+    queue.remove(reservation);
+    return reservation.locks == null ? null : new Consumed(reservation.locks, reservation.keyPin);
   }
 
   void close(Refused refusal) {
     reservations.values().forEach(reservation -> reservation.answer(refusal));
     reservations.clear();
-    admittedByOid.clear();
-    waitersByOid.clear();
   }
 
   private void release(long reservationId) {
-    LockTable.Request locks = take(reservationId);
-    if (locks != null) {
-      lockTable.release(locks);
+    Consumed ended = consume(reservationId);
+    if (ended != null) {
+      recentKeys.unpin(ended.keyPin());
+      lockTable.release(ended.locks());
     }
   }
 
-  private void handOver(Reservation ended) {
-    NavigableSet<Reservation> candidates = new TreeSet<>(ADMISSION_ORDER);
-    for (long oid : ended.oids) {
-      if (admittedByOid.remove(oid, ended)) {
-        addFirstWaiter(oid, candidates);
-      }
-    }
-    if (candidates.isEmpty()) {
+  /** The timer holds only the ID, so that an ended reservation's memory is freed at once. */
+  private void scheduleExpiry(long reservationId, long delayNanos) {
+    scheduler.schedule(delayNanos, () -> expireIfDue(reservationId));
+  }
+
+  private void expireIfDue(long reservationId) {
+    Reservation reservation = reservations.get(reservationId);
+    if (reservation == null || reservation.reply != null) {
       return;
     }
-    // The oldest has its turn even if its object is taken again, so that overtakes are counted.
-    Reservation oldest = reservations.firstEntry().getValue();
-    if (oldest.locks == null && !admittedByOid.containsKey(oldest.awaitedOid)) {
-      candidates.add(oldest);
+    long remainingNanos = reservation.expiryNanos - scheduler.getNanos();
+    if (remainingNanos > 0) {
+      scheduleExpiry(reservationId, remainingNanos);
+      return;
     }
-    for (Reservation waiter; (waiter = candidates.pollFirst()) != null; ) {
-      long oid = waiter.awaitedOid;
-      if (waiter.equals(oldest) || !admittedByOid.containsKey(oid)) {
-        dequeue(waiter);
-        admitOrQueue(waiter);
-        if (!admittedByOid.containsKey(oid)) {
-          addFirstWaiter(oid, candidates);
+    for (Reservation waiter : queue.listWaiters(reservation)) {
+      if (++waiter.awaitedExpiryCount >= MAX_AWAITED_EXPIRIES) {
+        waiter.answer(
+            new Refused(
+                ErrorCode.OVERLOADED,
+                "The reservation waited for " + MAX_AWAITED_EXPIRIES + " others that expired"));
+        release(waiter.request.reservationId());
+      }
+    }
+    release(reservationId);
+  }
+
+  private long[] listChangedOids(Reserve request) {
+    LongArrayList changedOids = new LongArrayList(0);
+    for (long[] oids : List.of(request.writtenOids(), request.checkedOids())) {
+      for (int index = 0;
+          index < oids.length && changedOids.size() < Limits.MAX_REQUEST_OIDS;
+          index++) {
+        if (Math.abs(currentTids.applyAsLong(oids[index])) > request.snapshotTid()) {
+          changedOids.add(oids[index]);
         }
       }
     }
-  }
-
-  private void addFirstWaiter(long oid, Set<Reservation> candidates) {
-    NavigableSet<Reservation> waiters = waitersByOid.get(oid);
-    if (waiters != null) {
-      candidates.add(waiters.first());
-    }
-  }
-
-  private List<Reservation> listWaiters(Reservation blocker) {
-    return Arrays.stream(blocker.oids)
-        .filter(oid -> waitersByOid.containsKey(oid) && blocker.equals(admittedByOid.get(oid)))
-        .mapToObj(waitersByOid::get)
-        .flatMap(Set::stream)
-        .toList();
-  }
-
-  private void dequeue(Reservation waiter) {
-    NavigableSet<Reservation> waiters = waitersByOid.get(waiter.awaitedOid);
-    waiters.remove(waiter);
-    if (waiters.isEmpty()) {
-      waitersByOid.remove(waiter.awaitedOid);
-    }
-  }
-
-  private void admitOrQueue(Reservation reservation) {
-    for (long oid : reservation.oids) {
-      Reservation blocker = admittedByOid.get(oid);
-      if (blocker == null) {
-        continue;
-      }
-      if (isStarving(reservation, blocker)) {
-        break;
-      }
-      reservation.awaitedOid = oid;
-      waitersByOid.computeIfAbsent(oid, _ -> new TreeSet<>(ADMISSION_ORDER)).add(reservation);
-      return;
-    }
-    for (long oid : reservation.oids) {
-      admittedByOid.put(oid, reservation);
-    }
-    LockTable.Request locks =
-        new LockTable.Request(
-            lockTable.issueTicket(),
-            true,
-            reservation.oids,
-            new long[0],
-            reservation::onGranted,
-            () -> {});
-    reservation.locks = locks;
-    lockTable.acquire(locks);
-  }
-
-  private boolean isStarving(Reservation reservation, Reservation blocker) {
-    return blocker.arrivalIndex > reservation.arrivalIndex
-        && ++reservation.overtakeCount >= MAX_OVERTAKES
-        && reservation.equals(reservations.firstEntry().getValue());
+    return changedOids.toLongArray();
   }
 }

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes each commit of one term through vote and finish. The commit scheduler owns it.
@@ -36,7 +37,7 @@ final class Votes {
   private final Map<CommitId, PendingCommit> commits = new LinkedHashMap<>();
   private final ConflictIndex conflictIndex;
   private final LockTable lockTable;
-  private final RangeLocks rangeLocks = new RangeLocks();
+  private final CommitMemory memory;
   private final MapHandovers handovers;
   private final Reservations reservations;
   private final CommitContext context;
@@ -51,12 +52,16 @@ final class Votes {
     this.conflictIndex = new ConflictIndex(context);
     this.lockTable = conflictIndex.getLockTable();
     this.handovers = new MapHandovers(context, conflictIndex, this::vote);
+    this.memory = new CommitMemory(Runtime.getRuntime().maxMemory());
     this.reservations =
         new Reservations(
             lockTable,
+            conflictIndex.getRecentKeys(),
+            new UploadPermits(memory),
             context.scheduler(),
             context.settings().reservationTimeout(),
-            () -> context.state().get().getLastTid());
+            () -> context.state().get().getLastTid(),
+            context.environment().store()::getCurrentTid);
   }
 
   /** Prepares for the first vote, once the term's epoch is applied at {@code epochTid}. */
@@ -65,7 +70,17 @@ final class Votes {
   }
 
   void reserve(Reserve request, Consumer<PrimaryReply> reply) {
-    reservations.reserve(request, reply);
+    Refused tooLarge = memory.findRefusal(request.uploadBytes());
+    if (tooLarge != null) {
+      reply.accept(tooLarge);
+      return;
+    }
+    reservations.reserve(
+        request, request.mapWrites().stream().map(MapFootprint::createFromWrite).toList(), reply);
+  }
+
+  void renewReservation(long reservationId, Consumer<PrimaryReply> reply) {
+    reservations.renew(reservationId, reply);
   }
 
   void vote(Vote vote, Consumer<PrimaryReply> reply) {
@@ -78,18 +93,18 @@ final class Votes {
       }
       return;
     }
-    LockTable.Request reserved = reservations.take(vote.reservationId());
-    long ticket = reserved == null ? lockTable.issueTicket() : reserved.getTicket();
-    PendingCommit commit = new PendingCommit(vote, ticket, reserved != null, reply);
+    Reservations.Consumed reserved = reservations.consume(vote.reservationId());
+    PendingCommit commit =
+        new PendingCommit(vote, reserved == null ? null : reserved.keyPin(), reply);
     commits.put(vote.commitId(), commit);
     if (commit.awaitHandover()) {
       if (reserved != null) {
-        lockTable.release(reserved);
+        lockTable.release(reserved.locks());
       }
     } else if (reserved == null) {
       lockTable.acquire(commit.locks);
     } else {
-      lockTable.replace(reserved, commit.locks);
+      lockTable.replace(reserved.locks(), commit.locks);
     }
   }
 
@@ -144,27 +159,21 @@ final class Votes {
     final Footprint footprint;
     final int sizeBytes;
     final LockTable.Request locks;
-    final RangeLocks.Request ranges;
+    final RecentKeys.@Nullable Pin keyPin;
     final long arrivalNanos = context.scheduler().getNanos();
     Consumer<PrimaryReply> reply;
     Stage stage = Stage.WAITING;
     long expiryNanos;
     long maxExpiryNanos;
 
-    PendingCommit(Vote vote, long ticket, boolean reserved, Consumer<PrimaryReply> reply) {
+    PendingCommit(Vote vote, RecentKeys.@Nullable Pin keyPin, Consumer<PrimaryReply> reply) {
       this.vote = vote;
       this.footprint = Footprint.createFromVote(vote);
       this.sizeBytes = EntryCodec.getSize(vote.writes());
       this.reply = reply;
+      this.keyPin = keyPin;
       this.locks =
-          new LockTable.Request(
-              ticket,
-              reserved,
-              footprint.listExclusiveLocks(),
-              footprint.listSharedLocks(),
-              this::acquireRanges,
-              this::onBlocked);
-      this.ranges = new RangeLocks.Request(footprint.maps(), this::onGranted);
+          new LockTable.Request(footprint.locks(), false, this::onGranted, this::onBlocked);
     }
 
     /** Returns whether the vote waits, without locks, until the servers own one of its maps. */
@@ -173,16 +182,12 @@ final class Votes {
           footprint,
           refusal -> {
             if (refusal.isPresent()) {
-              commits.remove(vote.commitId());
+              removeCommit();
               reply.accept(refusal.get());
             } else if (!awaitHandover()) {
               lockTable.acquire(locks);
             }
           });
-    }
-
-    private void acquireRanges() {
-      rangeLocks.acquire(ranges);
     }
 
     private void onGranted() {
@@ -324,12 +329,13 @@ final class Votes {
     }
 
     void release() {
-      commits.remove(vote.commitId());
-      // Granted in a task of its own, since each may end at once and unblock the next.
-      for (RangeLocks.Request unblocked : rangeLocks.release(ranges)) {
-        context.scheduler().execute(unblocked::grant);
-      }
+      removeCommit();
       lockTable.release(locks);
+    }
+
+    private void removeCommit() {
+      commits.remove(vote.commitId());
+      conflictIndex.getRecentKeys().unpin(keyPin);
     }
   }
 

@@ -36,15 +36,13 @@ class LockTableTest {
         int split = random.nextInt(oids.length + 1);
         Holder holder =
             new Holder(
-                table.issueTicket(),
+                step,
                 Arrays.stream(oids, 0, split).sorted().toArray(),
                 Arrays.stream(oids, split, oids.length).sorted().toArray());
         LockTable.Request request =
             new LockTable.Request(
-                holder.ticket(),
+                new LockSet(holder.exclusiveOids(), holder.sharedOids(), List.of()),
                 true,
-                holder.exclusiveOids(),
-                holder.sharedOids(),
                 () -> granted.add(holder),
                 () -> {});
         requests.put(holder, request);

@@ -16,7 +16,14 @@ import org.junit.jupiter.api.Test;
 
 class ReservationsTest {
   private final Reservations reservations =
-      new Reservations(new LockTable(), new StoppedScheduler(), Duration.ofSeconds(1), () -> 1);
+      new Reservations(
+          new LockTable(),
+          new RecentKeys(0, 0),
+          new UploadPermits(new CommitMemory(1L << 30)),
+          new StoppedScheduler(),
+          Duration.ofSeconds(1),
+          () -> 1,
+          _ -> 0);
   private final Map<Long, long[]> pendingOidsById = new LinkedHashMap<>();
   private final List<Long> holderIds = new ArrayList<>();
 
@@ -61,11 +68,11 @@ class ReservationsTest {
 
   private void reserve(long id, long... oids) {
     pendingOidsById.put(id, oids);
-    reservations.reserve(new Reserve(id, oids), _ -> holderIds.add(id));
+    reservations.reserve(new Reserve(id, oids), List.of(), _ -> holderIds.add(id));
   }
 
   private void release(Long id) {
-    reservations.reserve(new Reserve(id, new long[0]), _ -> {});
+    reservations.reserve(Reserve.createRelease(id), List.of(), _ -> {});
     pendingOidsById.remove(id);
     holderIds.remove(id);
   }

@@ -10,6 +10,8 @@ import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.UnavailableException;
 import dev.tidemark.client.core.ClientCore;
+import dev.tidemark.client.core.HeldReservation;
+import dev.tidemark.client.core.ReservationPlan;
 import dev.tidemark.client.core.Snapshot;
 import dev.tidemark.client.core.SnapshotPoint;
 import dev.tidemark.client.core.WritableSnapshot;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 
 /**
  * One application thread, which runs random transactions one after another. After healing it must
@@ -37,6 +40,8 @@ final class Application {
   private final CheckedClient client;
   private final SimulatedThread thread;
   private final boolean usesMaps;
+  private ReservationPlan retryPlan = new ReservationPlan();
+  private long reservationId;
   private boolean stopped;
   private boolean savedSinceHealing;
   private boolean finished;
@@ -116,20 +121,38 @@ final class Application {
       return core.allocateOids(1 + MapTransaction.MAX_CREATED_OIDS)
           .thenComposeAsync(this::runMapTransaction, thread);
     }
+    if (!simulator.isHealed() && retryPlan.getLockCount() > 0 && random.isHit(0.5)) {
+      ReservationPlan plan = retryPlan;
+      retryPlan = new ReservationPlan();
+      return runReserved(plan, this::runNextAction);
+    }
     if (!simulator.isHealed() && random.isHit(0.5)) {
       return client.chooseSnapshot(random.isHit(0.15)).thenComposeAsync(this::readObjects, thread);
     }
     if (!simulator.isHealed() && random.isHit(0.15)) {
       return core.allocateOids(2).thenComposeAsync(this::createAndDeleteObject, thread);
     }
-    long[] oids = chooseOids();
-    if (!random.isHit(0.15)) {
-      return runWriteTransaction(oids, 0);
-    }
+    return runWriteTransaction(chooseOids());
+  }
+
+  private CompletableFuture<?> runReserved(
+      ReservationPlan plan, Supplier<CompletableFuture<?>> action) {
     simulator.count(Coverage.RESERVATION);
-    long reservationId = random.nextLong(1, Long.MAX_VALUE);
-    return core.reserve(reservationId, oids)
-        .thenComposeAsync(_ -> runWriteTransaction(oids, reservationId), thread);
+    HeldReservation reservation = plan.startReservation();
+    return reservation
+        .getGrant()
+        .thenComposeAsync(
+            _ -> {
+              reservationId = reservation.getId();
+              return action.get();
+            },
+            thread)
+        .whenCompleteAsync(
+            (_, failure) -> {
+              reservationId = 0;
+              reservation.end(failure == null);
+            },
+            thread);
   }
 
   private CompletableFuture<?> readObjects(CheckedPoint begun) {
@@ -195,14 +218,13 @@ final class Application {
         .whenCompleteAsync((_, _) -> snapshot.close(), thread);
   }
 
-  private CompletableFuture<?> runWriteTransaction(long[] oids, long reservationId) {
+  private CompletableFuture<?> runWriteTransaction(long[] oids) {
     boolean healed = simulator.isHealed();
     return client
         .chooseSnapshot(random.isHit(0.1))
         .thenComposeAsync(
             begun -> {
               WritableSnapshot transaction = core.openTransaction(begun.point());
-              transaction.setReservationId(reservationId);
               Attempt attempt = begun.history().createAttempt(begun.point().tid());
               long[] readOids = Arrays.stream(oids).filter(_ -> random.isHit(0.9)).toArray();
               return client
@@ -332,6 +354,19 @@ final class Application {
   }
 
   private CompletableFuture<?> commit(WritableSnapshot transaction, Attempt attempt) {
+    transaction.setReservationId(reservationId);
+    return voteAndFinish(transaction, attempt)
+        .whenCompleteAsync(
+            (_, failure) -> {
+              if (failure != null
+                  && CheckedClient.unwrapFailure(failure) instanceof ConflictException conflict) {
+                retryPlan.addAttempt(transaction, conflict.getOids());
+              }
+            },
+            thread);
+  }
+
+  private CompletableFuture<?> voteAndFinish(WritableSnapshot transaction, Attempt attempt) {
     if (random.isHit(0.7)) {
       attempt.finishRequested = true;
       return checkOutcome(transaction.commit(), attempt);

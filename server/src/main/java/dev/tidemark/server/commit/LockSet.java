@@ -1,0 +1,78 @@
+package dev.tidemark.server.commit;
+
+import dev.tidemark.protocol.AddedReferences;
+import dev.tidemark.protocol.Message.Reserve;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+
+/**
+ * The locks of one vote or reservation.
+ *
+ * <p>An object has two locks. Its OID guards its version. The complement of its OID guards its
+ * existence: a delete takes that lock exclusively and an added reference shares it, so those two
+ * exclude each other while an update excludes neither kind of reference.
+ *
+ * <p>A map's key has a lock too, under its ID. Additions share it, and other writes take it
+ * exclusively.
+ *
+ * @param maps their checked ranges, and the maps that are written whole, are {@link RangeLocks}
+ */
+record LockSet(long[] exclusiveIds, long[] sharedIds, List<MapFootprint> maps) {
+  /** Locking millions of targets one by one would stall the commit scheduler for seconds. */
+  private static final int MAX_LOCKED_TARGETS = 100_000;
+
+  /** Every delete shares this lock, and a vote with more targets takes it exclusively instead. */
+  private static final long ALL_DELETES_LOCK = Long.MIN_VALUE;
+
+  static LockSet createFromReserve(Reserve request, List<MapFootprint> maps) {
+    return createFromOids(
+        request.writtenOids(),
+        request.checkedOids(),
+        request.deletedOids(),
+        AddedReferences.NONE,
+        maps);
+  }
+
+  static LockSet createFromOids(
+      long[] writtenOids,
+      long[] checkedOids,
+      long[] deletedOids,
+      long[] addedReferences,
+      List<MapFootprint> maps) {
+    if (maps.isEmpty() && deletedOids.length == 0 && addedReferences.length == 0) {
+      return new LockSet(writtenOids, checkedOids, maps);
+    }
+    int keyCount = 0;
+    for (MapFootprint map : maps) {
+      keyCount += map.keyIds().length;
+    }
+    LongArrayList exclusiveIds = new LongArrayList(writtenOids.length + keyCount);
+    exclusiveIds.addElements(0, writtenOids);
+    LongArrayList sharedIds = new LongArrayList(checkedOids);
+    addExistenceLocks(exclusiveIds, deletedOids);
+    if (addedReferences.length > MAX_LOCKED_TARGETS) {
+      exclusiveIds.add(ALL_DELETES_LOCK);
+    } else {
+      addExistenceLocks(sharedIds, addedReferences);
+      if (deletedOids.length > 0) {
+        sharedIds.add(ALL_DELETES_LOCK);
+      }
+    }
+    for (MapFootprint map : maps) {
+      for (int index = 0; index < map.keyIds().length; index++) {
+        (map.isAddition(index) ? sharedIds : exclusiveIds).add(map.keyIds()[index]);
+      }
+    }
+    return new LockSet(exclusiveIds.toLongArray(), sharedIds.toLongArray(), maps);
+  }
+
+  boolean isEmpty() {
+    return exclusiveIds.length == 0 && sharedIds.length == 0 && maps.isEmpty();
+  }
+
+  private static void addExistenceLocks(LongArrayList lockIds, long[] oids) {
+    for (long oid : oids) {
+      lockIds.add(~oid);
+    }
+  }
+}
