@@ -1,2 +1,2 @@
-/** A small publisher: articles, and indexes by slug, section, author, date and word. */
+/** A small publisher: articles, with declared indexes by slug, section, date and word. */
 package dev.tidemark.examples.publisher;
