@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Derives codecs from Java types. A codec depends on nothing but its type. */
 final class Codecs {
@@ -36,12 +37,20 @@ final class Codecs {
    * @throws SchemaException if values of that type cannot be stored
    */
   static ValueCodec createCodec(Type type) {
+    return createCodec(type, null);
+  }
+
+  /** Also applies {@code conversion} to {@code type} and to the contents of its containers. */
+  static ValueCodec createCodec(Type type, @Nullable Conversion conversion) {
     Class<?> rawType = getRawType(type);
+    if (conversion != null && rawType == conversion.type()) {
+      return conversion.codec();
+    }
     if (rawType == Ref.class) {
       return REFERENCE_CODEC;
     }
     if (type instanceof ParameterizedType parameterized) {
-      return createGenericCodec(rawType, parameterized);
+      return createGenericCodec(rawType, parameterized, conversion);
     }
     ValueCodec scalar = ScalarCodec.find(rawType);
     if (scalar != null) {
@@ -65,16 +74,16 @@ final class Codecs {
     };
   }
 
-  private static ValueCodec createGenericCodec(Class<?> rawType, ParameterizedType type) {
+  private static ValueCodec createGenericCodec(Class<?> rawType, ParameterizedType type, @Nullable Conversion conversion) {
     Type[] arguments = type.getActualTypeArguments();
     if (rawType == List.class || rawType == Set.class) {
-      return new ContainerCodecs.CollectionCodec(createCodec(arguments[0]), rawType == Set.class);
+      return new ContainerCodecs.CollectionCodec(createCodec(arguments[0], conversion), rawType == Set.class);
     }
     if (rawType == Map.class) {
-      return new ContainerCodecs.MapCodec(createCodec(arguments[0]), createCodec(arguments[1]));
+      return new ContainerCodecs.MapCodec(createCodec(arguments[0], conversion), createCodec(arguments[1], conversion));
     }
     if (rawType == Optional.class) {
-      return new ContainerCodecs.OptionalCodec(createCodec(arguments[0]));
+      return new ContainerCodecs.OptionalCodec(createCodec(arguments[0], conversion));
     }
     if (rawType == PersistentSortedMap.class) {
       return new TreeHandleCodec(arguments[0], arguments[1]);
@@ -82,12 +91,15 @@ final class Codecs {
     if (rawType == PersistentSortedSet.class) {
       return new TreeHandleCodec(arguments[0], null);
     }
+    if (rawType.isRecord()) {
+      return RecordCodec.getInstance(type);
+    }
     throw createUnsupportedTypeException(type);
   }
 
   private static SchemaException createUnsupportedTypeException(Type type) {
     return new SchemaException(
         type.getTypeName()
-            + " cannot be stored. Use an immutable type: a non-generic record, a sealed interface of records, an enum, Ref, List, Set, Map, Optional, Bytes, String, boolean, int, long, double, Instant, LocalDate, Duration, UUID, BigDecimal or BigInteger");
+            + " cannot be stored. Use an immutable type: a record, a sealed interface of records, an enum, Ref, List, Set, Map, Optional, Bytes, String, a primitive, Instant, LocalDate, LocalTime, LocalDateTime, OffsetDateTime, ZonedDateTime, Duration, UUID, URI, Locale, BigDecimal or BigInteger; or set @StoredField(converter). A generic record can only be a component, with its type arguments");
   }
 }

@@ -3,6 +3,9 @@ package dev.tidemark.objects;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoField;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -75,6 +78,14 @@ record KeyCodec(
                   "date",
                   (output, key) -> output.writeLong(key.toEpochDay()),
                   input -> LocalDate.ofEpochDay(input.readLong())),
+              createScalar(
+                  LocalDateTime.class,
+                  "datetime",
+                  (output, key) -> {
+                    output.writeLong(key.toEpochSecond(ZoneOffset.UTC));
+                    output.writeLong(key.get(ChronoField.NANO_OF_SECOND));
+                  },
+                  input -> LocalDateTime.ofEpochSecond(input.readLong(), (int) input.readLong(), ZoneOffset.UTC)),
               createScalar(
                   UUID.class,
                   "uuid",
@@ -165,7 +176,7 @@ record KeyCodec(
     if (!type.isRecord() || !visitedTypes.add(type)) {
       throw new SchemaException(
           type.getName()
-              + " cannot be a key. Use String, int, long, double, boolean, Instant, LocalDate, UUID, Bytes, Ref, an enum, or a non-recursive record of those");
+              + " cannot be a key. Use String, int, long, double, boolean, Instant, LocalDate, LocalDateTime, UUID, Bytes, Ref, an enum, or a non-recursive record of those");
     }
     RecordShape shape = RecordShape.getInstance(type);
     List<KeyCodec> components =

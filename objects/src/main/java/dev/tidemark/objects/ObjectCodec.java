@@ -1,6 +1,5 @@
 package dev.tidemark.objects;
 
-import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.Collection;
@@ -42,7 +41,7 @@ final class ObjectCodec {
     Set<Type> visitedTypes = new HashSet<>();
     for (Class<?> type : Stream.concat(BUILT_IN_TYPES.stream(), types.stream()).toList()) {
       names.addType(type);
-      visitType(type, visitedTypes);
+      visitType(type, null, visitedTypes);
     }
   }
 
@@ -133,26 +132,35 @@ final class ObjectCodec {
     return new SchemaException("Cannot decode object " + oid + ": " + cause.getMessage(), cause);
   }
 
-  private void visitType(Type type, Set<Type> visitedTypes) {
-    if (!visitedTypes.add(type)) {
+  /** Checks and registers what {@code type} reaches, except inside the type of {@code conversion}. */
+  private void visitType(Type type, @Nullable Conversion conversion, Set<Type> visitedTypes) {
+    Class<?> rawType = Codecs.getRawType(type);
+    if (conversion != null && rawType == conversion.type()) {
       return;
     }
-    Class<?> rawType = Codecs.getRawType(type);
-    if (type instanceof ParameterizedType parameterized) {
-      for (Type argument : parameterized.getActualTypeArguments()) {
-        if (rawType == Ref.class && Codecs.getRawType(argument) != Object.class) {
-          names.addType(Codecs.getRawType(argument));
+    List<Type> arguments = ResolvedType.listArguments(type);
+    if (rawType.isRecord() && rawType != Ref.class) {
+      if (visitedTypes.add(type)) {
+        RecordCodec.getInstance(type).checkComponents();
+        for (RecordComponent component : rawType.getRecordComponents()) {
+          Type componentType = ResolvedType.resolveComponent(component, arguments);
+          visitType(componentType, Conversion.find(component), visitedTypes);
         }
-        visitType(argument, visitedTypes);
-      }
-    } else if (rawType.isRecord()) {
-      RecordCodec.getInstance(rawType).checkComponents();
-      for (RecordComponent component : rawType.getRecordComponents()) {
-        visitType(component.getGenericType(), visitedTypes);
       }
     } else if (rawType.isInterface() && rawType.isSealed()) {
       for (Class<?> subtype : rawType.getPermittedSubclasses()) {
-        visitType(subtype, visitedTypes);
+        visitType(subtype, null, visitedTypes);
+      }
+    } else {
+      for (Type argument : arguments) {
+        Class<?> rawArgument = Codecs.getRawType(argument);
+        if (rawType == Ref.class && rawArgument != Object.class) {
+          names.addType(rawArgument);
+          // A whole object does not store its type arguments.
+          visitType(rawArgument, null, visitedTypes);
+        } else {
+          visitType(argument, conversion, visitedTypes);
+        }
       }
     }
   }

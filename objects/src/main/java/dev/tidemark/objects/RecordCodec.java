@@ -1,6 +1,7 @@
 package dev.tidemark.objects;
 
 import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -25,7 +27,7 @@ final class RecordCodec implements ValueCodec {
       new ClassValue<>() {
         @Override
         protected RecordCodec computeValue(Class<?> type) {
-          return new RecordCodec(type);
+          return new RecordCodec(type, List.of());
         }
       };
 
@@ -43,6 +45,11 @@ final class RecordCodec implements ValueCodec {
       boolean mayBeMutable) {}
 
   private final Class<?> type;
+  private final List<Type> typeArguments;
+
+  /** The codecs of a generic record, by its type arguments. */
+  private final Map<List<Type>, RecordCodec> genericCodecs = new ConcurrentHashMap<>();
+
   private final TypeIdentity identity;
   private final RecordShape shape;
   private final Map<String, Integer> indexByName = new HashMap<>();
@@ -51,8 +58,9 @@ final class RecordCodec implements ValueCodec {
   /** Resolved on first use, because a record type can contain itself. */
   private volatile Field @Nullable [] resolvedFields;
 
-  private RecordCodec(Class<?> type) {
+  private RecordCodec(Class<?> type, List<Type> typeArguments) {
     this.type = type;
+    this.typeArguments = typeArguments;
     identity = TypeIdentity.getInstance(type);
     shape = RecordShape.getInstance(type);
     StoredType annotation = type.getAnnotation(StoredType.class);
@@ -75,6 +83,15 @@ final class RecordCodec implements ValueCodec {
 
   static RecordCodec getInstance(Class<?> type) {
     return INSTANCES.get(type);
+  }
+
+  /** Returns the codec of a record type that may have type arguments. */
+  static RecordCodec getInstance(Type type) {
+    RecordCodec raw = getInstance(Codecs.getRawType(type));
+    List<Type> arguments = ResolvedType.listArguments(type);
+    return arguments.isEmpty()
+        ? raw
+        : raw.genericCodecs.computeIfAbsent(arguments, _ -> new RecordCodec(raw.type, arguments));
   }
 
   /** Throws a {@link SchemaException} if a component cannot be stored. */
@@ -275,7 +292,7 @@ final class RecordCodec implements ValueCodec {
 
   private Field createField(RecordComponent component) {
     try {
-      ValueCodec codec = Codecs.createCodec(component.getGenericType());
+      ValueCodec codec = Codecs.createCodec(ResolvedType.resolveComponent(component, typeArguments), Conversion.find(component));
       StoredField annotation = component.getAnnotation(StoredField.class);
       Object defaultValue = codec.getEmptyValue();
       boolean hasExplicitDefault = annotation != null && annotation.defaultToEmpty();

@@ -2,16 +2,23 @@ package dev.tidemark.objects;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.OffsetDateTime;
+import java.time.ZonedDateTime;
 import java.time.temporal.ChronoField;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonToken;
 import tools.jackson.dataformat.cbor.CBORGenerator;
@@ -97,7 +104,33 @@ record ScalarCodec(
             ScalarCodec::readDouble,
             Double::valueOf,
             0.0));
+    codecs.put(byte.class, createNarrowCodec("byte", value -> (byte) value));
+    codecs.put(short.class, createNarrowCodec("short", value -> (short) value));
+    codecs.put(
+        float.class,
+        new ScalarCodec(
+            Cbor.Kind.FLOAT,
+            (generator, value) -> generator.writeNumber((double) (Float) value),
+            ScalarCodec::readFloat,
+            Float::valueOf,
+            0.0f));
+    codecs.put(
+        char.class,
+        new ScalarCodec(
+            Cbor.Kind.TEXT,
+            (generator, value) -> generator.writeString(((Character) value).toString()),
+            decoder -> parseCharacter(decoder.readString()),
+            ScalarCodec::parseCharacter,
+            '\0'));
     Map.of(
+            Byte.class,
+            byte.class,
+            Short.class,
+            short.class,
+            Float.class,
+            float.class,
+            Character.class,
+            char.class,
             Boolean.class,
             boolean.class,
             Integer.class,
@@ -132,13 +165,54 @@ record ScalarCodec(
     Map.<Class<?>, Function<String, Object>>of(
             Instant.class, Instant::parse,
             LocalDate.class, LocalDate::parse,
+            LocalTime.class, LocalTime::parse,
+            LocalDateTime.class, LocalDateTime::parse,
+            OffsetDateTime.class, OffsetDateTime::parse,
             Duration.class, Duration::parse,
             UUID.class, UUID::fromString,
             BigDecimal.class, BigDecimal::new,
             BigInteger.class, BigInteger::new)
         .forEach(
             (type, parser) -> codecs.put(type, createTextCodec(type, Object::toString, parser)));
+    codecs.put(ZonedDateTime.class, createCheckedCodec(ZonedDateTime.class, ZonedDateTime::toString, ZonedDateTime::parse));
+    codecs.put(URI.class, createCheckedCodec(URI.class, URI::toString, URI::create));
+    codecs.put(Locale.class, createCheckedCodec(Locale.class, Locale::toLanguageTag, Locale::forLanguageTag));
     return Map.copyOf(codecs);
+  }
+
+  private static ScalarCodec createNarrowCodec(String typeName, LongFunction<Number> cast) {
+    LongFunction<Number> checkedCast =
+        value -> {
+          Number narrowed = cast.apply(value);
+          if (narrowed.longValue() != value) {
+            throw new SchemaException(
+                "the stored integer %s does not fit a %s. Declare a wider type".formatted(value, typeName));
+          }
+          return narrowed;
+        };
+    Number zero = cast.apply(0);
+    return new ScalarCodec(
+        Cbor.Kind.INTEGER,
+        (generator, value) -> generator.writeNumber(zero.getClass().cast(value).intValue()),
+        decoder -> checkedCast.apply(decoder.readLong()),
+        text -> checkedCast.apply(Long.parseLong(text)),
+        zero);
+  }
+
+  /** Returns a text codec for a type in which some values have no exact text. */
+  private static <T> ScalarCodec createCheckedCodec(
+      Class<T> type, Function<T, String> formatter, Function<String, Object> parser) {
+    return createTextCodec(
+        type,
+        value -> {
+          String text = formatter.apply(type.cast(value));
+          if (!parser.apply(text).equals(value)) {
+            throw new SchemaException(
+                "the %s %s would not read back equal from \"%s\"".formatted(type.getSimpleName(), value, text));
+          }
+          return text;
+        },
+        parser);
   }
 
   private static ScalarCodec createEnumCodec(Class<?> type) {
@@ -211,6 +285,21 @@ record ScalarCodec(
           "the stored integer " + value + " has no exact double. Declare it as a long");
     }
     return (double) value;
+  }
+
+  private static float readFloat(Decoder decoder) {
+    double value = readDouble(decoder);
+    if (Double.compare((float) value, value) != 0) {
+      throw new SchemaException("the stored number " + value + " has no exact float. Declare it as a double");
+    }
+    return (float) value;
+  }
+
+  private static Character parseCharacter(String text) {
+    if (text.length() != 1) {
+      throw new SchemaException("the text \"" + text + "\" is not one char. Declare it as a String");
+    }
+    return text.charAt(0);
   }
 
   private static Boolean parseBoolean(String text) {

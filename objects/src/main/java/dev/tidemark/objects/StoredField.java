@@ -24,4 +24,10 @@ public @interface StoredField {
 
   /** Declares that 0, false, empty or null is the default, even beside such an unknown field. */
   boolean defaultToEmpty() default false;
+
+  /** Stores a type that is otherwise refused, as the component or inside its containers. */
+  Class<? extends ValueConverter<?, ?>> converter() default NoConverter.class;
+
+  /** The default of {@link #converter}. */
+  interface NoConverter extends ValueConverter<Void, Void> {}
 }
