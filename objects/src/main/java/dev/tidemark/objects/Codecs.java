@@ -74,13 +74,16 @@ final class Codecs {
     };
   }
 
-  private static ValueCodec createGenericCodec(Class<?> rawType, ParameterizedType type, @Nullable Conversion conversion) {
+  private static ValueCodec createGenericCodec(
+      Class<?> rawType, ParameterizedType type, @Nullable Conversion conversion) {
     Type[] arguments = type.getActualTypeArguments();
     if (rawType == List.class || rawType == Set.class) {
-      return new ContainerCodecs.CollectionCodec(createCodec(arguments[0], conversion), rawType == Set.class);
+      return new ContainerCodecs.CollectionCodec(
+          createCodec(arguments[0], conversion), rawType == Set.class);
     }
     if (rawType == Map.class) {
-      return new ContainerCodecs.MapCodec(createCodec(arguments[0], conversion), createCodec(arguments[1], conversion));
+      return new ContainerCodecs.MapCodec(
+          createCodec(arguments[0], conversion), createCodec(arguments[1], conversion));
     }
     if (rawType == Optional.class) {
       return new ContainerCodecs.OptionalCodec(createCodec(arguments[0], conversion));

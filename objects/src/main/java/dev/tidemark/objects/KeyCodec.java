@@ -85,7 +85,9 @@ record KeyCodec(
                     output.writeLong(key.toEpochSecond(ZoneOffset.UTC));
                     output.writeLong(key.get(ChronoField.NANO_OF_SECOND));
                   },
-                  input -> LocalDateTime.ofEpochSecond(input.readLong(), (int) input.readLong(), ZoneOffset.UTC)),
+                  input ->
+                      LocalDateTime.ofEpochSecond(
+                          input.readLong(), (int) input.readLong(), ZoneOffset.UTC)),
               createScalar(
                   UUID.class,
                   "uuid",

@@ -132,7 +132,9 @@ final class ObjectCodec {
     return new SchemaException("Cannot decode object " + oid + ": " + cause.getMessage(), cause);
   }
 
-  /** Checks and registers what {@code type} reaches, except inside the type of {@code conversion}. */
+  /**
+   * Checks and registers what {@code type} reaches, except inside the type of {@code conversion}.
+   */
   private void visitType(Type type, @Nullable Conversion conversion, Set<Type> visitedTypes) {
     Class<?> rawType = Codecs.getRawType(type);
     if (conversion != null && rawType == conversion.type()) {

@@ -292,7 +292,9 @@ final class RecordCodec implements ValueCodec {
 
   private Field createField(RecordComponent component) {
     try {
-      ValueCodec codec = Codecs.createCodec(ResolvedType.resolveComponent(component, typeArguments), Conversion.find(component));
+      ValueCodec codec =
+          Codecs.createCodec(
+              ResolvedType.resolveComponent(component, typeArguments), Conversion.find(component));
       StoredField annotation = component.getAnnotation(StoredField.class);
       Object defaultValue = codec.getEmptyValue();
       boolean hasExplicitDefault = annotation != null && annotation.defaultToEmpty();

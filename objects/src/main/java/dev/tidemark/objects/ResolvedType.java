@@ -10,10 +10,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A parameterized type in which the type variables of a generic record have been replaced. */
 record ResolvedType(Class<?> rawType, List<Type> arguments) implements ParameterizedType {
-  /** Ends a record such as {@code Nest<T>(Nest<List<T>> inner)}, which has infinitely many types. */
+  /**
+   * Ends a record such as {@code Nest<T>(Nest<List<T>> inner)}, which has infinitely many types.
+   */
   private static final int MAX_DEPTH = 8;
 
-  /** Returns the type of {@code component} in a record whose type arguments are {@code arguments}. */
+  /**
+   * Returns the type of {@code component} in a record whose type arguments are {@code arguments}.
+   */
   static Type resolveComponent(RecordComponent component, List<Type> arguments) {
     if (arguments.isEmpty()) {
       return component.getGenericType();

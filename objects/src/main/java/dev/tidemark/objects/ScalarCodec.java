@@ -174,9 +174,13 @@ record ScalarCodec(
             BigInteger.class, BigInteger::new)
         .forEach(
             (type, parser) -> codecs.put(type, createTextCodec(type, Object::toString, parser)));
-    codecs.put(ZonedDateTime.class, createCheckedCodec(ZonedDateTime.class, ZonedDateTime::toString, ZonedDateTime::parse));
+    codecs.put(
+        ZonedDateTime.class,
+        createCheckedCodec(ZonedDateTime.class, ZonedDateTime::toString, ZonedDateTime::parse));
     codecs.put(URI.class, createCheckedCodec(URI.class, URI::toString, URI::create));
-    codecs.put(Locale.class, createCheckedCodec(Locale.class, Locale::toLanguageTag, Locale::forLanguageTag));
+    codecs.put(
+        Locale.class,
+        createCheckedCodec(Locale.class, Locale::toLanguageTag, Locale::forLanguageTag));
     return Map.copyOf(codecs);
   }
 
@@ -186,7 +190,8 @@ record ScalarCodec(
           Number narrowed = cast.apply(value);
           if (narrowed.longValue() != value) {
             throw new SchemaException(
-                "the stored integer %s does not fit a %s. Declare a wider type".formatted(value, typeName));
+                "the stored integer %s does not fit a %s. Declare a wider type"
+                    .formatted(value, typeName));
           }
           return narrowed;
         };
@@ -208,7 +213,8 @@ record ScalarCodec(
           String text = formatter.apply(type.cast(value));
           if (!parser.apply(text).equals(value)) {
             throw new SchemaException(
-                "the %s %s would not read back equal from \"%s\"".formatted(type.getSimpleName(), value, text));
+                "the %s %s would not read back equal from \"%s\""
+                    .formatted(type.getSimpleName(), value, text));
           }
           return text;
         },
@@ -290,14 +296,16 @@ record ScalarCodec(
   private static float readFloat(Decoder decoder) {
     double value = readDouble(decoder);
     if (Double.compare((float) value, value) != 0) {
-      throw new SchemaException("the stored number " + value + " has no exact float. Declare it as a double");
+      throw new SchemaException(
+          "the stored number " + value + " has no exact float. Declare it as a double");
     }
     return (float) value;
   }
 
   private static Character parseCharacter(String text) {
     if (text.length() != 1) {
-      throw new SchemaException("the text \"" + text + "\" is not one char. Declare it as a String");
+      throw new SchemaException(
+          "the text \"" + text + "\" is not one char. Declare it as a String");
     }
     return text.charAt(0);
   }

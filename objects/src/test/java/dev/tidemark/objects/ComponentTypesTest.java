@@ -59,7 +59,9 @@ class ComponentTypesTest {
 
   static Stream<Object> listValues() {
     ZonedDateTime repeatedHour =
-        LocalDateTime.of(2020, 10, 25, 2, 30).atZone(ZoneId.of("Europe/Berlin")).withLaterOffsetAtOverlap();
+        LocalDateTime.of(2020, 10, 25, 2, 30)
+            .atZone(ZoneId.of("Europe/Berlin"))
+            .withLaterOffsetAtOverlap();
     return Stream.of(
         new Narrow(Byte.MIN_VALUE, Short.MAX_VALUE, 0.1f, '\0'),
         new Narrow((byte) 1, (short) -1, Float.NaN, 'é'),
@@ -84,8 +86,13 @@ class ComponentTypesTest {
     assertThat(convertValue(new Wide(-128, 300, 0.5, "a"), Narrow.class))
         .isEqualTo(new Narrow((byte) -128, (short) 300, 0.5f, 'a'));
     for (Wide wide :
-        List.of(new Wide(128, 0, 0, "a"), new Wide(0, 40_000, 0, "a"), new Wide(0, 0, 0.1, "a"), new Wide(0, 0, 0, "ab"))) {
-      assertThatThrownBy(() -> convertValue(wide, Narrow.class)).isInstanceOf(SchemaException.class);
+        List.of(
+            new Wide(128, 0, 0, "a"),
+            new Wide(0, 40_000, 0, "a"),
+            new Wide(0, 0, 0.1, "a"),
+            new Wide(0, 0, 0, "ab"))) {
+      assertThatThrownBy(() -> convertValue(wide, Narrow.class))
+          .isInstanceOf(SchemaException.class);
     }
   }
 
@@ -114,7 +121,8 @@ class ComponentTypesTest {
   void localDateTimeKeysKeepTheirOrder() {
     KeyCodec codec = KeyCodec.create(LocalDateTime.class);
     LocalDateTime time = LocalDateTime.of(1969, 12, 31, 23, 59, 59, 5);
-    List<LocalDateTime> keys = List.of(LocalDateTime.MIN, time, time.plusSeconds(1), LocalDateTime.MAX);
+    List<LocalDateTime> keys =
+        List.of(LocalDateTime.MIN, time, time.plusSeconds(1), LocalDateTime.MAX);
     assertThat(
             keys.reversed().stream()
                 .map(key -> codec.encode(key).data())

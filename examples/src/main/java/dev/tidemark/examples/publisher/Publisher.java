@@ -48,7 +48,9 @@ public final class Publisher {
         database.openCollection("articles", Article.class, BY_SLUG, BY_SECTION, BY_DATE, BY_WORD);
   }
 
-  /** Opens the site in the database of {@code client}, after creating an empty one if it has none. */
+  /**
+   * Opens the site in the database of {@code client}, after creating an empty one if it has none.
+   */
   public static Publisher open(TidemarkClient client) {
     return new Publisher(ObjectDatabase.open(client, Article.class));
   }

@@ -44,11 +44,13 @@ class PublisherTest {
           assertThat(listSlugs(publisher.search(snapshot, "TIDE"))).hasSize(10).startsWith("a27");
           assertThat(listSlugs(publisher.search(snapshot, "w0", "tide")))
               .containsExactly("a21", "a14", "a7", "a0");
-          assertThat(listSlugs(publisher.search(snapshot, "straße", longWord))).containsExactly("a4");
+          assertThat(listSlugs(publisher.search(snapshot, "straße", longWord)))
+              .containsExactly("a4");
           assertThat(publisher.search(snapshot, longWord + "x")).isEmpty();
           assertThat(publisher.checkArticles(snapshot, List.of("a4")))
               .isEqualTo(new IndexReport(1, 8, List.of()));
-          assertThat(publisher.checkIndexes(snapshot)).isEqualTo(new IndexReport(29, 174, List.of()));
+          assertThat(publisher.checkIndexes(snapshot))
+              .isEqualTo(new IndexReport(29, 174, List.of()));
         });
   }
 
@@ -72,7 +74,8 @@ class PublisherTest {
     database.read(
         snapshot -> {
           assertThat(publisher.getArticle(snapshot, "a0").revision()).isEqualTo(200);
-          assertThat(publisher.checkIndexes(snapshot)).isEqualTo(new IndexReport(201, 1205, List.of()));
+          assertThat(publisher.checkIndexes(snapshot))
+              .isEqualTo(new IndexReport(201, 1205, List.of()));
         });
   }
 

@@ -1,3 +1,0 @@
-package dev.tidemark.benchmark.publishing;
-
-record Author(String name) {}
