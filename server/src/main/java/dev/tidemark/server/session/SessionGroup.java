@@ -180,7 +180,7 @@ public final class SessionGroup {
       } else if (message instanceof ControlHello hello && !closed) {
         startControlSession(hello.clusterId());
       } else if (message instanceof Identify) {
-        sendIdentity();
+        sendIdentity(requestId);
       } else {
         Session.close(connection, ErrorCode.MALFORMED_FRAME, "The first message must be a hello");
       }
@@ -215,10 +215,15 @@ public final class SessionGroup {
       }
     }
 
-    private void sendIdentity() {
+    /** With a request ID, a client may ask again to measure the round trip, until the timeout. */
+    private void sendIdentity(long requestId) {
       if (context.state().get().findClusterId() != null) {
         connection.send(0, context.createIdentity());
-        connection.close();
+        if (requestId != 0 && connection.isWritable()) {
+          connection.flush();
+        } else {
+          connection.close();
+        }
       } else {
         refuse("The server has no data yet");
       }

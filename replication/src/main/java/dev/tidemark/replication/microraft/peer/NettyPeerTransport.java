@@ -102,7 +102,7 @@ public final class NettyPeerTransport implements PeerTransport, Scheduler, AutoC
             .channel(
                 Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
-            .childHandler(createInitializer(handlerFactory, serverTls))
+            .childHandler(createInitializer(handlerFactory, serverTls, new SilentConnections()))
             .bind(settings.listenAddress())
             .awaitUninterruptibly()
             .cause();
@@ -135,7 +135,7 @@ public final class NettyPeerTransport implements PeerTransport, Scheduler, AutoC
             .option(
                 ChannelOption.CONNECT_TIMEOUT_MILLIS,
                 (int) settings.electionTimeout().toMillis() * 2)
-            .handler(createInitializer(() -> handler, clientTls))
+            .handler(createInitializer(() -> handler, clientTls, null))
             .connect(address)
             .addListener(
                 connect -> {
@@ -154,7 +154,9 @@ public final class NettyPeerTransport implements PeerTransport, Scheduler, AutoC
   }
 
   private static ChannelInitializer<Channel> createInitializer(
-      Supplier<FrameHandler> handlerFactory, @Nullable SslContext tls) {
+      Supplier<FrameHandler> handlerFactory,
+      @Nullable SslContext tls,
+      @Nullable SilentConnections limit) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
@@ -168,9 +170,11 @@ public final class NettyPeerTransport implements PeerTransport, Scheduler, AutoC
         if (tls != null) {
           channel.pipeline().addLast(tls.newHandler(channel.alloc()));
         }
-        channel
-            .pipeline()
-            .addLast(PeerCodec.createFrameDecoder(), new SocketFrames(channel, handler));
+        channel.pipeline().addLast(PeerCodec.createFrameDecoder());
+        if (limit != null) {
+          channel.pipeline().addLast(limit);
+        }
+        channel.pipeline().addLast(new SocketFrames(channel, handler));
       }
     };
   }

@@ -140,6 +140,27 @@ class PeerNetworkTest implements PeerNetwork.Handler {
   }
 
   @Test
+  void excessSilentConnectionsCloseTheOldestOfThemButNoMember() throws IOException {
+    sendFrames(encodeHello(databaseId, peerMember), PeerCodec.encodeMessage(ALLOCATOR, REPLY));
+    waitUntil("the first message arrives", () -> received.size() == 1);
+    List<Socket> silentSockets = new CopyOnWriteArrayList<>();
+    try {
+      while (silentSockets.size() <= SilentConnections.MAX_COUNT) {
+        silentSockets.add(new Socket(address.getAddress(), address.getPort()));
+      }
+      silentSockets.getFirst().setSoTimeout(30_000);
+      assertThat(silentSockets.getFirst().getInputStream().readAllBytes())
+          .isEqualTo(copyAndRelease(encodeHello(databaseId, SELF)));
+    } finally {
+      for (Socket silent : silentSockets) {
+        silent.close();
+      }
+    }
+    sendFrames(PeerCodec.encodeMessage(ALLOCATOR, REPLY));
+    waitUntil("the second message arrives", () -> received.size() == 2);
+  }
+
+  @Test
   void refusesServerOfRelease01() throws IOException {
     ByteBuf hello = encodeHello(databaseId, peerMember).setInt(12, 1);
     CRC32C checksum = new CRC32C();
