@@ -24,6 +24,7 @@ final class ServerProcess {
           "-XX:+ExitOnOutOfMemoryError",
           "-Dio.netty.leakDetection.level=disabled");
   private static final Path SETSID = Path.of("/usr/bin/setsid");
+  private static final Path HUGE_PAGE_MODE = Path.of("/sys/kernel/mm/transparent_hugepage/enabled");
   private static final int LOG_TAIL_BYTES = 4096;
 
   private final int index;
@@ -113,7 +114,7 @@ final class ServerProcess {
     }
   }
 
-  private List<String> createCommand() {
+  private List<String> createCommand() throws IOException {
     List<String> command = new ArrayList<>();
     if (options.detached && Files.isExecutable(SETSID)) {
       command.add(SETSID.toString());
@@ -124,6 +125,10 @@ final class ServerProcess {
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(DEFAULT_JVM_OPTIONS);
+    // As in bin/tidemark.
+    if (Files.isReadable(HUGE_PAGE_MODE) && Files.readString(HUGE_PAGE_MODE).contains("[madvise]")) {
+      command.add("-XX:+UseTransparentHugePages");
+    }
     command.addAll(options.jvmOptions.apply(index));
     command.addAll(List.of(ServerCommand.class.getName(), "--config", getConfigFile().toString()));
     options.getSettings(index).forEach((key, value) -> command.add("--set=" + key + "=" + value));
