@@ -126,7 +126,8 @@ final class ServerProcess {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(DEFAULT_JVM_OPTIONS);
     // As in bin/tidemark.
-    if (Files.isReadable(HUGE_PAGE_MODE) && Files.readString(HUGE_PAGE_MODE).contains("[madvise]")) {
+    if (Files.isReadable(HUGE_PAGE_MODE)
+        && Files.readString(HUGE_PAGE_MODE).contains("[madvise]")) {
       command.add("-XX:+UseTransparentHugePages");
     }
     command.addAll(options.jvmOptions.apply(index));
