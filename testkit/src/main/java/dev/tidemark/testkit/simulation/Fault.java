@@ -21,10 +21,11 @@ enum Fault {
   FAIL_SERVER_DISK,
   /** One member suffers a {@link DataLoss}, if that leaves a minority with losses. */
   LOSE_SERVER_DATA,
-  /** As many members as is tolerable lose data, and then reach only the members that lag most. */
-  LOSE_DATA_AND_PARTITION,
-  /** A member moves to an empty machine, and later returns to its old disk and marker. */
-  MOVE_SERVER,
+  /**
+ * A server is down or cut off for seconds. Then as many members as is tolerable lose data, and
+ * reach only that server.
+ */
+LOSE_DATA_AFTER_OUTAGE,
   /** A restore, a forced recovery, or the rollback of a standalone server. */
   REPLACE_HISTORY,
   CRASH_CLIENT,

@@ -1,5 +1,6 @@
 package dev.tidemark.testkit.simulation;
 
+import java.util.Collections;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -16,6 +17,7 @@ final class FaultScheduler {
   private final SimulatedOperator operator;
   private final List<SimulatedClient> clients;
   private final List<String> hostNames;
+private long nextOutageNanos;
 
   FaultScheduler(
       Simulator simulator,
@@ -90,12 +92,11 @@ final class FaultScheduler {
       case FAIL_SERVER_DISK -> server.findProcess().ifPresent(_ -> server.getDisk().failSoon());
       case LOSE_SERVER_DATA -> {
         if (mayLoseData()) {
-          server.loseData(random.choose(List.of(DataLoss.values())));
+          server.loseData(chooseDataLoss(server));
           simulator.schedule(random.nextDurationNanos(1, 2000), server::start);
         }
       }
-      case LOSE_DATA_AND_PARTITION -> loseDataAndPartition();
-      case MOVE_SERVER -> moveServer(server);
+      case LOSE_DATA_AFTER_OUTAGE -> startOutage(server);
       case REPLACE_HISTORY -> {
         cluster.takeBackup(server);
         scheduleBeforeHealing(random.nextDurationNanos(2, 2000), cluster::replaceHistory);
@@ -135,33 +136,36 @@ final class FaultScheduler {
     return simulator.scenario.serverCount() > 1 && operator.getTolerableLossCount() > 0;
   }
 
-  private void moveServer(SimulatedServer server) {
-    if (mayLoseData()) {
-      Runnable moveBack = server.moveToEmptyMachine();
-      server.start();
-      scheduleBeforeHealing(
-          random.nextDurationNanos(500, 5000),
-          () -> {
-            if (mayLoseData()) {
-              moveBack.run();
-            }
-          });
-    }
-  }
+  private DataLoss chooseDataLoss(SimulatedServer server) {
+return server.hasFormerMachine() && random.isHit(0.7) ? DataLoss.OTHER_MACHINE
+  : random.isHit(0.3) ? DataLoss.ROLLBACK : random.choose(List.of(DataLoss.values()));
+}
 
-  /** The servers that know least are the ones that could elect a leader without a saved commit. */
-  private void loseDataAndPartition() {
-    List<SimulatedServer> others = new ArrayList<>(cluster.listInstalledServers());
-    others.sort(
-        Comparator.comparingLong(server -> server.getDisk().getState().changeLog().getLastTid()));
-    List<SimulatedServer> side = new ArrayList<>(List.of(others.removeFirst()));
-    while (mayLoseData() && !others.isEmpty()) {
-      side.add(others.remove(random.nextInt(others.size())));
-      side.getLast()
-          .loseData(
-              random.isHit(0.7) ? DataLoss.ROLLBACK : random.choose(List.of(DataLoss.values())));
-    }
-    long durationNanos = random.nextDurationNanos(500, 3000);
+/** One outage at a time, so that the others can commit and change their membership during it. */
+private void startOutage(SimulatedServer absent) {
+if (simulator.getNanos() < nextOutageNanos || !mayLoseData()) {
+return;
+}
+long durationNanos = random.nextDurationNanos(300, 6000);
+nextOutageNanos = simulator.getNanos() + durationNanos + SeededRandom.toNanos(1500);
+List<SimulatedServer> knownServers = cluster.listInstalledServers();
+knownServers.forEach(SimulatedServer::takeImage);
+(random.isHit(0.5) ? Sickness.DOWN : Sickness.PEER_PORT_BLOCKED).applyTo(simulator, cluster, absent, durationNanos);
+scheduleBeforeHealing(durationNanos - 1, () -> loseDataAndPartition(absent, knownServers));
+}
+
+/** Together with {@code absent}, the servers that it knows could elect a leader without a commit. */
+private void loseDataAndPartition(SimulatedServer absent, List<SimulatedServer> knownServers) {
+List<SimulatedServer> others = new ArrayList<>(cluster.listInstalledServers());
+others.remove(absent);
+Collections.shuffle(others, random);
+others.sort(Comparator.comparing((SimulatedServer server) -> !knownServers.contains(server)).thenComparing(server -> !server.hasFormerMachine()));
+List<SimulatedServer> side = new ArrayList<>(List.of(absent));
+while (mayLoseData() && !others.isEmpty()) {
+side.add(others.removeFirst());
+side.getLast().loseData(chooseDataLoss(side.getLast()));
+}
+long durationNanos = random.nextDurationNanos(500, 3000);
     for (SimulatedServer server : side) {
       server.start();
       for (SimulatedServer other : others) {

@@ -17,7 +17,7 @@ import java.util.Set;
  * @param wallClockFrozen makes TIDs consecutive, so that diverged histories reuse them
  */
 record Scenario(
-    Kind kind,
+    RunKind kind,
     int serverCount,
     int clientCount,
     int workersPerClient,
@@ -35,14 +35,7 @@ record Scenario(
     double diskLoadProbability,
     boolean wallClockFrozen,
     long retainedLogBytes) {
-  enum Kind {
-    /** Brief faults of every kind, with a fixed membership. */
-    FAULTS,
-    /** The same while an operator changes the membership, and without a change of history. */
-    MEMBERSHIP,
-    /** A minority is sick for the whole fault phase, and nothing else goes wrong. */
-    SICK_MINORITY
-  }
+  
 
   static Scenario create(SeededRandom random) {
     Set<Fault> faults = EnumSet.of(random.choose(List.of(Fault.values())));
@@ -52,18 +45,18 @@ record Scenario(
         faults.add(fault);
       }
     }
-    Kind kind =
-        random.isHit(0.6) ? Kind.FAULTS : random.isHit(0.7) ? Kind.MEMBERSHIP : Kind.SICK_MINORITY;
-    boolean sick = kind == Kind.SICK_MINORITY;
-    if (kind == Kind.MEMBERSHIP) {
-      faults.remove(Fault.REPLACE_HISTORY);
-      faults.addAll(List.of(Fault.CRASH_SERVER, Fault.LOSE_DATA_AND_PARTITION));
+    RunKind kind = random.isHit(0.55) ? RunKind.FAULTS : random.isHit(0.6) ? RunKind.MEMBERSHIP : RunKind.SICK_MINORITY;
+    boolean sick = kind == RunKind.SICK_MINORITY;
+    if (kind == RunKind.MEMBERSHIP) {
+      // Changes complete only between faults.
+faults.removeIf(fault -> fault == Fault.REPLACE_HISTORY || random.isHit(0.6));
+faults.add(Fault.LOSE_DATA_AFTER_OUTAGE);
     }
     long meanThinkMillis =
-        kind == Kind.FAULTS ? random.choose(8, 60, 200, 500) : random.choose(150, 300);
+        kind == RunKind.FAULTS ? random.choose(8, 60, 200, 500) : random.choose(150, 300);
     return new Scenario(
         kind,
-        kind == Kind.FAULTS ? random.choose(1, 1, 3, 3, 3, 3, 5) : random.choose(3, 3, 3, 5),
+        kind == RunKind.FAULTS ? random.choose(1, 1, 3, 3, 3, 3, 5) : random.choose(3, 3, 3, 5),
         random.nextInt(2, 5),
         random.nextInt(1, 3),
         random.choose(2, 6, 40),

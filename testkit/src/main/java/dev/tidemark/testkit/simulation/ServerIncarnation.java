@@ -161,7 +161,7 @@ final class ServerIncarnation implements LogListener {
     }
     StoredState copy = source.getDisk().getState().createCopy();
     long index = copy.readCheckpoint().getPosition().index();
-    long copyNanos = simulator.random.nextDurationNanos(5, 3000);
+    long copyNanos = simulator.random.nextDurationNanos(2, simulator.random.choose(100, 3000));
     simulator.trace(
         () -> "%s copies the store of %s at index %s".formatted(process.name, source.name, index));
     simulator.schedule(copyNanos + COPY_HOLD_NANOS, exporter.log.retainFrom(index));

@@ -58,7 +58,10 @@ public final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--duration", description = "Start runs for this long, for example 1h.")
   private @Nullable Duration duration;
 
-  @Option(names = "--threads", description = "Parallel runs. Default: one for each core.")
+  @Option(names = "--kind", description = "Skip the seeds of other kinds: faults, membership or sick_minority.")
+private @Nullable RunKind kind;
+
+@Option(names = "--threads", description = "Parallel runs. Default: one for each core.")
   private int threadCount = Runtime.getRuntime().availableProcessors();
 
   @Option(names = "--trace", description = "Print every message and fault of one --seed.")
@@ -67,7 +70,8 @@ public final class SimulateCommand implements Callable<Integer> {
   private final Map<Coverage, Long> coverage = new EnumMap<>(Coverage.class);
   private final List<String> violations = new CopyOnWriteArrayList<>();
   private final AtomicLong startedRunCount = new AtomicLong();
-  private long runCount;
+  private long takenSeedCount;
+private long runCount;
   private long eventCount;
   private long lastProgressNanos = System.nanoTime();
 
@@ -118,11 +122,19 @@ public final class SimulateCommand implements Callable<Integer> {
       if (index >= maxRunCount) {
         return;
       }
-      addResult(Simulation.run(firstSeed + index, trace ? errors::println : null), errors);
+      addResult(Simulation.run(takeNextSeed(firstSeed), trace ? errors::println : null), errors);
     }
   }
 
-  private synchronized void addResult(Simulation.Result result, PrintWriter errors) {
+  private synchronized long takeNextSeed(long firstSeed) {
+long next;
+do {
+next = firstSeed + takenSeedCount++;
+} while (kind != null && Simulation.getKind(next) != kind);
+return next;
+}
+
+private synchronized void addResult(Simulation.Result result, PrintWriter errors) {
     runCount++;
     eventCount += result.eventCount();
     result.coverage().forEach((situation, count) -> coverage.merge(situation, count, Long::sum));

@@ -57,7 +57,7 @@ final class SimulatedCluster {
     settings = scenario.createServerSettings(simulator.random);
     simulator.trace(settings::toString);
     int hostCount =
-        scenario.kind() == Scenario.Kind.MEMBERSHIP ? HOST_COUNT : scenario.serverCount();
+        scenario.kind() == RunKind.MEMBERSHIP ? HOST_COUNT : scenario.serverCount();
     servers =
         IntStream.range(0, hostCount)
             .mapToObj(index -> new SimulatedServer(simulator, this, "server" + index))
@@ -68,7 +68,7 @@ final class SimulatedCluster {
     }
     installFounders(StoredState.create(new MemoryObjectStore(), state));
     strayServerListed =
-        scenario.kind() == Scenario.Kind.FAULTS
+        scenario.kind() == RunKind.FAULTS
             && servers.size() > 1
             && simulator.random.isHit(0.3);
     if (strayServerListed) {
@@ -103,7 +103,7 @@ final class SimulatedCluster {
   /** Returns the addresses for a client: one server's, or all and perhaps a stray server's. */
   List<String> chooseClientAddresses() {
     List<String> addresses = new ArrayList<>(getAddresses());
-    if (simulator.scenario.kind() == Scenario.Kind.FAULTS && simulator.random.isHit(0.3)) {
+    if (simulator.scenario.kind() == RunKind.FAULTS && simulator.random.isHit(0.3)) {
       return List.of(simulator.random.choose(addresses));
     }
     if (strayServerListed) {

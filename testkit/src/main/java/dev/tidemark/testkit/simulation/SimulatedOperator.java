@@ -31,7 +31,7 @@ final class SimulatedOperator {
     growthProbability = random.choose(0.4, 0.6, 0.9);
     nextMemberId = simulator.scenario.serverCount();
     minVoterCount = simulator.scenario.serverCount();
-    finished = simulator.scenario.kind() != Scenario.Kind.MEMBERSHIP;
+    finished = simulator.scenario.kind() != RunKind.MEMBERSHIP;
   }
 
   /** Returns how many more servers may lose data now, without the loss of a saved commit. */
@@ -49,7 +49,7 @@ final class SimulatedOperator {
   void scheduleNextChange() {
     if (!finished) {
       simulator.schedule(
-          random.nextDurationNanos(20, 800),
+          random.nextDurationNanos(10, 500),
           () ->
               cluster.findLeader().ifPresentOrElse(this::requestChange, this::scheduleNextChange));
     }

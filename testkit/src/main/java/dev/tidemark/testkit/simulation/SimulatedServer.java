@@ -34,6 +34,7 @@ final class SimulatedServer {
   private final SimulatedCluster cluster;
   private final List<ServerDisk.Image> images = new ArrayList<>();
   private ServerDisk disk;
+private @Nullable ServerDisk formerDisk;
   private @Nullable Installation installation;
   private boolean bootstrapPending;
   private @Nullable ServerIncarnation incarnation;
@@ -62,7 +63,8 @@ final class SimulatedServer {
     crash();
     installation = null;
     dataLost = false;
-    images.clear();
+    formerDisk = null;
+images.clear();
   }
 
   boolean isInstalled() {
@@ -112,7 +114,7 @@ final class SimulatedServer {
   void onFailure(Throwable failure) {
     simulator.trace(() -> name + " stops after " + failure);
     if (failure instanceof MemberRemovedException
-        && simulator.scenario.kind() == Scenario.Kind.MEMBERSHIP) {
+        && simulator.scenario.kind() == RunKind.MEMBERSHIP) {
       simulator.count(Coverage.REMOVED_SERVER_STOPPED);
       retire();
     } else if (disk.explainsFailure(failure)) {
@@ -177,7 +179,9 @@ final class SimulatedServer {
     simulator.trace(() -> name + " suffers " + loss);
     if (loss == DataLoss.LOG_DAMAGE) {
       disk.damageLog();
-    } else if (loss == DataLoss.ROLLBACK && !images.isEmpty()) {
+    } else if (loss == DataLoss.OTHER_MACHINE) {
+moveToOtherMachine();
+} else if (loss == DataLoss.ROLLBACK && !images.isEmpty()) {
       simulator.count(Coverage.DISK_ROLLBACK);
       disk.restoreImage(simulator.random.choose(images));
     } else {
@@ -188,24 +192,16 @@ final class SimulatedServer {
     }
   }
 
-  /** Stops the member and moves it to an empty machine. Returns the action that moves it back. */
-  Runnable moveToEmptyMachine() {
-    crash();
-    ServerDisk former = disk;
-    ServerDisk replacement =
-        new ServerDisk(simulator, StoredState.createEmpty(cluster.getDatabaseId()));
-    disk = replacement;
-    dataLost = true;
-    return () -> {
-      if (disk.equals(replacement) && installation != null && !hasLostData()) {
-        simulator.trace(() -> name + " returns to its former machine");
-        simulator.count(Coverage.RETURN_TO_FORMER_MACHINE);
-        crashAndRestart(simulator.random.nextDurationNanos(1, 500));
-        disk = former;
-        dataLost = true;
-      }
-    };
-  }
+  private void moveToOtherMachine() {
+ServerDisk other = formerDisk;
+formerDisk = other == null ? disk : null;
+disk = other == null ? new ServerDisk(simulator, StoredState.createEmpty(cluster.getDatabaseId())) : other;
+simulator.count(Coverage.RETURN_TO_FORMER_MACHINE, other == null ? 0 : 1);
+}
+
+boolean hasFormerMachine() {
+return formerDisk != null;
+}
 
   /** Returns null unless the server is between two log entries and has nothing left to replay. */
   @Nullable Backup takeBackup() {

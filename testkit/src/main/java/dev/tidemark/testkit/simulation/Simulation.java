@@ -36,6 +36,10 @@ public final class Simulation {
 
   private Simulation() {}
 
+public static RunKind getKind(long seed) {
+return Scenario.create(new SeededRandom(seed)).kind();
+}
+
   /**
    * Runs {@code seed} on the calling thread, and passes each line of its trace to {@code trace}.
    */
@@ -51,7 +55,7 @@ public final class Simulation {
     clients.forEach(SimulatedClient::start);
     SimulatedOperator operator = new SimulatedOperator(simulator, cluster);
     operator.scheduleNextChange();
-    if (simulator.scenario.kind() == Scenario.Kind.SICK_MINORITY) {
+    if (simulator.scenario.kind() == RunKind.SICK_MINORITY) {
       new SickMinority(simulator, cluster, clients).start();
     } else {
       new FaultScheduler(simulator, cluster, operator, clients).scheduleNextFault();

@@ -1,0 +1,12 @@
+package dev.tidemark.testkit.simulation;
+
+
+/** What a run concentrates on. Its seed decides. */
+public enum RunKind {
+  /** Brief faults of every kind, with a fixed membership. */
+  FAULTS,
+  /** Fewer faults, while an operator changes the membership. */
+  MEMBERSHIP,
+  /** A minority is sick for the whole fault phase, and nothing else goes wrong. */
+  SICK_MINORITY
+}
