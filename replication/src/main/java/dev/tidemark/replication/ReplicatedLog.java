@@ -34,6 +34,14 @@ public interface ReplicatedLog extends AutoCloseable {
    */
   boolean isVerified();
 
+  /**
+   * Returns whether this server's disk, state machine or link has lately been much slower than
+   * those of a majority, so that its clients would be better off elsewhere.
+   */
+  default boolean isDegraded() {
+    return false;
+  }
+
   List<Member> getMembers();
 
   default List<Integer> listVoterIds() {

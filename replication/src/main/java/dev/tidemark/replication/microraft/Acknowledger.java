@@ -65,7 +65,7 @@ final class Acknowledger {
             && current.id() == sender.id()
             && term == context.getConsensus().getTerm()
             && context.getNanos() - lastReplyNanos >= context.getHeartbeatNanos()
-        ? new Append(term, generation, serial, Admission.NONE, FollowerStream.EMPTY_BATCH)
+        ? new Append(term, generation, serial, false, Admission.NONE, FollowerStream.EMPTY_BATCH)
         : null;
   }
 

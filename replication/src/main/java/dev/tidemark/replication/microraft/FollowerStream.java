@@ -43,6 +43,7 @@ final class FollowerStream {
   private final LogReader reader;
   private final Deque<SentMessage> window = new ArrayDeque<>();
   private final LinkTimer linkTimer = new LinkTimer();
+  private final Symptom slowness = new Symptom();
   private long windowBytes;
   private long generation;
   private long sentIndex;
@@ -124,6 +125,11 @@ final class FollowerStream {
   /** See {@link LinkTimer#takeMaxDelayNanos}. */
   long takeMaxDelayNanos() {
     return linkTimer.takeMaxDelayNanos(context.getNanos());
+  }
+
+  /** Once confirmed, the follower is told that it is degraded. */
+  Symptom getSlowness() {
+    return slowness;
   }
 
   Health getHealth() {
@@ -228,7 +234,7 @@ final class FollowerStream {
     sentCommitIndex = Math.min(batch.commitIndex(), batch.getLastIndex());
     sentAdmission = getAdmission();
     long serial = linkTimer.recordSend(context.getNanos(), windowBytes);
-    sendMessage(new Append(term, generation, serial, sentAdmission, batch));
+    sendMessage(new Append(term, generation, serial, slowness.isConfirmed(), sentAdmission, batch));
   }
 
   private void sendMessage(PeerMessage message) {

@@ -5,17 +5,18 @@ import dev.tidemark.replication.microraft.peer.PeerMessage.Health;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replaces a leader that is alive but sick, which no election would do. The rules for disks compare
- * it with its followers, so what slows all servers alike finds no successor. Links cannot be
- * compared, so a leader that the others reach badly hands over on trial, and is a suspect
- * afterwards. At most a minority becomes suspects: beyond that, the trouble is not one server's. It
- * belongs to the Raft thread.
+ * Replaces a leader that is alive but sick, which no election would do, and marks as degraded the
+ * members that are much slower than a majority. The rules for disks compare it with its followers,
+ * so what slows all servers alike finds no successor. Links cannot be compared, so a leader that
+ * the others reach badly hands over on trial, and is a suspect afterwards. At most a minority
+ * becomes suspects: beyond that, the trouble is not one server's. It belongs to the Raft thread.
  */
 final class Handover {
   private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
@@ -28,8 +29,8 @@ final class Handover {
   /** A link is bad if it delays a message by this part of the election timeout. */
   private static final double MAX_LINK_DELAY_TIMEOUTS = 0.4;
 
-  /** A symptom counts once this many checks in a row show it, so one stall is none. */
-  private static final int CONFIRMING_CHECK_COUNT = 3;
+  /** Ten seconds, with the default election timeout. */
+  private static final int DEGRADED_CHECK_COUNT = 25;
 
   /** A minute, with the default election timeout. */
   private static final int SUSPECT_CHECK_COUNT = 150;
@@ -49,10 +50,12 @@ final class Handover {
   /** The commit index at the check before the last. */
   private long overdueIndex;
 
-  // The checks in a row that have shown each symptom.
-  private int unusableCheckCount;
-  private int badLinkCheckCount;
-  private int slowDiskCheckCount;
+  private final Symptom unusable = new Symptom();
+  private final Symptom badLinks = new Symptom();
+  private final Symptom slowDisk = new Symptom();
+
+  /** The checks for which this server remains degraded. */
+  private final AtomicInteger degradedCheckCount = new AtomicInteger();
 
   // The checks for which this server remains a suspect, or leads although it is badly reached.
   private int suspectCheckCount;
@@ -69,10 +72,23 @@ final class Handover {
     return health;
   }
 
+  /** Thread-safe. */
+  boolean isDegraded() {
+    return degradedCheckCount.get() > 0;
+  }
+
+  void markDegraded() {
+    if (degradedCheckCount.getAndSet(DEGRADED_CHECK_COUNT) == 0) {
+      LOG.warn(
+          "Member {} is much slower than a majority, so its clients are asked to move", selfId);
+    }
+  }
+
   /** Runs once per election timeout, on every server. */
   void checkHealth(@Nullable Leadership leadership) {
     suspectCheckCount = Math.max(0, suspectCheckCount - 1);
     excusedCheckCount = Math.max(0, excusedCheckCount - 1);
+    degradedCheckCount.updateAndGet(count -> Math.max(0, count - 1));
     health =
         new Health(
             !listener.canUseLeader(),
@@ -80,9 +96,7 @@ final class Handover {
             suspectCheckCount > 0,
             context.getLog().getRecentWriteMicros());
     if (leadership == null) {
-      unusableCheckCount = 0;
-      badLinkCheckCount = 0;
-      slowDiskCheckCount = 0;
+      List.of(unusable, badLinks, slowDisk).forEach(Symptom::clearHistory);
     } else if (!leadership.isTransferring()) {
       checkLeader(leadership);
     }
@@ -109,16 +123,16 @@ final class Handover {
     }
     List<FollowerStream> current =
         responsive.stream().filter(voter -> voter.getAppliedIndex() >= overdueIndex).toList();
-    countSymptoms(responsive, current);
+    recordSymptoms(leadership, responsive, current);
     if (context.getLog().getDurableIndex() < overdueIndex) {
       handOver(leadership, current, this::hasWorkingDisk, "its disk is too slow");
     } else if (applier.getAppliedIndex() < overdueIndex) {
       handOver(leadership, current, this::hasWorkingDisk, "it applies entries too slowly");
-    } else if (unusableCheckCount >= CONFIRMING_CHECK_COUNT) {
+    } else if (unusable.isConfirmed()) {
       handOverOnTrial(leadership, current, "a majority cannot use its client port");
-    } else if (badLinkCheckCount >= CONFIRMING_CHECK_COUNT) {
+    } else if (badLinks.isConfirmed()) {
       handOverOnTrial(leadership, responsive, "its links to a majority are slow");
-    } else if (slowDiskCheckCount >= CONFIRMING_CHECK_COUNT) {
+    } else if (slowDisk.isConfirmed()) {
       handOver(leadership, current, this::hasFasterDisk, "its disk is too slow");
     } else if (health.lacksDiskSpace()) {
       handOver(
@@ -129,21 +143,41 @@ final class Handover {
     }
   }
 
-  private void countSymptoms(List<FollowerStream> responsive, List<FollowerStream> current) {
+  private void recordSymptoms(
+      Leadership leadership, List<FollowerStream> responsive, List<FollowerStream> current) {
     // Followers that apply promptly and yet complete no request lack only a path to this server.
-    boolean unusable =
+    unusable.recordCheck(
         !health.cannotUsePrimary()
             && isMajority(
-                current.stream().filter(voter -> voter.getHealth().cannotUsePrimary()).count());
+                current.stream().filter(voter -> voter.getHealth().cannotUsePrimary()).count()));
     long maxDelayNanos = (long) (MAX_LINK_DELAY_TIMEOUTS * context.getElectionTimeoutNanos());
-    int badLinkCount = 0;
-    for (FollowerStream voter : responsive) {
-      badLinkCount += voter.takeMaxDelayNanos() > maxDelayNanos ? 1 : 0;
+    List<FollowerStream> delayed =
+        leadership.listStreams().stream()
+            .filter(member -> member.takeMaxDelayNanos() > maxDelayNanos)
+            .toList();
+    badLinks.recordCheck(isMajority(responsive.stream().filter(delayed::contains).count()));
+    slowDisk.recordCheck(current.stream().anyMatch(this::hasFasterDisk));
+
+    Predicate<FollowerStream> isSlow =
+        member ->
+            delayed.contains(member)
+                || Math.min(member.getAppliedIndex(), member.getAcknowledgedIndex())
+                    < lastCommitIndex
+                || isMuchSlower(member.getHealth(), health);
+    boolean hasFastMajority =
+        applier.getAppliedIndex() >= lastCommitIndex
+            && isMajority(1 + responsive.stream().filter(isSlow.negate()).count());
+    for (FollowerStream member : leadership.listStreams()) {
+      // A member that was down must get its clients back as soon as it has caught up.
+      member
+          .getSlowness()
+          .recordCheck(hasFastMajority && member.isCaughtUp() && isSlow.test(member));
     }
-    unusableCheckCount = unusable ? unusableCheckCount + 1 : 0;
-    badLinkCheckCount = isMajority(badLinkCount) ? badLinkCheckCount + 1 : 0;
-    slowDiskCheckCount =
-        current.stream().anyMatch(this::hasFasterDisk) ? slowDiskCheckCount + 1 : 0;
+  }
+
+  private static boolean isMuchSlower(Health first, Health second) {
+    return first.writeMicros() >= SLOW_WRITE_MICROS
+        && first.writeMicros() / SLOW_WRITE_FACTOR > second.writeMicros();
   }
 
   private boolean isMajority(long voterCount) {
@@ -153,8 +187,7 @@ final class Handover {
   private boolean hasFasterDisk(FollowerStream voter) {
     return hasWorkingDisk(voter)
         && !voter.getHealth().lacksDiskSpace()
-        && health.writeMicros() >= SLOW_WRITE_MICROS
-        && health.writeMicros() / SLOW_WRITE_FACTOR > voter.getHealth().writeMicros();
+        && isMuchSlower(health, voter.getHealth());
   }
 
   private boolean hasWorkingDisk(FollowerStream voter) {
@@ -186,6 +219,7 @@ final class Handover {
             successorId -> {
               LOG.warn(
                   "Member {} hands over to member {}, because {}", selfId, successorId, reason);
+              markDegraded();
               leadership.transferLeadership(successorId, new CompletableFuture<>());
             });
   }

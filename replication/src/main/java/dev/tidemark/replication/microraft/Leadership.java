@@ -237,6 +237,11 @@ final class Leadership {
         .orElse(Long.MAX_VALUE);
   }
 
+  /** Returns the streams of all other members. */
+  List<FollowerStream> listStreams() {
+    return List.copyOf(streams.values());
+  }
+
   /** Returns the streams of the other voters, by member ID. */
   List<FollowerStream> listVoterStreams() {
     return consensus.listVoterIds().stream()

@@ -262,6 +262,12 @@ public final class MicroRaftLog implements ReplicatedLog {
   }
 
   @Override
+  public boolean isDegraded() {
+    Parts started = parts;
+    return started != null && started.driver().isDegraded();
+  }
+
+  @Override
   public List<Member> getMembers() {
     Parts started = parts;
     return started == null ? settings.initialMembers() : started.driver().getMembers();

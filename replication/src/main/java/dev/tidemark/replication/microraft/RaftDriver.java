@@ -108,6 +108,11 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
   }
 
   /** Thread-safe. */
+  boolean isDegraded() {
+    return handover.isDegraded();
+  }
+
+  /** Thread-safe. */
   List<Member> getMembers() {
     return members;
   }
@@ -155,6 +160,9 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
       case Append append -> {
         checkHistory(sender, append);
         acknowledger.recordSerial(append);
+        if (append.degraded()) {
+          handover.markDegraded();
+        }
         consensus.handleMessage(sender, append);
         gate.onAdmission(append.term(), append.admission());
       }
@@ -199,7 +207,12 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
   private void handleManifest(Member sender, Manifest manifest) {
     Append heartbeat =
         new Append(
-            manifest.term(), manifest.generation(), 0, Admission.NONE, FollowerStream.EMPTY_BATCH);
+            manifest.term(),
+            manifest.generation(),
+            0,
+            false,
+            Admission.NONE,
+            FollowerStream.EMPTY_BATCH);
     consensus.handleMessage(sender, heartbeat);
     long index = manifest.point().index();
     if (manifest.term() != consensus.getTerm() || index <= consensus.getCommitIndex()) {

@@ -1,44 +1,46 @@
 package dev.tidemark.replication.microraft;
 
-import java.util.ArrayList;
-import dev.tidemark.replication.microraft.store.Batch;
-import java.util.function.Consumer;
-import io.microraft.impl.task.HeartbeatTask;
-import java.time.Instant;
-import java.time.InstantSource;
-import java.util.stream.IntStream;
-import io.microraft.impl.task.LeaderElectionTimeoutTask;
-import java.util.List;
-import io.microraft.model.log.LogEntry;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.peer.PeerMessage;
+import dev.tidemark.replication.microraft.peer.PeerMessage.Admission;
+import dev.tidemark.replication.microraft.peer.PeerMessage.Append;
+import dev.tidemark.replication.microraft.peer.PeerMessage.AppendReply;
+import dev.tidemark.replication.microraft.peer.PeerMessage.Health;
+import dev.tidemark.replication.microraft.peer.PeerMessage.VoteReply;
+import dev.tidemark.replication.microraft.store.Batch;
+import dev.tidemark.replication.microraft.store.Entry;
 import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
-import io.microraft.model.persistence.RaftEndpointPersistentState;
-import io.microraft.model.log.RaftGroupMembersView;
-import io.microraft.model.message.RaftMessage;
 import io.microraft.RaftNode;
 import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.RaftNodeImpl;
-import io.microraft.persistence.RaftStore;
-import io.microraft.model.persistence.RaftTermPersistentState;
-import java.util.Random;
+import io.microraft.impl.task.HeartbeatTask;
+import io.microraft.impl.task.LeaderElectionTimeoutTask;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.log.RaftGroupMembersView;
 import io.microraft.model.log.SnapshotChunk;
-import java.util.concurrent.TimeUnit;
-import java.time.ZoneOffset;
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.tidemark.replication.microraft.store.Entry;
-import io.microraft.transport.Transport;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.model.persistence.RaftEndpointPersistentState;
+import io.microraft.model.persistence.RaftTermPersistentState;
+import io.microraft.persistence.RaftStore;
 import io.microraft.statemachine.StateMachine;
-import dev.tidemark.replication.microraft.peer.PeerMessage.Append;
-import dev.tidemark.replication.microraft.peer.PeerMessage.Admission;
-import dev.tidemark.replication.microraft.peer.PeerMessage.AppendReply;
-import dev.tidemark.replication.microraft.peer.PeerMessage.VoteReply;
-import dev.tidemark.replication.microraft.peer.PeerMessage.Health;
+import io.microraft.transport.Transport;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** A bare MicroRaft node, member 0, whose messages, tasks and clock a test controls. */
 final class LibraryNode implements RaftNodeExecutor, Transport, StateMachine {
-  static final RaftConfig CONFIG = RaftConfig.newBuilder().setAppendEntriesRequestBatchSize(1).build();
+  static final RaftConfig CONFIG =
+      RaftConfig.newBuilder().setAppendEntriesRequestBatchSize(1).build();
 
   record Sent(int targetId, RaftMessage message) {}
 
@@ -56,15 +58,27 @@ final class LibraryNode implements RaftNodeExecutor, Transport, StateMachine {
   LibraryNode(int voterCount, int replicaCount) {
     List<Member> members = createMembers(voterCount, replicaCount);
     InstantSource time = () -> Instant.ofEpochMilli(nowMillis);
-    node = (RaftNodeImpl) RaftNode.newBuilder().setGroupId(LibraryModels.GROUP_ID).setLocalEndpoint(Endpoint.forId(0))
-        .setInitialGroupMembers(Endpoint.listAll(members), Endpoint.listVoters(members))
-        .setConfig(CONFIG).setClock(time.withZone(ZoneOffset.UTC)).setRandom(new Random(0))
-        .setExecutor(this).setTransport(this).setStore(new RecordingStore()).setStateMachine(this).build();
+    node =
+        (RaftNodeImpl)
+            RaftNode.newBuilder()
+                .setGroupId(LibraryModels.GROUP_ID)
+                .setLocalEndpoint(Endpoint.forId(0))
+                .setInitialGroupMembers(Endpoint.listAll(members), Endpoint.listVoters(members))
+                .setConfig(CONFIG)
+                .setClock(time.withZone(ZoneOffset.UTC))
+                .setRandom(new Random(0))
+                .setExecutor(this)
+                .setTransport(this)
+                .setStore(new RecordingStore())
+                .setStateMachine(this)
+                .build();
     node.start().join();
   }
 
   static List<Member> createMembers(int voterCount, int replicaCount) {
-    return IntStream.range(0, voterCount + replicaCount).mapToObj(id -> new Member(id, "", "", id < voterCount)).toList();
+    return IntStream.range(0, voterCount + replicaCount)
+        .mapToObj(id -> new Member(id, "", "", id < voterCount))
+        .toList();
   }
 
   void receive(int senderId, PeerMessage message) {
@@ -72,16 +86,28 @@ final class LibraryNode implements RaftNodeExecutor, Transport, StateMachine {
   }
 
   void receiveBatch(int term, Batch batch) {
-    receive(1, new Append(term, 0, 0, Admission.NONE, batch));
+    receive(1, new Append(term, 0, 0, false, Admission.NONE, batch));
   }
 
-  /** Receives {@code count} entries of term 1 from member 1, of which {@code commitIndex} are committed. */
+  /**
+   * Receives {@code count} entries of term 1 from member 1, of which {@code commitIndex} are
+   * committed.
+   */
   void receiveEntries(int count, long commitIndex) {
-    receiveBatch(1, new Batch(0, 0, commitIndex, IntStream.rangeClosed(1, count).mapToObj(index -> new Entry(index, 1, Entry.Kind.COMMAND, new byte[0])).toList()));
+    receiveBatch(
+        1,
+        new Batch(
+            0,
+            0,
+            commitIndex,
+            IntStream.rangeClosed(1, count)
+                .mapToObj(index -> new Entry(index, 1, Entry.Kind.COMMAND, new byte[0]))
+                .toList()));
   }
 
   void receiveAcknowledgment(int senderId, long index) {
-    receive(senderId, new AppendReply(node.state().term(), 0, true, index, 0, 0, 0, 0, Health.GOOD));
+    receive(
+        senderId, new AppendReply(node.state().term(), 0, true, index, 0, 0, 0, 0, Health.GOOD));
   }
 
   void becomeCandidate() {
@@ -121,7 +147,12 @@ final class LibraryNode implements RaftNodeExecutor, Transport, StateMachine {
   }
 
   <T> List<T> listSent(int targetId, Class<T> type) {
-    return sent.stream().filter(each -> each.targetId() == targetId).map(Sent::message).filter(type::isInstance).map(type::cast).toList();
+    return sent.stream()
+        .filter(each -> each.targetId() == targetId)
+        .map(Sent::message)
+        .filter(type::isInstance)
+        .map(type::cast)
+        .toList();
   }
 
   @Override

@@ -1,28 +1,29 @@
 package dev.tidemark.replication.microraft;
 
-import io.microraft.model.message.AppendEntriesSuccessResponse;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.replication.Member;
+import dev.tidemark.replication.microraft.peer.PeerMessage.TimeoutNow;
+import dev.tidemark.replication.microraft.peer.PeerMessage.VoteReply;
+import dev.tidemark.replication.microraft.peer.PeerMessage.VoteRequest;
 import dev.tidemark.replication.microraft.store.Batch;
+import dev.tidemark.replication.microraft.store.DurableLog;
+import dev.tidemark.replication.microraft.store.Entry;
+import io.microraft.MembershipChangeMode;
+import io.microraft.RaftNodeStatus;
+import io.microraft.RaftRole;
+import io.microraft.impl.state.FollowerState;
+import io.microraft.impl.state.RaftState;
 import io.microraft.impl.task.FlushTask;
 import io.microraft.impl.task.HeartbeatTask;
 import io.microraft.impl.task.LeaderElectionTimeoutTask;
-import java.util.List;
-import dev.tidemark.replication.Member;
-import io.microraft.MembershipChangeMode;
+import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.PreVoteResponse;
-import io.microraft.RaftNodeStatus;
-import io.microraft.impl.state.RaftState;
-import org.junit.jupiter.api.Test;
 import io.microraft.model.message.VoteResponse;
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.tidemark.replication.microraft.store.Entry;
-import dev.tidemark.replication.microraft.store.DurableLog;
-import io.microraft.impl.state.FollowerState;
-import io.microraft.RaftRole;
-import io.microraft.model.message.AppendEntriesRequest;
-import dev.tidemark.replication.microraft.peer.PeerMessage.VoteRequest;
-import dev.tidemark.replication.microraft.peer.PeerMessage.VoteReply;
-import dev.tidemark.replication.microraft.peer.PeerMessage.TimeoutNow;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /**
  * What the adapter assumes about MicroRaft: first what it relies on, then what it works around. If
@@ -68,19 +69,22 @@ class MicroRaftContractTest {
     library.receive(1, new TimeoutNow(1, 1, 2));
     assertThat(state.role()).isEqualTo(RaftRole.FOLLOWER);
     library.receive(1, new TimeoutNow(1, 1, 1));
-    assertThat(library.listSent(2, io.microraft.model.message.VoteRequest.class).getLast().isSticky()).isFalse();
+    assertThat(
+            library.listSent(2, io.microraft.model.message.VoteRequest.class).getLast().isSticky())
+        .isFalse();
   }
 
   /** {@link FollowerStream#EMPTY_BATCH}. */
   @Test
-  void emptyBatchIsAHeartbeatThatChangesNoEntry() {
+  void emptyBatchIsAHeartbeatThatAcknowledgesOnlyCommittedEntries() {
     library.receiveEntries(2, 1);
     library.passLeaderTimeout();
     library.receiveBatch(1, FollowerStream.EMPTY_BATCH);
     assertThat(library.node.isLeaderHeartbeatTimeoutElapsed()).isFalse();
     assertThat(state.log().lastLogOrSnapshotIndex()).isEqualTo(2);
     assertThat(state.commitIndex()).isEqualTo(1);
-    assertThat(library.listSent(1, AppendEntriesSuccessResponse.class).getLast().getLastLogIndex()).isZero();
+    assertThat(library.listSent(1, AppendEntriesSuccessResponse.class).getLast().getLastLogIndex())
+        .isEqualTo(1);
   }
 
   /** {@link LibraryStore#flush} must not block, and {@link Acknowledger} waits instead. */
@@ -88,7 +92,8 @@ class MicroRaftContractTest {
   void truncatesAppendsAndFlushesOnItsOwnThreadBeforeItAcknowledges() {
     library.receiveEntries(2, 0);
     library.calls.clear();
-    library.receiveBatch(2, new Batch(1, 1, 0, List.of(new Entry(2, 2, Entry.Kind.COMMAND, new byte[0]))));
+    library.receiveBatch(
+        2, new Batch(1, 1, 0, List.of(new Entry(2, 2, Entry.Kind.COMMAND, new byte[0]))));
     assertThat(library.calls).containsSubsequence("term", "truncate", "append", "flush", "send");
   }
 
@@ -146,8 +151,14 @@ class MicroRaftContractTest {
     library.becomeLeader();
     FollowerState follower = state.leaderState().getFollowerState(Endpoint.forId(1));
     long nextIndex = follower.nextIndex();
-    library.node.handle(MicroRaftConsensus.MODEL_FACTORY.createAppendEntriesFailureResponseBuilder().setGroupId(LibraryModels.GROUP_ID)
-        .setSender(Endpoint.forId(1)).setTerm(state.term()).setExpectedNextIndex(nextIndex).build());
+    library.node.handle(
+        MicroRaftConsensus.MODEL_FACTORY
+            .createAppendEntriesFailureResponseBuilder()
+            .setGroupId(LibraryModels.GROUP_ID)
+            .setSender(Endpoint.forId(1))
+            .setTerm(state.term())
+            .setExpectedNextIndex(nextIndex)
+            .build());
     assertThat(follower.nextIndex()).isEqualTo(nextIndex - 1);
   }
 
@@ -157,7 +168,9 @@ class MicroRaftContractTest {
     library.receiveEntries(2, 0);
     library.receive(2, new VoteRequest(2, false, false, 1, 2));
     library.receive(2, new VoteRequest(2, false, false, 0, 0));
-    assertThat(library.listSent(2, VoteResponse.class)).extracting(VoteResponse::isGranted).containsExactly(true, true);
+    assertThat(library.listSent(2, VoteResponse.class))
+        .extracting(VoteResponse::isGranted)
+        .containsExactly(true, true);
   }
 
   /** {@link Elections#onReply}. */
@@ -194,7 +207,9 @@ class MicroRaftContractTest {
       library.runScheduled(LeaderElectionTimeoutTask.class);
     }
     long timeoutMillis = LibraryNode.CONFIG.getLeaderElectionTimeoutMillis();
-    assertThat(library.electionTimeoutsMillis).hasSize(51).allMatch(millis -> millis >= timeoutMillis && millis <= timeoutMillis + 100);
+    assertThat(library.electionTimeoutsMillis)
+        .hasSize(51)
+        .allMatch(millis -> millis >= timeoutMillis && millis <= timeoutMillis + 100);
   }
 
   /** {@link Leadership#onReply} passes on no reply of a read replica. */
@@ -248,8 +263,11 @@ class MicroRaftContractTest {
     leader.becomeLeader();
     leader.receiveAcknowledgment(1, 1);
     leader.receiveAcknowledgment(2, 1);
-    assertThat(leader.node.changeMembership(Endpoint.forId(5), MembershipChangeMode.ADD_LEARNER, 0)).isCompletedExceptionally();
-    var _ = leader.node.replicate(LibraryModels.createMembersOperation(LibraryNode.createMembers(3, 3)));
+    assertThat(leader.node.changeMembership(Endpoint.forId(5), MembershipChangeMode.ADD_LEARNER, 0))
+        .isCompletedExceptionally();
+    var _ =
+        leader.node.replicate(
+            LibraryModels.createMembersOperation(LibraryNode.createMembers(3, 3)));
     assertThat(leader.node.state().memberCount()).isEqualTo(6);
   }
 

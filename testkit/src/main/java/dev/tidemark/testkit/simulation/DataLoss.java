@@ -7,7 +7,7 @@ enum DataLoss {
   ROLLBACK,
   /** The store is gone and the log is intact, as after damage that a start has set aside. */
   STORE_LOSS,
-LOG_DAMAGE,
-/** The member moves to an empty machine, or back to the disk and marker of its former one. */
-OTHER_MACHINE
+  LOG_DAMAGE,
+  /** The member moves to an empty machine, or back to the disk and marker of its former one. */
+  OTHER_MACHINE
 }

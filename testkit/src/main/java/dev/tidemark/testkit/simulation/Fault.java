@@ -22,10 +22,10 @@ enum Fault {
   /** One member suffers a {@link DataLoss}, if that leaves a minority with losses. */
   LOSE_SERVER_DATA,
   /**
- * A server is down or cut off for seconds. Then as many members as is tolerable lose data, and
- * reach only that server.
- */
-LOSE_DATA_AFTER_OUTAGE,
+   * A server is down or cut off for seconds. Then as many members as is tolerable lose data, and
+   * reach only that server.
+   */
+  LOSE_DATA_AFTER_OUTAGE,
   /** A restore, a forced recovery, or the rollback of a standalone server. */
   REPLACE_HISTORY,
   CRASH_CLIENT,

@@ -1,7 +1,7 @@
 package dev.tidemark.testkit.simulation;
 
-import java.util.Collections;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -17,7 +17,7 @@ final class FaultScheduler {
   private final SimulatedOperator operator;
   private final List<SimulatedClient> clients;
   private final List<String> hostNames;
-private long nextOutageNanos;
+  private long nextOutageNanos;
 
   FaultScheduler(
       Simulator simulator,
@@ -137,35 +137,41 @@ private long nextOutageNanos;
   }
 
   private DataLoss chooseDataLoss(SimulatedServer server) {
-return server.hasFormerMachine() && random.isHit(0.7) ? DataLoss.OTHER_MACHINE
-  : random.isHit(0.3) ? DataLoss.ROLLBACK : random.choose(List.of(DataLoss.values()));
-}
+    return server.hasFormerMachine() && random.isHit(0.7)
+        ? DataLoss.OTHER_MACHINE
+        : random.isHit(0.3) ? DataLoss.ROLLBACK : random.choose(List.of(DataLoss.values()));
+  }
 
-/** One outage at a time, so that the others can commit and change their membership during it. */
-private void startOutage(SimulatedServer absent) {
-if (simulator.getNanos() < nextOutageNanos || !mayLoseData()) {
-return;
-}
-long durationNanos = random.nextDurationNanos(300, 6000);
-nextOutageNanos = simulator.getNanos() + durationNanos + SeededRandom.toNanos(1500);
-List<SimulatedServer> knownServers = cluster.listInstalledServers();
-knownServers.forEach(SimulatedServer::takeImage);
-(random.isHit(0.5) ? Sickness.DOWN : Sickness.PEER_PORT_BLOCKED).applyTo(simulator, cluster, absent, durationNanos);
-scheduleBeforeHealing(durationNanos - 1, () -> loseDataAndPartition(absent, knownServers));
-}
+  /** One outage at a time, so that the others can commit and change their membership during it. */
+  private void startOutage(SimulatedServer absent) {
+    if (simulator.getNanos() < nextOutageNanos || !mayLoseData()) {
+      return;
+    }
+    long durationNanos = random.nextDurationNanos(300, 6000);
+    nextOutageNanos = simulator.getNanos() + durationNanos + SeededRandom.toNanos(1500);
+    List<SimulatedServer> knownServers = cluster.listInstalledServers();
+    knownServers.forEach(SimulatedServer::takeImage);
+    (random.isHit(0.5) ? Sickness.DOWN : Sickness.PEER_PORT_BLOCKED)
+        .applyTo(simulator, cluster, absent, durationNanos);
+    scheduleBeforeHealing(durationNanos - 1, () -> loseDataAndPartition(absent, knownServers));
+  }
 
-/** Together with {@code absent}, the servers that it knows could elect a leader without a commit. */
-private void loseDataAndPartition(SimulatedServer absent, List<SimulatedServer> knownServers) {
-List<SimulatedServer> others = new ArrayList<>(cluster.listInstalledServers());
-others.remove(absent);
-Collections.shuffle(others, random);
-others.sort(Comparator.comparing((SimulatedServer server) -> !knownServers.contains(server)).thenComparing(server -> !server.hasFormerMachine()));
-List<SimulatedServer> side = new ArrayList<>(List.of(absent));
-while (mayLoseData() && !others.isEmpty()) {
-side.add(others.removeFirst());
-side.getLast().loseData(chooseDataLoss(side.getLast()));
-}
-long durationNanos = random.nextDurationNanos(500, 3000);
+  /**
+   * Together with {@code absent}, the servers that it knows could elect a leader without a commit.
+   */
+  private void loseDataAndPartition(SimulatedServer absent, List<SimulatedServer> knownServers) {
+    List<SimulatedServer> others = new ArrayList<>(cluster.listInstalledServers());
+    others.remove(absent);
+    Collections.shuffle(others, random);
+    others.sort(
+        Comparator.comparing((SimulatedServer server) -> !knownServers.contains(server))
+            .thenComparing(server -> !server.hasFormerMachine()));
+    List<SimulatedServer> side = new ArrayList<>(List.of(absent));
+    while (mayLoseData() && !others.isEmpty()) {
+      side.add(others.removeFirst());
+      side.getLast().loseData(chooseDataLoss(side.getLast()));
+    }
+    long durationNanos = random.nextDurationNanos(500, 3000);
     for (SimulatedServer server : side) {
       server.start();
       for (SimulatedServer other : others) {

@@ -1,6 +1,5 @@
 package dev.tidemark.testkit.simulation;
 
-
 /** What a run concentrates on. Its seed decides. */
 public enum RunKind {
   /** Brief faults of every kind, with a fixed membership. */

@@ -35,7 +35,6 @@ record Scenario(
     double diskLoadProbability,
     boolean wallClockFrozen,
     long retainedLogBytes) {
-  
 
   static Scenario create(SeededRandom random) {
     Set<Fault> faults = EnumSet.of(random.choose(List.of(Fault.values())));
@@ -45,12 +44,15 @@ record Scenario(
         faults.add(fault);
       }
     }
-    RunKind kind = random.isHit(0.55) ? RunKind.FAULTS : random.isHit(0.6) ? RunKind.MEMBERSHIP : RunKind.SICK_MINORITY;
+    RunKind kind =
+        random.isHit(0.55)
+            ? RunKind.FAULTS
+            : random.isHit(0.6) ? RunKind.MEMBERSHIP : RunKind.SICK_MINORITY;
     boolean sick = kind == RunKind.SICK_MINORITY;
     if (kind == RunKind.MEMBERSHIP) {
       // Changes complete only between faults.
-faults.removeIf(fault -> fault == Fault.REPLACE_HISTORY || random.isHit(0.6));
-faults.add(Fault.LOSE_DATA_AFTER_OUTAGE);
+      faults.removeIf(fault -> fault == Fault.REPLACE_HISTORY || random.isHit(0.6));
+      faults.add(Fault.LOSE_DATA_AFTER_OUTAGE);
     }
     long meanThinkMillis =
         kind == RunKind.FAULTS ? random.choose(8, 60, 200, 500) : random.choose(150, 300);

@@ -58,10 +58,12 @@ public final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--duration", description = "Start runs for this long, for example 1h.")
   private @Nullable Duration duration;
 
-  @Option(names = "--kind", description = "Skip the seeds of other kinds: faults, membership or sick_minority.")
-private @Nullable RunKind kind;
+  @Option(
+      names = "--kind",
+      description = "Skip the seeds of other kinds: faults, membership or sick_minority.")
+  private @Nullable RunKind kind;
 
-@Option(names = "--threads", description = "Parallel runs. Default: one for each core.")
+  @Option(names = "--threads", description = "Parallel runs. Default: one for each core.")
   private int threadCount = Runtime.getRuntime().availableProcessors();
 
   @Option(names = "--trace", description = "Print every message and fault of one --seed.")
@@ -71,7 +73,7 @@ private @Nullable RunKind kind;
   private final List<String> violations = new CopyOnWriteArrayList<>();
   private final AtomicLong startedRunCount = new AtomicLong();
   private long takenSeedCount;
-private long runCount;
+  private long runCount;
   private long eventCount;
   private long lastProgressNanos = System.nanoTime();
 
@@ -127,14 +129,14 @@ private long runCount;
   }
 
   private synchronized long takeNextSeed(long firstSeed) {
-long next;
-do {
-next = firstSeed + takenSeedCount++;
-} while (kind != null && Simulation.getKind(next) != kind);
-return next;
-}
+    long next;
+    do {
+      next = firstSeed + takenSeedCount++;
+    } while (kind != null && Simulation.getKind(next) != kind);
+    return next;
+  }
 
-private synchronized void addResult(Simulation.Result result, PrintWriter errors) {
+  private synchronized void addResult(Simulation.Result result, PrintWriter errors) {
     runCount++;
     eventCount += result.eventCount();
     result.coverage().forEach((situation, count) -> coverage.merge(situation, count, Long::sum));

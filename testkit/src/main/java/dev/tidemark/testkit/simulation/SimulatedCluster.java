@@ -56,8 +56,7 @@ final class SimulatedCluster {
     network = new SimulatedNetwork(simulator);
     settings = scenario.createServerSettings(simulator.random);
     simulator.trace(settings::toString);
-    int hostCount =
-        scenario.kind() == RunKind.MEMBERSHIP ? HOST_COUNT : scenario.serverCount();
+    int hostCount = scenario.kind() == RunKind.MEMBERSHIP ? HOST_COUNT : scenario.serverCount();
     servers =
         IntStream.range(0, hostCount)
             .mapToObj(index -> new SimulatedServer(simulator, this, "server" + index))
@@ -68,9 +67,7 @@ final class SimulatedCluster {
     }
     installFounders(StoredState.create(new MemoryObjectStore(), state));
     strayServerListed =
-        scenario.kind() == RunKind.FAULTS
-            && servers.size() > 1
-            && simulator.random.isHit(0.3);
+        scenario.kind() == RunKind.FAULTS && servers.size() > 1 && simulator.random.isHit(0.3);
     if (strayServerListed) {
       var _ = new StrayServer(simulator, network, databaseId, createId());
     }

@@ -34,7 +34,7 @@ final class SimulatedServer {
   private final SimulatedCluster cluster;
   private final List<ServerDisk.Image> images = new ArrayList<>();
   private ServerDisk disk;
-private @Nullable ServerDisk formerDisk;
+  private @Nullable ServerDisk formerDisk;
   private @Nullable Installation installation;
   private boolean bootstrapPending;
   private @Nullable ServerIncarnation incarnation;
@@ -64,7 +64,7 @@ private @Nullable ServerDisk formerDisk;
     installation = null;
     dataLost = false;
     formerDisk = null;
-images.clear();
+    images.clear();
   }
 
   boolean isInstalled() {
@@ -180,8 +180,8 @@ images.clear();
     if (loss == DataLoss.LOG_DAMAGE) {
       disk.damageLog();
     } else if (loss == DataLoss.OTHER_MACHINE) {
-moveToOtherMachine();
-} else if (loss == DataLoss.ROLLBACK && !images.isEmpty()) {
+      moveToOtherMachine();
+    } else if (loss == DataLoss.ROLLBACK && !images.isEmpty()) {
       simulator.count(Coverage.DISK_ROLLBACK);
       disk.restoreImage(simulator.random.choose(images));
     } else {
@@ -193,15 +193,18 @@ moveToOtherMachine();
   }
 
   private void moveToOtherMachine() {
-ServerDisk other = formerDisk;
-formerDisk = other == null ? disk : null;
-disk = other == null ? new ServerDisk(simulator, StoredState.createEmpty(cluster.getDatabaseId())) : other;
-simulator.count(Coverage.RETURN_TO_FORMER_MACHINE, other == null ? 0 : 1);
-}
+    ServerDisk other = formerDisk;
+    formerDisk = other == null ? disk : null;
+    disk =
+        other == null
+            ? new ServerDisk(simulator, StoredState.createEmpty(cluster.getDatabaseId()))
+            : other;
+    simulator.count(Coverage.RETURN_TO_FORMER_MACHINE, other == null ? 0 : 1);
+  }
 
-boolean hasFormerMachine() {
-return formerDisk != null;
-}
+  boolean hasFormerMachine() {
+    return formerDisk != null;
+  }
 
   /** Returns null unless the server is between two log entries and has nothing left to replay. */
   @Nullable Backup takeBackup() {

@@ -36,9 +36,9 @@ public final class Simulation {
 
   private Simulation() {}
 
-public static RunKind getKind(long seed) {
-return Scenario.create(new SeededRandom(seed)).kind();
-}
+  public static RunKind getKind(long seed) {
+    return Scenario.create(new SeededRandom(seed)).kind();
+  }
 
   /**
    * Runs {@code seed} on the calling thread, and passes each line of its trace to {@code trace}.

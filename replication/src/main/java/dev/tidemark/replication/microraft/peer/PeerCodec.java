@@ -93,8 +93,19 @@ final class PeerCodec {
     ByteBuf frame =
         allocator.ioBuffer(MAX_FIELD_BYTES + batchBytes).writerIndex(FRAME_HEADER_BYTES);
     switch (message) {
-      case Append(int term, long generation, long serial, Admission admission, Batch batch) -> {
-        frame.writeByte(APPEND).writeInt(term).writeLong(generation).writeLong(serial);
+      case Append(
+              int term,
+              long generation,
+              long serial,
+              boolean degraded,
+              Admission admission,
+              Batch batch) -> {
+        frame
+            .writeByte(APPEND)
+            .writeInt(term)
+            .writeLong(generation)
+            .writeLong(serial)
+            .writeBoolean(degraded);
         batch.writeTo(frame.writeLong(admission.nonce()).writeLong(admission.index()));
       }
       case Manifest(int term, long generation, CommitPoint point) ->
@@ -141,6 +152,7 @@ final class PeerCodec {
               term,
               frame.readLong(),
               frame.readLong(),
+              frame.readBoolean(),
               new Admission(frame.readLong(), frame.readLong()),
               Batch.readFrom(frame));
       case MANIFEST -> new Manifest(term, frame.readLong(), CommitPoint.readFrom(frame));

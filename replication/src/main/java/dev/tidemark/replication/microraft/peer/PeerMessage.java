@@ -31,8 +31,14 @@ public sealed interface PeerMessage {
     public static final Health GOOD = new Health(false, false, false, 0);
   }
 
-  /** A {@code serial} counts the messages to one follower, whose echo of it times the link. */
-  record Append(int term, long generation, long serial, Admission admission, Batch batch)
+  /**
+   * Carries entries, or none as a heartbeat.
+   *
+   * @param serial counts the messages to one follower, whose echo of it times the link
+   * @param degraded whether the follower is much slower than a majority of the voters
+   */
+  record Append(
+      int term, long generation, long serial, boolean degraded, Admission admission, Batch batch)
       implements PeerMessage {}
 
   /** Asks a follower whose next entry is purged to resume at {@code point}. */
