@@ -1,17 +1,24 @@
 package dev.tidemark.tree;
 
 import java.io.IOException;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
 /**
- * The two parsers that a server runs on clients' bytes. Each either refuses its input or accepts
- * something that applies and leaves a valid tree. {@code bin/fuzz TreeFuzzer} runs it.
+ * The parsers that a server runs on clients' bytes. Each either refuses its input or accepts
+ * something that applies and leaves a valid tree, and every query ends. {@code bin/fuzz TreeFuzzer}
+ * runs it.
  */
 public final class TreeFuzzer {
   private static final int NODE_BYTES = 256;
+
+  private static final MapQuery.Range ASCENDING = new MapQuery.Range(KeyInterval.ALL, false, 100);
+  private static final MapQuery.Range DESCENDING = new MapQuery.Range(KeyInterval.ALL, true, 100);
+  private static final MapQuery INTERSECTION =
+      new MapQuery.Intersection(DESCENDING, new KeyIntersection(new byte[] {3}, new byte[] {30}));
 
   private TreeFuzzer() {}
 
@@ -37,13 +44,15 @@ public final class TreeFuzzer {
     changes.checkCurrent(new KeyInterval(new byte[] {1}, null));
     return List.of(
         changes.createWrite(true).encode(),
+        INTERSECTION.encode(),
         nodes.nodes.get(MemoryNodes.ROOT_OID),
         nodes.nodes.get(MemoryNodes.ROOT_OID + 1));
   }
 
-  /** Returns whether {@code input} was accepted as a write, as the root or as the first leaf. */
+  /** Returns whether {@code input} was accepted as a write, a query, the root or the first leaf. */
   static boolean tryInput(byte[] input) {
     return tryAsWrite(input)
+        || tryAsQuery(input)
         || tryAsNode(input, MemoryNodes.ROOT_OID)
         || tryAsNode(input, MemoryNodes.ROOT_OID + 1);
   }
@@ -63,9 +72,33 @@ public final class TreeFuzzer {
     return true;
   }
 
+  private static boolean tryAsQuery(byte[] input) {
+    MapQuery query;
+    try {
+      query = MapQuery.decode(input);
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
+    query.readPage(createTree(), MemoryNodes.ROOT_OID);
+    return true;
+  }
+
+  /** Queries also meet the unchecked nodes of a map that the servers do not own yet. */
+  private static void queryUncheckedTree(MemoryNodes nodes) {
+    MapQuery keys = new MapQuery.Keys(List.of(new byte[] {1}, new byte[] {39}));
+    for (MapQuery query : List.of(keys, ASCENDING, DESCENDING, INTERSECTION)) {
+      try {
+        query.readPage(nodes, MemoryNodes.ROOT_OID).collectReferencedOids();
+      } catch (MalformedTreeException | BufferUnderflowException | IllegalArgumentException _) {
+        // A server answers these with no page.
+      }
+    }
+  }
+
   private static boolean tryAsNode(byte[] input, long oid) {
     MemoryNodes nodes = createTree();
     nodes.nodes.put(oid, input);
+    queryUncheckedTree(nodes);
     try {
       TreeChecker.checkTree(nodes, MemoryNodes.ROOT_OID, NODE_BYTES, (_, _) -> {});
     } catch (MalformedTreeException _) {

@@ -114,6 +114,9 @@ class TransferTest {
 
     try (TidemarkClient application =
         target.createClientBuilder().unavailableTimeout(Duration.ofSeconds(2)).connect()) {
+      assertThatThrownBy(() -> application.begin().preload(1, firstOid))
+          .isInstanceOf(UnavailableException.class)
+          .hasMessageContaining("import");
       assertThatThrownBy(() -> application.begin().load(firstOid))
           .isInstanceOf(UnavailableException.class)
           .hasMessageContaining("import");

@@ -1,0 +1,150 @@
+package dev.tidemark.operations;
+
+import static dev.tidemark.operations.CommandOutcome.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.client.MapHandle;
+import dev.tidemark.client.MapReader;
+import dev.tidemark.client.MapWriter;
+import dev.tidemark.client.NodeCache;
+import dev.tidemark.client.ReadTransaction;
+import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.client.Transaction;
+import dev.tidemark.operations.backup.BackupCommand;
+import dev.tidemark.operations.backup.RestoreCommand;
+import dev.tidemark.operations.inspect.VerifyCommand;
+import dev.tidemark.operations.transfer.ExportCommand;
+import dev.tidemark.operations.transfer.ImportCommand;
+import dev.tidemark.testkit.EmbeddedServer;
+import dev.tidemark.tree.EntryCursor;
+import dev.tidemark.tree.KeyInterval;
+import dev.tidemark.tree.TreeEntry;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Invalidations omit the nodes of an uncached map, and no copy of the data may depend on them. */
+class UncachedMapOperationsTest {
+  private static final int KEY_COUNT = 3000;
+
+  @TempDir Path directory;
+  private final Random random = new Random(1);
+  private final NavigableSet<Integer> keys = new TreeSet<>();
+  private final NavigableMap<Long, List<Integer>> keysByTid = new TreeMap<>();
+  private EmbeddedServer server;
+  private TidemarkClient client;
+  private MapHandle handle;
+
+  @BeforeEach
+  void createMap() {
+    server = EmbeddedServer.start(directory.resolve("cluster"), Map.of());
+    client = server.createClientBuilder().connect();
+    handle = client.run(tx -> tx.createUncachedMap(256));
+    toggleKeys(client, 1500);
+  }
+
+  @AfterEach
+  void stopServer() {
+    client.close();
+    server.close();
+  }
+
+  @Test
+  void incrementalBackupRestoresToAnyTid() {
+    runBackup();
+    for (int commit = 0; commit < 12; commit++) {
+      toggleKeys(client, commit % 3 == 0 ? 600 : 5);
+      if (commit == 6) {
+        server.restart();
+      }
+    }
+    runBackup();
+
+    List<Long> tids = List.copyOf(keysByTid.keySet());
+    for (long tid : List.of(tids.get(2), tids.get(7), tids.getLast())) {
+      Path restored = directory.resolve("restored-" + tid);
+      runCommand(
+              new RestoreCommand(),
+              "--input=" + directory.resolve("backup"),
+              "--directory=" + restored,
+              "--to=" + tid)
+          .assertSuccess();
+      try (EmbeddedServer copy = EmbeddedServer.start(restored, Map.of())) {
+        checkCopy(copy, keysByTid.get(tid));
+      }
+    }
+  }
+
+  @Test
+  void importedMapIsReadAndThenHandedOver() {
+    Path export = directory.resolve("export");
+    runCommand(new ExportCommand(), "--servers", server.getAddress(), "--output", export)
+        .assertSuccess();
+    try (EmbeddedServer copy = EmbeddedServer.start()) {
+      runCommand(new ImportCommand(), "--servers", copy.getAddress(), "--input", export)
+          .assertSuccess();
+      checkCopy(copy, List.copyOf(keys));
+    }
+  }
+
+  /** Checks the entries and the nodes, also after further commits. */
+  private void checkCopy(EmbeddedServer copy, List<Integer> expectedKeys) {
+    keys.clear();
+    keys.addAll(expectedKeys);
+    try (TidemarkClient copyClient = copy.createClientBuilder().connect()) {
+      for (int round = 0; round < 3; round++) {
+        assertThat(copyClient.read(this::readKeys)).isEqualTo(List.copyOf(keys));
+        toggleKeys(copyClient, 300);
+      }
+    }
+    runCommand(new VerifyCommand(), "--servers", copy.getAddress()).assertSuccess();
+  }
+
+  private List<Integer> readKeys(ReadTransaction tx) {
+    MapReader map = tx.openMap(handle, NodeCache.NONE);
+    List<Integer> storedKeys = new ArrayList<>();
+    EntryCursor cursor = map.openCursor(KeyInterval.ALL, false);
+    for (TreeEntry entry = cursor.readNext(); entry != null; entry = cursor.readNext()) {
+      storedKeys.add(ByteBuffer.wrap(entry.key()).getInt());
+    }
+    List<Integer> leafSizes = new ArrayList<>();
+    map.checkStructure((_, node) -> leafSizes.add(node.isLeaf() ? node.getEntryCount() : 0));
+    assertThat(leafSizes.stream().mapToInt(Integer::intValue).sum()).isEqualTo(storedKeys.size());
+    return storedKeys;
+  }
+
+  private void toggleKeys(TidemarkClient writer, int count) {
+    try (Transaction tx = writer.begin()) {
+      MapWriter map = tx.openMap(handle, NodeCache.NONE);
+      for (int key : random.ints(count, 0, KEY_COUNT).toArray()) {
+        byte[] bytes = ByteBuffer.allocate(Integer.BYTES).putInt(key).array();
+        if (keys.add(key)) {
+          map.put(TreeEntry.ofKey(bytes));
+        } else {
+          keys.remove(key);
+          map.remove(bytes);
+        }
+      }
+      keysByTid.put(tx.commit(), List.copyOf(keys));
+    }
+  }
+
+  private void runBackup() {
+    runCommand(
+            new BackupCommand(),
+            "--servers=" + server.getAddress(),
+            "--output=" + directory.resolve("backup"))
+        .assertSuccess();
+  }
+}
