@@ -94,7 +94,7 @@ public final class Index<T, K, V> {
   }
 
   /**
-   * Declares an index with any number of keys for each member, such as the words of a text.
+   * Declares an index with any number of keys for each member, such as the {@link Words} of a text.
    * Repeated and null keys are ignored. It is uncached unless {@link #cached} says otherwise.
    */
   public static <T, K> Index<T, K, Void> declareMultiValued(

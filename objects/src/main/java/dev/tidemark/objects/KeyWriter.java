@@ -1,5 +1,6 @@
 package dev.tidemark.objects;
 
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
@@ -37,9 +38,17 @@ final class KeyWriter {
     return size;
   }
 
-  /** Discards the bytes from {@code newSize} on, but not their references. */
-  void truncate(int newSize) {
+  /** Discards bytes but not their references, or keeps bytes that were written into the buffer. */
+  void setSize(int newSize) {
     size = newSize;
+  }
+
+  /** Returns the buffer, with room for {@code count} more bytes. */
+  byte[] reserveBytes(int count) {
+    if (bytes.length - size < count) {
+      bytes = ByteArrays.grow(bytes, size + count);
+    }
+    return bytes;
   }
 
   void writeLong(long value) {

@@ -29,6 +29,7 @@ final class MemberEntries {
   private static final int MAX_INCLUDED_BYTES = 480;
 
   private static final int DEFAULT_KEY_COUNT = 8;
+  private static final int MAX_EXPECTED_COUNT = 1 << 14;
   private static final int ESTIMATED_KEY_BYTES = 8;
 
   private final Index<?, ?, ?> index;
@@ -49,7 +50,7 @@ final class MemberEntries {
 
   private MemberEntries(Index<?, ?, ?> index, int expectedCount) {
     this.index = index;
-    keys = new KeyWriter(Math.min(expectedCount, 1 << 16) * ESTIMATED_KEY_BYTES);
+    keys = new KeyWriter(expectedCount * ESTIMATED_KEY_BYTES);
     offsets = new IntArrayList(expectedCount + 1);
     offsets.add(0);
     hashes = new IntArrayList(expectedCount);
@@ -64,14 +65,23 @@ final class MemberEntries {
   /** Applies the functions of {@code index} to the member {@code oid}. */
   static <T> MemberEntries computeEntries(Index<T, ?, ?> index, long oid, T member) {
     Iterable<? extends @Nullable Object> keys = index.keyFunction.apply(member);
-    MemberEntries entries =
-        new MemberEntries(
-            index, keys instanceof Collection<?> list ? list.size() : DEFAULT_KEY_COUNT);
+    int expectedCount =
+        switch (keys) {
+          case Words words -> words.estimateCount();
+          case Collection<?> collection -> collection.size();
+          default -> DEFAULT_KEY_COUNT;
+        };
+    MemberEntries entries = new MemberEntries(index, Math.min(expectedCount, MAX_EXPECTED_COUNT));
     CRC32C crc = new CRC32C();
     try {
-      for (Object key : keys) {
-        if (key != null) {
-          entries.addKey(key, crc);
+      if (keys instanceof Words words) {
+        words.writeKeys(entries.keys, () -> entries.addWrittenKey(crc));
+      } else {
+        for (Object key : keys) {
+          if (key != null) {
+            index.keyCodec.write(entries.keys, key);
+            entries.addWrittenKey(crc);
+          }
         }
       }
       if (entries.getCount() > 0) {
@@ -130,14 +140,14 @@ final class MemberEntries {
     visitEntriesNotIn(createEmpty(index), visitor);
   }
 
-  private void addKey(Object key, CRC32C crc) {
-    int start = keys.getSize();
-    index.keyCodec.write(keys, key);
+  /** Adds the key at the end of {@link #keys}, or discards it if it is a repetition. */
+  private void addWrittenKey(CRC32C crc) {
+    int start = offsets.getInt(getCount());
     int end = keys.getSize();
     int hash = computeCrc(crc, keys.getArray(), start, end);
     int slot = findSlot(hash, keys.getArray(), start, end);
     if (slots[slot] != 0) {
-      keys.truncate(start);
+      keys.setSize(start);
       return;
     }
     offsets.add(end);

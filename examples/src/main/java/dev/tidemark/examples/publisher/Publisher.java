@@ -10,6 +10,7 @@ import dev.tidemark.objects.ObjectDatabase;
 import dev.tidemark.objects.ObjectSnapshot;
 import dev.tidemark.objects.ObjectTransaction;
 import dev.tidemark.objects.Ref;
+import dev.tidemark.objects.Words;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;

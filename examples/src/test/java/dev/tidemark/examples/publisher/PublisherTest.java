@@ -79,6 +79,27 @@ class PublisherTest {
         });
   }
 
+  @Test
+  void coldRenderTakesTwoRoundTripsAndWarmOneNone() {
+    IntStream.range(0, 300).forEach(this::publishArticle);
+    try (TidemarkClient reader = server.createClientBuilder().connect()) {
+      reader.beginLatest().close();
+      Publisher site = Publisher.open(reader);
+      site.getDatabase().read(snapshot -> snapshot.get(author));
+      Runnable render = () -> site.getDatabase().read(snapshot -> site.render(snapshot, "a200"));
+      assertThat(countReadRequests(reader, render)).isEqualTo(2);
+      assertThat(countReadRequests(reader, render)).isZero();
+      assertThat(countReadRequests(reader, () -> site.getDatabase().run(tx -> site.edit(tx, "a200", _ -> "new words")))).isZero();
+      assertThat(countReadRequests(reader, () -> site.getDatabase().read(snapshot -> site.search(snapshot, "tide", "w3")))).isEqualTo(2);
+    }
+  }
+
+  private static long countReadRequests(TidemarkClient client, Runnable work) {
+    long initialCount = client.getStatistics().readRequestCount();
+    work.run();
+    return client.getStatistics().readRequestCount() - initialCount;
+  }
+
   private void publishArticle(int number) {
     Article article =
         new Article(
