@@ -98,9 +98,10 @@ public final class IndexedCollection<T> {
   }
 
   /** Loads what lookups or inserts of {@code keys} in a unique index need, in one batch. */
-  public <K> void preload(
+  public <K> IndexedCollection<T> preload(
       ObjectSnapshot snapshot, Index<T, K, ?> index, Collection<? extends K> keys) {
     select(snapshot, index).loadPaths(keys);
+    return this;
   }
 
   /**

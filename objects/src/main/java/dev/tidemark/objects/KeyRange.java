@@ -120,8 +120,9 @@ public final class KeyRange<K, E> {
   }
 
   /** Makes the commit conflict if any key in this range is written after the snapshot. */
-  public void checkCurrent(ObjectTransaction transaction) {
+  public KeyRange<K, E> checkCurrent(ObjectTransaction transaction) {
     transaction.openMap(map.handle).checkCurrent(interval);
+    return this;
   }
 
   private Stream<TreeEntry> streamEntries() {

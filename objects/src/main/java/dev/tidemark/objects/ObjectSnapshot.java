@@ -97,8 +97,9 @@ public sealed class ObjectSnapshot implements AutoCloseable permits ObjectTransa
   }
 
   /** Starts to load the uncached objects, and returns without waiting. */
-  public void prefetch(Collection<? extends Ref<?>> references) {
+  public ObjectSnapshot prefetch(Collection<? extends Ref<?>> references) {
     transaction.prefetch(references.stream().mapToLong(Ref::oid).toArray());
+    return this;
   }
 
   /** Returns the names of all roots. */

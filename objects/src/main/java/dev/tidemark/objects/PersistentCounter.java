@@ -33,8 +33,9 @@ public record PersistentCounter(Ref<Directory> directory) {
         new Ref<>(transaction.unwrap().createMap(NodeLimits.MIN_NODE_BYTES).rootOid()));
   }
 
-  public void add(ObjectTransaction transaction, long delta) {
+  public PersistentCounter add(ObjectTransaction transaction, long delta) {
     prepareMap(transaction).add(KEY, delta);
+    return this;
   }
 
   public long get(ObjectSnapshot snapshot) {
@@ -51,8 +52,9 @@ public record PersistentCounter(Ref<Directory> directory) {
   }
 
   /** Deletes the counter, which is unusable afterwards. */
-  public void delete(ObjectTransaction transaction) {
+  public PersistentCounter delete(ObjectTransaction transaction) {
     prepareMap(transaction).delete();
+    return this;
   }
 
   private MapWriter prepareMap(ObjectTransaction transaction) {

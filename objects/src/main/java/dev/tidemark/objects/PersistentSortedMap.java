@@ -104,8 +104,9 @@ public final class PersistentSortedMap<K, V> {
   }
 
   /** Loads the nodes of all {@code keys} with one round trip per tree level. */
-  public void preload(ObjectSnapshot snapshot, Collection<? extends K> keys) {
+  public PersistentSortedMap<K, V> preload(ObjectSnapshot snapshot, Collection<? extends K> keys) {
     snapshot.openMap(handle).loadPaths(keys.stream().map(this::encodeKey).toList());
+    return this;
   }
 
   /** Sets the value of {@code key}, and returns the previous one. */
@@ -125,9 +126,11 @@ public final class PersistentSortedMap<K, V> {
    * it loads the replaced entries, whose unknown fields survive, with one round trip per tree
    * level.
    */
-  public void putAll(ObjectTransaction transaction, Map<? extends K, ? extends V> entries) {
+  public PersistentSortedMap<K, V> putAll(
+      ObjectTransaction transaction, Map<? extends K, ? extends V> entries) {
     putEach(
         transaction, entries.keySet(), key -> Objects.requireNonNull(entries.get(key), "value"));
+    return this;
   }
 
   /** Removes {@code key}, and returns its value. It counts as a write even if the key is absent. */
@@ -143,33 +146,39 @@ public final class PersistentSortedMap<K, V> {
   }
 
   /** Removes all {@code keys}, and loads nothing. */
-  public void removeAll(ObjectTransaction transaction, Collection<? extends K> keys) {
+  public PersistentSortedMap<K, V> removeAll(
+      ObjectTransaction transaction, Collection<? extends K> keys) {
     MapWriter map = transaction.openMap(handle);
     runOrDoom(transaction, () -> keys.forEach(key -> map.remove(encodeKey(key))));
+    return this;
   }
 
   /** Makes the commit conflict if {@code key}, present or absent, is written after the snapshot. */
-  public void checkCurrent(ObjectTransaction transaction, K key) {
+  public PersistentSortedMap<K, V> checkCurrent(ObjectTransaction transaction, K key) {
     transaction.openMap(handle).checkCurrent(KeyInterval.ofKey(encodeKey(key)));
+    return this;
   }
 
   /**
    * Fills an empty map from entries with strictly ascending keys. It conflicts with every
    * concurrent write of the map.
    */
-  public void buildFromSorted(
+  public PersistentSortedMap<K, V> buildFromSorted(
       ObjectTransaction transaction, Stream<? extends Map.Entry<K, V>> entries) {
     runOrDoom(transaction, () -> fillMap(transaction.openMap(handle), entries.iterator()));
+    return this;
   }
 
   /** Removes all entries, without deleting the objects that they refer to. */
-  public void clear(ObjectTransaction transaction) {
+  public PersistentSortedMap<K, V> clear(ObjectTransaction transaction) {
     runOrDoom(transaction, () -> transaction.openMap(handle).clear());
+    return this;
   }
 
   /** Deletes all nodes. The map is unusable afterwards. */
-  public void delete(ObjectTransaction transaction) {
+  public PersistentSortedMap<K, V> delete(ObjectTransaction transaction) {
     runOrDoom(transaction, () -> transaction.openMap(handle).delete());
+    return this;
   }
 
   /**

@@ -41,8 +41,9 @@ public final class PersistentSortedSet<K> {
   }
 
   /** Loads the nodes of all {@code keys} with one round trip per tree level. */
-  public void preload(ObjectSnapshot snapshot, Collection<? extends K> keys) {
+  public PersistentSortedSet<K> preload(ObjectSnapshot snapshot, Collection<? extends K> keys) {
     map.preload(snapshot, keys);
+    return this;
   }
 
   /** Adds {@code key}, and returns whether it was absent. */
@@ -56,32 +57,40 @@ public final class PersistentSortedSet<K> {
   }
 
   /** Adds all {@code keys}, and loads nothing. */
-  public void addAll(ObjectTransaction transaction, Collection<? extends K> keys) {
+  public PersistentSortedSet<K> addAll(
+      ObjectTransaction transaction, Collection<? extends K> keys) {
     map.putEach(transaction, keys, _ -> true);
+    return this;
   }
 
   /** Removes all {@code keys}, and loads nothing. */
-  public void removeAll(ObjectTransaction transaction, Collection<? extends K> keys) {
+  public PersistentSortedSet<K> removeAll(
+      ObjectTransaction transaction, Collection<? extends K> keys) {
     map.removeAll(transaction, keys);
+    return this;
   }
 
   /** Makes the commit conflict if {@code key} is added or removed after the snapshot. */
-  public void checkCurrent(ObjectTransaction transaction, K key) {
+  public PersistentSortedSet<K> checkCurrent(ObjectTransaction transaction, K key) {
     map.checkCurrent(transaction, key);
+    return this;
   }
 
   /** Fills an empty set from strictly ascending keys, and writes each node once. */
-  public void buildFromSorted(ObjectTransaction transaction, Stream<K> keys) {
+  public PersistentSortedSet<K> buildFromSorted(ObjectTransaction transaction, Stream<K> keys) {
     map.buildFromSorted(transaction, keys.map(key -> Map.entry(key, true)));
+    return this;
   }
 
-  public void clear(ObjectTransaction transaction) {
+  public PersistentSortedSet<K> clear(ObjectTransaction transaction) {
     map.clear(transaction);
+    return this;
   }
 
   /** Deletes all nodes. The set is unusable afterwards. */
-  public void delete(ObjectTransaction transaction) {
+  public PersistentSortedSet<K> delete(ObjectTransaction transaction) {
     map.delete(transaction);
+    return this;
   }
 
   /** See {@link PersistentSortedMap#checkStructure}. */

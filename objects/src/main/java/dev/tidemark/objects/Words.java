@@ -34,8 +34,8 @@ public final class Words implements Iterable<String> {
   }
 
   /**
-   * Returns the key under which to look up {@code word}: its lower case, or a hash of that if it has
-   * more than 64 characters. So a very long word can be found, but not by a prefix.
+   * Returns the key under which to look up {@code word}: its lower case, or a hash of that if it
+   * has more than 64 characters. So a very long word can be found, but not by a prefix.
    */
   public static String createKey(String word) {
     String key = word.toLowerCase(Locale.ROOT);

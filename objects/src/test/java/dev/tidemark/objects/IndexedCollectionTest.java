@@ -323,6 +323,21 @@ class IndexedCollectionTest {
   }
 
   @Test
+  void anotherClientReadsItsOwnWriteByTid() {
+    ObjectDatabase other = SERVER.openDatabase(Post.class);
+    var otherPosts = other.openCollection(name, Post.class, BY_SLUG);
+    List<Long> tids = new ArrayList<>();
+    database.run(tx -> posts.insert(tx.afterCommit(tids::add), createPost(1)));
+    try (ObjectTransaction tx = other.beginAtLeast(tids.getFirst())) {
+      assertThat(otherPosts.find(tx, BY_SLUG, "s1")).isPresent();
+    }
+    database.execute(tx -> insertPost(tx, 2));
+    try (ObjectTransaction tx = other.beginLatest()) {
+      assertThat(otherPosts.find(tx, BY_SLUG, "s2")).isPresent();
+    }
+  }
+
+  @Test
   void entryBytesAndChecksumArePinned() {
     MemberEntries entries =
         MemberEntries.computeEntries(BY_WORD, 0x10203, createPost(7).withBody("ab ab"));
@@ -337,6 +352,10 @@ class IndexedCollectionTest {
   private static Post createPost(int day) {
     String body = "all a%s b%s".formatted(day % 3, day % 5);
     return new Post("s" + day, day % 2 == 0 ? "even" : "odd", day, "t" + day, body);
+  }
+
+  private void insertPost(ObjectTransaction tx, int day) {
+    posts.insert(tx, createPost(day));
   }
 
   private List<Ref<Post>> insertPosts(int count) {

@@ -15,17 +15,37 @@ class WordsTest {
         .containsExactly("it", "s", "2go", "été", "हिन्दी", "x");
     assertThat(Words.splitText("A".repeat(64) + " " + "a".repeat(65)))
         .containsExactly("a".repeat(64), Words.createKey("A".repeat(65)));
-    assertThat(Words.createKey("a".repeat(65))).hasSize(37).isNotEqualTo(Words.createKey("a".repeat(66)));
+    assertThat(Words.createKey("a".repeat(65)))
+        .hasSize(37)
+        .isNotEqualTo(Words.createKey("a".repeat(66)));
   }
 
   @Test
   void encodedKeysEqualThoseOfTheIterator() {
-    List<String> parts = List.of("a", "Z", "7", " ", " ", "\0", "é", "İ", "Σ", "𐐀", "😀", "\ud800", "—", "x".repeat(63));
+    List<String> parts =
+        List.of(
+            "a",
+            "Z",
+            "7",
+            " ",
+            " ",
+            "\0",
+            "é",
+            "İ",
+            "Σ",
+            "𐐀",
+            "😀",
+            "\ud800",
+            "—",
+            "x".repeat(63));
     Random random = new Random(1);
     for (int round = 0; round < 5000; round++) {
       Words words =
           Words.splitText(
-              random.ints(random.nextInt(12), 0, parts.size()).mapToObj(parts::get).collect(Collectors.joining()));
+              random
+                  .ints(random.nextInt(12), 0, parts.size())
+                  .mapToObj(parts::get)
+                  .collect(Collectors.joining()));
       KeyWriter expected = new KeyWriter();
       List<Integer> expectedEnds = new ArrayList<>();
       for (String key : words) {

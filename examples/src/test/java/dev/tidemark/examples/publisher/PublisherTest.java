@@ -89,8 +89,16 @@ class PublisherTest {
       Runnable render = () -> site.getDatabase().read(snapshot -> site.render(snapshot, "a200"));
       assertThat(countReadRequests(reader, render)).isEqualTo(2);
       assertThat(countReadRequests(reader, render)).isZero();
-      assertThat(countReadRequests(reader, () -> site.getDatabase().run(tx -> site.edit(tx, "a200", _ -> "new words")))).isZero();
-      assertThat(countReadRequests(reader, () -> site.getDatabase().read(snapshot -> site.search(snapshot, "tide", "w3")))).isEqualTo(2);
+      assertThat(
+              countReadRequests(
+                  reader,
+                  () -> site.getDatabase().run(tx -> site.edit(tx, "a200", _ -> "new words"))))
+          .isZero();
+      assertThat(
+              countReadRequests(
+                  reader,
+                  () -> site.getDatabase().read(snapshot -> site.search(snapshot, "tide", "w3"))))
+          .isEqualTo(2);
     }
   }
 
