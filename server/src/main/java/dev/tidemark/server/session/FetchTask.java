@@ -75,7 +75,9 @@ final class FetchTask implements ReadTask {
   @Override
   public @Nullable Message run(VersionSource source) {
     try {
-      return createReply(source);
+      Fetched reply = createReply(source);
+      context.counters().loads.add(reply.versions().size() + (reply.page() == null ? 0L : 1L));
+      return reply;
     } catch (NodeCachingStore.NotResidentException _) {
       return null;
     }
