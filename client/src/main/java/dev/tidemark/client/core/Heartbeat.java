@@ -23,11 +23,29 @@ final class Heartbeat {
   /** A server that sends only keepalives gets longer than an election takes. */
   private static final long NO_PROGRESS_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2500);
 
+  /** After this much silence with a request in flight, a ping asks whether the server runs. */
+  private static final long REQUEST_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** A running server usually answers a ping within this time, if only with a keepalive. */
+  private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** A ping waits behind the bytes before it; this allows for a link of 1 MB/s. */
+  private static final long NANOS_PER_QUEUED_BYTE = 1_000;
+
+  private static final long NO_UNANSWERED_PING = -1;
+
   private final long pingIntervalNanos;
   private long lastPingNanos;
   private boolean urgentPingRequested;
   private long silenceNanos;
   private long noProgressNanos;
+  private long unansweredNanos = NO_UNANSWERED_PING;
+  private long minPongDelayNanos;
+  private boolean messageSinceTick;
+  private long receivedBytes;
+  private long sentBytes;
+  private long sentBytesAtLastPing;
+  private long acknowledgedBytes;
 
   Heartbeat(Duration lease, long nowNanos) {
     pingIntervalNanos = Math.min(MAX_PING_INTERVAL_NANOS, lease.toNanos() / 6);
@@ -42,6 +60,11 @@ final class Heartbeat {
     silenceNanos = 0;
     noProgressNanos = 0;
     urgentPingRequested = true;
+    unansweredNanos = NO_UNANSWERED_PING;
+    minPongDelayNanos = SILENCE_TIMEOUT_NANOS;
+    receivedBytes = 0;
+    sentBytes = 0;
+    acknowledgedBytes = 0;
   }
 
   /** Requests a ping at the next flush, and returns a value below that ping's send time. */
@@ -54,8 +77,37 @@ final class Heartbeat {
     return urgentPingRequested;
   }
 
-  boolean isPingDue(long nowNanos) {
-    return nowNanos - lastPingNanos >= pingIntervalNanos;
+  boolean isPingDue(long nowNanos, boolean requestInFlight) {
+    return nowNanos - lastPingNanos >= pingIntervalNanos
+        || (requestInFlight
+            && silenceNanos >= REQUEST_SILENCE_NANOS
+            && unansweredNanos == NO_UNANSWERED_PING);
+  }
+
+  /** Returns whether the server is late enough to prefer any other that is current. */
+  boolean isServerUnresponsive() {
+    return unansweredNanos
+        >= RESPONSE_TIMEOUT_NANOS
+            + 2 * minPongDelayNanos
+            + NANOS_PER_QUEUED_BYTE * (sentBytes - acknowledgedBytes);
+  }
+
+  /** Notes the connection's totals before a tick. Part of a message is a sign of life. */
+  void recordTraffic(long totalReceivedBytes, long totalSentBytes) {
+    if (totalReceivedBytes != receivedBytes && !messageSinceTick) {
+      silenceNanos = 0;
+      unansweredNanos = NO_UNANSWERED_PING;
+    }
+    messageSinceTick = false;
+    receivedBytes = totalReceivedBytes;
+    sentBytes = totalSentBytes;
+  }
+
+  void recordPong(Pong pong, long nowNanos) {
+    minPongDelayNanos = Math.min(minPongDelayNanos, nowNanos - pong.sendNanos());
+    if (pong.sendNanos() == lastPingNanos) {
+      acknowledgedBytes = sentBytesAtLastPing;
+    }
   }
 
   /** Creates a ping. Send times are distinct, so that a pong identifies its ping. */
@@ -63,6 +115,8 @@ final class Heartbeat {
     lastPingNanos = nowNanos - lastPingNanos > 0 ? nowNanos : lastPingNanos + 1;
     Ping ping = new Ping(lastPingNanos, watermark, oldestSnapshotTid, urgentPingRequested);
     urgentPingRequested = false;
+    unansweredNanos = Math.max(unansweredNanos, 0);
+    sentBytesAtLastPing = sentBytes;
     return ping;
   }
 
@@ -77,6 +131,8 @@ final class Heartbeat {
    */
   void recordMessage(Message message, boolean streamIsProgress) {
     silenceNanos = 0;
+    unansweredNanos = NO_UNANSWERED_PING;
+    messageSinceTick = true;
     if (!streamIsProgress) {
       return;
     }
@@ -96,6 +152,9 @@ final class Heartbeat {
   @Nullable String countTick(int timeoutFactor) {
     silenceNanos += getTickNanos();
     noProgressNanos += getTickNanos();
+    if (unansweredNanos != NO_UNANSWERED_PING) {
+      unansweredNanos += getTickNanos();
+    }
     if (silenceNanos > timeoutFactor * SILENCE_TIMEOUT_NANOS) {
       return "no message for " + TimeUnit.NANOSECONDS.toMillis(silenceNanos) + " ms";
     }

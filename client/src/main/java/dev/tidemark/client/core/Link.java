@@ -92,6 +92,18 @@ final class Link {
     return requests.isEmpty() && grantedVotes.isEmpty();
   }
 
+  boolean hasRequestInFlight() {
+    return !requests.isEmpty();
+  }
+
+  long getReceivedBytes() {
+    return connection.getReceivedBytes();
+  }
+
+  long getSentBytes() {
+    return connection.getSentBytes();
+  }
+
   /** Discards any later reply to the request. */
   void forgetRequest(long requestId) {
     requests.remove(requestId);

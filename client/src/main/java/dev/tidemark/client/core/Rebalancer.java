@@ -7,47 +7,80 @@ import dev.tidemark.protocol.Message.Welcome;
 import dev.tidemark.protocol.transport.Connection;
 import dev.tidemark.protocol.transport.ConnectionHandler;
 import dev.tidemark.protocol.transport.Connector;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Returns a client to a server that it prefers, so that a restarted server gets its share of the
- * clients back. At random intervals it sends that server a hello on a second connection. Only a
- * current server welcomes it, so a failed one costs the client nothing. The session then reconnects
- * at the first moment when it has nothing in flight. Confined to the session's scheduler.
+ * Moves a serving client to a better server: a nearer one, one that it prefers and that has
+ * restarted, or any other while its own is unresponsive. It first sends that server a hello on a
+ * second connection. Only a current server welcomes it, so a failed attempt costs the client
+ * nothing. Confined to the session's scheduler (journal/server-choice.md).
  */
 final class Rebalancer {
   /** Covers the hello and the wait for an idle moment; after it the server's answer is too old. */
   private static final long ATTEMPT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** Keeps the clients of overloaded servers from moving back and forth. */
+  private static final long MIN_FAILOVER_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** The mean delay of the first round after a connection that may lead to a poor server. */
+  static final long EARLY_ROUND_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final Session session;
   private final ServerSelector servers;
   private final ClusterBinding binding;
   private final Connector connector;
+  private final long intervalNanos;
+  private final List<RoundTripProbe> roundTripProbes = new ArrayList<>();
   private @Nullable Probe probe;
+  private long nextFailoverNanos;
+  private int failoverAttemptCount;
 
   Rebalancer(Session session, ServerSelector servers, ClusterBinding binding, Connector connector) {
     this.session = session;
     this.servers = servers;
     this.binding = binding;
     this.connector = connector;
+    intervalNanos = session.options.rebalanceInterval().toNanos();
+    nextFailoverNanos = session.getNanos();
   }
 
   void start() {
-    long intervalNanos = session.options.rebalanceInterval().toNanos();
-    if (intervalNanos > 0) {
-      session.schedule(
-          intervalNanos / 2 + session.random.nextLong(intervalNanos),
-          () -> {
-            probePreferredServer();
-            start();
-          });
+    scheduleRound(intervalNanos, this::start);
+  }
+
+  /**
+   * Runs a round soon. A client's first server may be far, and after an outage most clients are on
+   * the server that returned first.
+   */
+  void scheduleEarlyRound() {
+    scheduleRound(EARLY_ROUND_NANOS, () -> {});
+  }
+
+  /** Called on each tick: looks for another server while the one on {@code link} is unresponsive. */
+  void checkResponsiveness(Link link) {
+    if (!session.heartbeat.isServerUnresponsive()) {
+      failoverAttemptCount = 0;
+      if (probe != null && probe.failover) {
+        cancelAttempt();
+      }
+    } else if ((probe == null || probe.failed) && session.getNanos() - nextFailoverNanos >= 0) {
+      startAttempt(servers.findAlternative(link.address, failoverAttemptCount++), true);
     }
   }
 
-  /** Returns the server to which the session should move from {@code link} now, or null. */
-  @Nullable String findTarget(Link link) {
-    return probe != null && probe.welcomed && link.isIdle() ? probe.address : null;
+  /** Returns the server to which the session moves from {@code link} now, or null. */
+  @Nullable String takeTarget(Link link) {
+    if (probe == null || !probe.welcomed) {
+      return null;
+    }
+    if (session.heartbeat.isServerUnresponsive()) {
+      nextFailoverNanos = session.getNanos() + MIN_FAILOVER_INTERVAL_NANOS;
+      return probe.address;
+    }
+    return !probe.failover && link.isIdle() ? probe.address : null;
   }
 
   /** Ends the current attempt, if there is one. */
@@ -58,13 +91,52 @@ final class Rebalancer {
     }
   }
 
+  void stop() {
+    cancelAttempt();
+    roundTripProbes.forEach(RoundTripProbe::cancel);
+  }
+
+  private void scheduleRound(long meanDelayNanos, Runnable nextAction) {
+    if (intervalNanos > 0) {
+      session.schedule(
+          meanDelayNanos / 2 + session.random.nextLong(meanDelayNanos),
+          () -> {
+            runRound();
+            nextAction.run();
+          });
+    }
+  }
+
+  private void runRound() {
+    roundTripProbes.removeIf(RoundTripProbe::hasEnded);
+    if (roundTripProbes.isEmpty() && session.getServingLink() != null) {
+      for (String address : servers.listDueMeasurements(session.getNanos())) {
+        roundTripProbes.add(
+            new RoundTripProbe(
+                address, session, connector, nanos -> recordRoundTrip(address, nanos)));
+      }
+    }
+    probePreferredServer();
+  }
+
+  private void recordRoundTrip(String address, long roundTripNanos) {
+    servers.recordRoundTrip(address, roundTripNanos, session.getNanos());
+    probePreferredServer();
+  }
+
   private void probePreferredServer() {
     Link link = session.getServingLink();
-    String address = link == null || probe != null ? null : servers.findPreferred(link.address);
+    if (link != null && probe == null) {
+      startAttempt(servers.findPreferred(link.address), false);
+    }
+  }
+
+  private void startAttempt(@Nullable String address, boolean failover) {
     if (address == null) {
       return;
     }
-    Probe started = new Probe(address);
+    cancelAttempt();
+    Probe started = new Probe(address, failover);
     probe = started;
     started.connection.send(0, new Hello(session.options.name(), null));
     started.connection.flush();
@@ -79,11 +151,14 @@ final class Rebalancer {
 
   private final class Probe implements ConnectionHandler {
     final String address;
+    final boolean failover;
     final Connection connection;
     boolean welcomed;
+    boolean failed;
 
-    Probe(String address) {
+    Probe(String address, boolean failover) {
       this.address = address;
+      this.failover = failover;
       connection = connector.connect(address, session.scheduler, this);
     }
 
@@ -100,9 +175,8 @@ final class Rebalancer {
     }
 
     @Override
-    public void onReadComplete() {}
-
-    @Override
-    public void onClosed(String reason) {}
+    public void onClosed(String reason) {
+      failed = !welcomed;
+    }
   }
 }

@@ -1,7 +1,10 @@
 package dev.tidemark.client.core;
 
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -9,18 +12,27 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the server for each connection attempt, and the delay before it. Each client ranks the
- * servers in a random order of its own, which spreads clients evenly, and every round tries each
- * server once in that order. Confined to the session's scheduler.
+ * near servers before the far ones, and otherwise in a random order of its own, which spreads clients
+ * evenly. Every round tries each server once in that order. Confined to the session's scheduler.
  */
 final class ServerSelector {
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(320);
 
+  /** A server is far if its round trip exceeds the shortest by half of that, plus this margin. */
+  private static final long NEAR_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  private static final long MAX_MEASUREMENT_AGE_NANOS = TimeUnit.MINUTES.toNanos(30);
+
+  private record Measurement(long roundTripNanos, long timeNanos) {}
+
   private final SessionOptions options;
   private final RandomGenerator random;
   private final List<String> untried = new ArrayList<>();
 
-  /** The most preferred comes first. */
+  private final Map<String, Measurement> measurements = new HashMap<>();
+
+  /** In this client's random order. */
   private final List<String> addresses = new ArrayList<>();
 
   private long backoffNanos = MIN_BACKOFF_NANOS;
@@ -38,7 +50,7 @@ final class ServerSelector {
 
   String selectNext() {
     if (untried.isEmpty()) {
-      untried.addAll(addresses);
+      untried.addAll(listByPreference());
     }
     return untried.removeFirst();
   }
@@ -49,10 +61,46 @@ final class ServerSelector {
     untried.addFirst(address);
   }
 
-  /** Returns one of the servers that rank above {@code address}, or null if there is none. */
+  /** Returns one of the measured near servers that rank above a measured {@code address}, or null. */
   @Nullable String findPreferred(String address) {
-    int rank = addresses.contains(address) ? addresses.indexOf(address) : addresses.size();
-    return rank == 0 ? null : addresses.get(random.nextInt(rank));
+    if (addresses.contains(address) && !measurements.containsKey(address)) {
+      return null;
+    }
+    List<String> candidates =
+        listByPreference().stream()
+            .takeWhile(candidate -> !candidate.equals(address))
+            .filter(candidate -> measurements.containsKey(candidate) && getFarNanos(candidate) == 0)
+            .toList();
+    return candidates.isEmpty() ? null : candidates.get(random.nextInt(candidates.size()));
+  }
+
+  /** Returns the servers other than {@code address} in turn, or null if there is none. */
+  @Nullable String findAlternative(String address, int attemptIndex) {
+    List<String> others = new ArrayList<>(listByPreference());
+    others.remove(address);
+    return others.isEmpty() ? null : others.get(attemptIndex % others.size());
+  }
+
+  /** Returns the servers to measure. Far ones are among them, because load may have delayed them. */
+  List<String> listDueMeasurements(long nowNanos) {
+    return addresses.stream()
+        .filter(
+            address -> {
+              Measurement measurement = measurements.get(address);
+              return hasAlternative()
+                  && (measurement == null
+                      || getFarNanos(address) > 0
+                      || nowNanos - measurement.timeNanos() > MAX_MEASUREMENT_AGE_NANOS);
+            })
+        .toList();
+  }
+
+  void recordRoundTrip(String address, long roundTripNanos, long nowNanos) {
+    if (addresses.contains(address)) {
+      measurements.put(address, new Measurement(roundTripNanos, nowNanos));
+      List<String> ranking = listByPreference();
+      untried.sort(Comparator.comparingInt(ranking::indexOf));
+    }
   }
 
   /** Returns 0 within a round, and a growing, jittered delay between rounds. */
@@ -69,7 +117,7 @@ final class ServerSelector {
   void recordSuccess(String address) {
     backoffNanos = MIN_BACKOFF_NANOS;
     untried.clear();
-    untried.addAll(addresses);
+    untried.addAll(listByPreference());
     untried.remove(address);
   }
 
@@ -86,6 +134,7 @@ final class ServerSelector {
   /** Keeps the order of the known addresses, so that a new server takes only its own share. */
   private void rankAddresses(List<String> current) {
     addresses.retainAll(current);
+    measurements.keySet().retainAll(current);
     for (String address : current) {
       if (!addresses.contains(address)) {
         addresses.add(random.nextInt(addresses.size() + 1), address);
@@ -95,5 +144,22 @@ final class ServerSelector {
 
   boolean hasAlternative() {
     return addresses.size() > 1;
+  }
+
+  private List<String> listByPreference() {
+    return addresses.stream().sorted(Comparator.comparingLong(this::getFarNanos)).toList();
+  }
+
+  /** Returns the round trip to a far server, and 0 for a near or an unmeasured one. */
+  private long getFarNanos(String address) {
+    Measurement measurement = measurements.get(address);
+    if (measurement == null) {
+      return 0;
+    }
+    long minNanos =
+        measurements.values().stream().mapToLong(Measurement::roundTripNanos).min().orElseThrow();
+    return measurement.roundTripNanos() > minNanos + minNanos / 2 + NEAR_MARGIN_NANOS
+        ? measurement.roundTripNanos()
+        : 0;
   }
 }

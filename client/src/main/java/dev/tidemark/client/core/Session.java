@@ -56,6 +56,9 @@ final class Session {
   /** Caps the growth of the heartbeat's timeouts while no server verifies the client. */
   private static final int MAX_TIMEOUT_FACTOR = 4;
 
+  /** A reconnection that takes longer has probably waited for servers to start. */
+  private static final long MIN_OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** Above the error of reading two clocks. */
   private static final long MAX_UNCOUNTED_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -90,6 +93,7 @@ final class Session {
   private volatile @Nullable Verification verification;
   private SessionState state = new Disconnected();
   private String lastFailure = "no connection attempt has ended";
+  private long disconnectNanos;
   private long lastPongNanos;
   private long lastCommitSequence;
   private int timeoutFactor = 1;
@@ -226,7 +230,7 @@ final class Session {
   void flush() {
     runGuarded(operations::startQueuedLockRequests);
     if (state instanceof Serving(Link link)) {
-      String address = rebalancer.findTarget(link);
+      String address = rebalancer.takeTarget(link);
       if (address != null) {
         servers.selectFirst(address);
         runGuarded(() -> disconnect(link, "moving to " + address));
@@ -317,6 +321,7 @@ final class Session {
       return;
     }
     if (state instanceof Serving) {
+      disconnectNanos = getNanos();
       LOG.info("Client {} ended its connection to {}: {}", options.name(), link.address, reason);
     }
     lease = null;
@@ -415,12 +420,16 @@ final class Session {
   private void renewLease(Link link, Pong pong) {
     long nowNanos = getNanos();
     lastPongNanos = pong.sendNanos();
-    // The lease runs from the send time, so an answer that sat in a buffer revives nothing. One
-    // percent of it allows for clock rate error.
-    long deadlineNanos = pong.sendNanos() + options.lease().toNanos() / 100 * 99;
+    heartbeat.recordPong(pong, nowNanos);
+    // The lease runs from the send time, so an answer that sat in a buffer revives nothing. The
+    // margin allows for a time daemon that slews the monotonic clock: chrony does so by up to 8.3%.
+    long deadlineNanos = pong.sendNanos() + options.lease().toNanos() / 100 * 91;
     if (state instanceof CatchingUp) {
       state = new Serving(link);
       servers.recordSuccess(link.address);
+      if (verification == null || nowNanos - disconnectNanos > MIN_OUTAGE_NANOS) {
+        rebalancer.scheduleEarlyRound();
+      }
       if (verification != null) {
         counters.reconnections.increment();
       }
@@ -445,6 +454,7 @@ final class Session {
     }
     wallOffsetNanos = offsetNanos;
     if (state instanceof Linked linked) {
+      heartbeat.recordTraffic(linked.link().getReceivedBytes(), linked.link().getSentBytes());
       // Leaving the only server gains nothing unless the connection itself has failed.
       String failure =
           heartbeat.countTick(servers.hasAlternative() ? timeoutFactor : MAX_TIMEOUT_FACTOR);
@@ -455,9 +465,12 @@ final class Session {
                     + (state instanceof Serving && findLeasedGeneration() != null ? 0 : 1),
                 MAX_TIMEOUT_FACTOR);
         disconnect(linked.link(), failure);
-      } else if (heartbeat.isPingDue(nowNanos)) {
+      } else if (heartbeat.isPingDue(nowNanos, linked.link().hasRequestInFlight())) {
         sendPing(linked.link());
       }
+    }
+    if (state instanceof Serving(Link link)) {
+      rebalancer.checkResponsiveness(link);
     }
     operations.expire(nowNanos);
     schedule(heartbeat.getTickNanos(), this::tick);
@@ -499,7 +512,7 @@ final class Session {
     } else if (previous instanceof Surveying(ClusterSurvey survey)) {
       survey.cancel();
     }
-    rebalancer.cancelAttempt();
+    rebalancer.stop();
     operations.stopAll(cause);
   }
 }

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.client.core.ScriptedConnection.Request;
 import dev.tidemark.protocol.HistoryPosition;
+import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Finish;
 import dev.tidemark.protocol.Message.Hello;
 import dev.tidemark.protocol.Message.Identity;
+import dev.tidemark.protocol.Message.KeepAlive;
 import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.Message.Saved;
 import dev.tidemark.protocol.Message.Verdict;
@@ -14,11 +16,16 @@ import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Message.Voted;
 import dev.tidemark.protocol.Message.Welcome;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** The return of a client to its preferred server. */
+/** The moves of a serving client to a preferred, a nearer or a responsive server. */
 class RebalanceTest extends ScriptedSession {
   private static final Duration INTERVAL = Duration.ofMinutes(1);
+
+  private final Map<String, Duration> roundTrips = new HashMap<>();
 
   @Override
   Duration getRebalanceInterval() {
@@ -26,10 +33,72 @@ class RebalanceTest extends ScriptedSession {
   }
 
   @Test
-  void clientOnItsPreferredServerOpensNoOtherConnection() {
-    idle(INTERVAL.multipliedBy(5));
+  void clientOnItsPreferredServerOnlyMeasuresEachServerOnce() {
+    assertThat(findProbe(INTERVAL.multipliedBy(5))).isNull();
 
-    assertThat(connections).hasSize(1);
+    assertThat(connections).hasSize(3);
+  }
+
+  @Test
+  void clientLeavesAFarServerAndDoesNotReturnToIt() {
+    String farAddress = server.getRemoteAddress();
+    roundTrips.put(farAddress, Duration.ofMillis(80));
+
+    ScriptedConnection probe = findProbe(Duration.ofSeconds(3));
+    welcomeProbe(probe, IDENTITY);
+    welcome(Verdict.RESUME, server.expect(Hello.class).message().position().tid());
+    server.answerLastPing();
+
+    assertThat(getStatistics().serverAddress()).isNotEqualTo(farAddress).isNotEmpty();
+    assertThat(findProbe(INTERVAL.multipliedBy(5))).isNull();
+  }
+
+  @Test
+  void clientReturnsSoonAfterAnOutage() {
+    assertThat(findProbe(Duration.ofSeconds(2))).isNull();
+    long tid = breakConnection().position().tid();
+    for (int count = 0; count < 3; count++) {
+      scheduler.advance(Duration.ofMillis(500));
+      server.push(new KeepAlive());
+    }
+    welcome(Verdict.RESUME, tid);
+    server.answerLastPing();
+
+    assertThat(findProbe(Duration.ofSeconds(2))).isNotNull();
+  }
+
+  @Test
+  void loadMovesFromAPausedServerAsSoonAsAnotherIsCurrent() {
+    ScriptedConnection paused = server;
+    var load = begin().load(X);
+    scheduler.advance(Duration.ofMillis(500));
+    assertThat(paused.isClosed()).isFalse();
+
+    server.expect(Hello.class);
+    welcomeProbe(server, IDENTITY);
+    welcome(Verdict.RESUME, server.expect(Hello.class).message().position().tid());
+    server.answerLastPing();
+    replyOpen(server.expect(Load.class), X, 5);
+
+    assertThat(paused.isClosed()).isTrue();
+    assertLoaded(load, X, 5);
+  }
+
+  @Test
+  void clientStaysIfItsServerAnswersBeforeAnother() {
+    ScriptedConnection slow = server;
+    var load = begin().load(X);
+    scheduler.advance(Duration.ofMillis(500));
+    ScriptedConnection probe = server;
+    probe.expect(Hello.class);
+
+    server = slow;
+    replyOpen(slow.expect(Load.class), X, 5);
+    welcomeProbe(probe, IDENTITY);
+    scheduler.advance(Duration.ofMillis(100));
+
+    assertLoaded(load, X, 5);
+    assertThat(slow.isClosed()).isFalse();
   }
 
   @Test
@@ -58,7 +127,7 @@ class RebalanceTest extends ScriptedSession {
     welcomeProbe(awaitProbe(), createRestoredIdentity());
 
     assertThat(silent.isClosed()).isTrue();
-    assertThat(connections.get(1).isClosed()).isFalse();
+    assertThat(server.isClosed()).isFalse();
     assertThat(getStatistics().serving()).isTrue();
   }
 
@@ -99,17 +168,36 @@ class RebalanceTest extends ScriptedSession {
     assertThat(fallback.isClosed()).isTrue();
   }
 
-  /** Answers the pings of {@link #server} until a second connection opens, and returns that. */
   private ScriptedConnection awaitProbe() {
-    ScriptedConnection serving = server;
-    for (int count = 0; count < 400 && server.equals(serving); count++) {
-      scheduler.advance(Duration.ofMillis(250));
-      serving.answerLastPing();
-    }
-    ScriptedConnection probe = server;
-    server = serving;
-    assertThat(probe.expect(Hello.class).message().position()).isNull();
+    ScriptedConnection probe = findProbe(INTERVAL.multipliedBy(2));
+    assertThat(probe).isNotNull();
     return probe;
+  }
+
+  /**
+   * Answers the pings of {@link #server} and all round trip samples. Returns the first other
+   * connection that sends a hello within {@code timeout}, or null.
+   */
+  private ScriptedConnection findProbe(Duration timeout) {
+    ScriptedConnection serving = server;
+    Duration step = Duration.ofMillis(20);
+    for (long count = timeout.dividedBy(step); count > 0; count--) {
+      scheduler.advance(step);
+      serving.answerLastPing();
+      server = serving;
+      for (ScriptedConnection other : List.copyOf(connections)) {
+        if (other.equals(serving) || other.isClosed() || !other.hasRequest()) {
+          continue;
+        }
+        if (other.expect(Message.class).message() instanceof Hello hello) {
+          assertThat(hello.position()).isNull();
+          return other;
+        }
+        Duration roundTrip = roundTrips.getOrDefault(other.getRemoteAddress(), Duration.ZERO);
+        scheduler.schedule(roundTrip.toNanos(), () -> other.push(IDENTITY));
+      }
+    }
+    return null;
   }
 
   private static void welcomeProbe(ScriptedConnection probe, Identity identity) {

@@ -165,7 +165,7 @@ abstract class ScriptedSession {
 
   /** Lets time pass while the server answers pings and nothing else. */
   void idle(Duration duration) {
-    Duration step = Duration.ofMillis(500);
+    Duration step = Duration.ofMillis(250);
     for (long count = duration.dividedBy(step); count > 0; count--) {
       scheduler.advance(step);
       server.answerLastPing();

@@ -28,6 +28,16 @@ public interface Connection {
     return isWritable();
   }
 
+  /** Returns the bytes read so far, parts of messages included, or 0 if they are not counted. */
+  default long getReceivedBytes() {
+    return 0;
+  }
+
+  /** Returns the bytes that the socket has accepted so far, or 0 if they are not counted. */
+  default long getSentBytes() {
+    return 0;
+  }
+
   /** Stops or resumes delivery of messages, and with it reading from the socket. */
   void setReading(boolean reading);
 

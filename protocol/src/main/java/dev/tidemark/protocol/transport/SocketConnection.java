@@ -85,6 +85,8 @@ public final class SocketConnection implements Connection {
   private boolean resumeScheduled;
   private long resumeScheduledNanos;
 
+  private long receivedBytes;
+  private long sentBytes;
   private boolean readInterest;
   private boolean writeInterest;
 
@@ -215,6 +217,16 @@ public final class SocketConnection implements Connection {
   }
 
   @Override
+  public long getReceivedBytes() {
+    return receivedBytes;
+  }
+
+  @Override
+  public long getSentBytes() {
+    return sentBytes;
+  }
+
+  @Override
   public void setReading(boolean reading) {
     if (this.reading != reading) {
       this.reading = reading;
@@ -321,6 +333,7 @@ public final class SocketConnection implements Connection {
         return;
       }
       turnBytes += byteCount;
+      receivedBytes += byteCount;
       filled = input.limit() == input.capacity();
       deliverMessages();
     }
@@ -394,10 +407,10 @@ public final class SocketConnection implements Connection {
     }
     try {
       if (tls != null) {
-        writer.drainTo(tls);
+        sentBytes += writer.drainTo(tls);
         socketFull = tls.hasPendingOutput();
       } else if (writer.getBufferedBytes() > 0) {
-        writer.drainTo(getChannel());
+        sentBytes += writer.drainTo(getChannel());
         socketFull = writer.getBufferedBytes() > 0;
       }
     } catch (SSLException failure) {

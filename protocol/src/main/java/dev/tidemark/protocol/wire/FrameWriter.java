@@ -73,12 +73,14 @@ public final class FrameWriter {
     return chunkedBytes;
   }
 
-  /** Removes as many of the buffered bytes as {@code channel} accepts in one write. */
-  public void drainTo(WritableByteChannel channel) throws IOException {
+  /** Removes as many of the buffered bytes as {@code channel} accepts, and returns that number. */
+  public int drainTo(WritableByteChannel channel) throws IOException {
     ByteBuffer buffer = fields.buffer;
     int endIndex = buffer.position();
+    int byteCount;
     try {
-      sentBytes += channel.write(buffer.flip().position(sentBytes));
+      byteCount = channel.write(buffer.flip().position(sentBytes));
+      sentBytes += byteCount;
     } finally {
       buffer.clear().position(endIndex);
     }
@@ -89,6 +91,7 @@ public final class FrameWriter {
       buffer.flip().position(sentBytes).compact();
       sentBytes = 0;
     }
+    return byteCount;
   }
 
   /** Removes and returns all buffered bytes. */
