@@ -5,10 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The event loops that all clients in this JVM share. They run while any is open. Thread-safe. */
 final class SharedTransport {
-  /** Callers read their own replies, which leaves the loops little work. */
-  private static final int CPUS_PER_LOOP = 4;
-
-  private static final int MAX_LOOP_COUNT = 16;
+  /** Under load most callers park, and their replies saturate fewer loops than there are CPUs. */
+  private static final int MAX_LOOP_COUNT = 32;
 
   private static @Nullable SocketTransport transport;
   private static int userCount;
@@ -18,9 +16,7 @@ final class SharedTransport {
   static synchronized SocketTransport acquire() {
     if (transport == null) {
       int cpuCount = Runtime.getRuntime().availableProcessors();
-      transport =
-          new SocketTransport(
-              "tidemark-client", Math.min(Math.ceilDiv(cpuCount, CPUS_PER_LOOP), MAX_LOOP_COUNT));
+      transport = new SocketTransport("tidemark-client", Math.min(cpuCount, MAX_LOOP_COUNT));
     }
     userCount++;
     return transport;

@@ -59,7 +59,9 @@ final class Rebalancer {
     scheduleRound(EARLY_ROUND_NANOS, () -> {});
   }
 
-  /** Called on each tick: looks for another server while the one on {@code link} is unresponsive. */
+  /**
+   * Called on each tick: looks for another server while the one on {@code link} is unresponsive.
+   */
   void checkResponsiveness(Link link) {
     if (!session.heartbeat.isServerUnresponsive()) {
       failoverAttemptCount = 0;

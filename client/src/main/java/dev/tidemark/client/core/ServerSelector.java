@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the server for each connection attempt, and the delay before it. Each client ranks the
- * near servers before the far ones, and otherwise in a random order of its own, which spreads clients
- * evenly. Every round tries each server once in that order. Confined to the session's scheduler.
+ * near servers before the far ones, and otherwise in a random order of its own, which spreads
+ * clients evenly. Every round tries each server once in that order. Confined to the session's
+ * scheduler.
  */
 final class ServerSelector {
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -61,7 +62,9 @@ final class ServerSelector {
     untried.addFirst(address);
   }
 
-  /** Returns one of the measured near servers that rank above a measured {@code address}, or null. */
+  /**
+   * Returns one of the measured near servers that rank above a measured {@code address}, or null.
+   */
   @Nullable String findPreferred(String address) {
     if (addresses.contains(address) && !measurements.containsKey(address)) {
       return null;
@@ -81,7 +84,9 @@ final class ServerSelector {
     return others.isEmpty() ? null : others.get(attemptIndex % others.size());
   }
 
-  /** Returns the servers to measure. Far ones are among them, because load may have delayed them. */
+  /**
+   * Returns the servers to measure. Far ones are among them, because load may have delayed them.
+   */
   List<String> listDueMeasurements(long nowNanos) {
     return addresses.stream()
         .filter(

@@ -1,11 +1,7 @@
 package dev.tidemark.protocol.tls;
 
 import dev.tidemark.protocol.transport.Role;
-import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Instant;
@@ -14,7 +10,6 @@ import java.util.concurrent.TimeUnit;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
-import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509ExtendedKeyManager;
@@ -45,8 +40,6 @@ public final class TlsCredentials {
   private long lastReloadNanos = System.nanoTime();
   private String lastReloadError = "";
   private @Nullable SSLContext engineContext;
-  private @Nullable SslContext clientContext;
-  private @Nullable SslContext serverContext;
 
   private TlsCredentials(Path directory, TlsMaterial material) {
     this.directory = directory;
@@ -120,29 +113,6 @@ public final class TlsCredentials {
     return engineContext;
   }
 
-  /** Returns the context for outgoing connections, which also verifies host names. */
-  public synchronized SslContext getClientContext() {
-    reloadIfDue();
-    if (clientContext == null) {
-      clientContext =
-          buildContext(
-              SslContextBuilder.forClient()
-                  .keyManager(getKeyManager())
-                  .endpointIdentificationAlgorithm("HTTPS"));
-    }
-    return clientContext;
-  }
-
-  /** Returns the context for accepted connections. */
-  public synchronized SslContext getServerContext() {
-    reloadIfDue();
-    if (serverContext == null) {
-      serverContext =
-          buildContext(SslContextBuilder.forServer(getKeyManager()).clientAuth(ClientAuth.REQUIRE));
-    }
-    return serverContext;
-  }
-
   /** Returns a context for the JDK's own servers and clients. */
   public SSLContext createJdkContext() {
     try {
@@ -156,14 +126,6 @@ public final class TlsCredentials {
       return context;
     } catch (GeneralSecurityException failure) {
       throw new IllegalStateException(PROTOCOL + " is not available", failure);
-    }
-  }
-
-  private SslContext buildContext(SslContextBuilder builder) {
-    try {
-      return builder.protocols(PROTOCOL).trustManager(getTrustManager(Role.READ)).build();
-    } catch (SSLException failure) {
-      throw new UncheckedIOException(failure);
     }
   }
 
@@ -183,8 +145,6 @@ public final class TlsCredentials {
         material = TlsMaterial.parse(files);
         // A new context forgets the sessions that the old authorities admitted.
         engineContext = null;
-        clientContext = null;
-        serverContext = null;
         LOGGER.info("Reloaded the certificates in {}", directory);
       }
       lastReloadError = "";

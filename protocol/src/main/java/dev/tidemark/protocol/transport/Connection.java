@@ -28,6 +28,11 @@ public interface Connection {
     return isWritable();
   }
 
+  /** Returns the bytes that the socket has not accepted yet, chunked messages included. */
+  default long getUnsentBytes() {
+    return 0;
+  }
+
   /** Returns the bytes read so far, parts of messages included, or 0 if they are not counted. */
   default long getReceivedBytes() {
     return 0;

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * that polling does not make a busy host worse (journal/caller-reads.md). Thread-safe.
  */
 final class CpuBudget {
-  private static final int CPUS_PER_PERMIT = 4;
+  private static final int CPUS_PER_SPINNER = 4;
   private static final int CPU_COUNT = Runtime.getRuntime().availableProcessors();
   private static final int CARRIER_COUNT =
       Integer.getInteger("jdk.virtualThreadScheduler.parallelism", CPU_COUNT);
@@ -28,9 +28,9 @@ final class CpuBudget {
 
   private static final Permit[] SPIN_PERMITS =
       Stream.generate(Permit::new)
-          .limit(Math.min(CPU_COUNT, CARRIER_COUNT) / CPUS_PER_PERMIT)
+          .limit(Math.min(CPU_COUNT, CARRIER_COUNT) / CPUS_PER_SPINNER)
           .toArray(Permit[]::new);
-  private static final Semaphore CARRIERS = new Semaphore(CARRIER_COUNT / CPUS_PER_PERMIT);
+  private static final Semaphore CARRIERS = new Semaphore(CARRIER_COUNT / 2);
 
   private CpuBudget() {}
 

@@ -217,6 +217,11 @@ public final class SocketConnection implements Connection {
   }
 
   @Override
+  public long getUnsentBytes() {
+    return writer.getBufferedBytes() + writer.getChunkedBytes();
+  }
+
+  @Override
   public long getReceivedBytes() {
     return receivedBytes;
   }
@@ -387,10 +392,6 @@ public final class SocketConnection implements Connection {
             readInput();
           });
     }
-  }
-
-  private long getUnsentBytes() {
-    return writer.getBufferedBytes() + writer.getChunkedBytes();
   }
 
   private boolean canWriteChunk() {
