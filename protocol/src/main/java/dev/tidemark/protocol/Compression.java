@@ -50,7 +50,15 @@ public final class Compression {
    * cached compressed, and each reader expands it.
    */
   public static byte[] expandIfSmall(byte[] envelope) {
-    return envelope.length <= MAX_SMALL_BYTES ? expand(envelope) : envelope;
+    return isCachedExpanded(envelope) ? expand(envelope) : envelope;
+  }
+
+  /**
+   * Returns whether clients cache the plain form. Only then may servers differ in the form that they
+   * store, because an audit compares the checksum of the cached one.
+   */
+  public static boolean isCachedExpanded(byte[] envelope) {
+    return envelope.length <= MAX_SMALL_BYTES;
   }
 
   /**

@@ -34,7 +34,8 @@ public interface ObjectStore extends AutoCloseable {
 
   /**
    * Returns the version at {@code snapshotTid}. Its end is the next version's start if that was
-   * applied before this call, and may be so if it is being applied.
+   * applied before this call, and may be so if it is being applied. The envelope may be compressed
+   * or not, whichever way it was written.
    *
    * <p>If {@code snapshotTid} is below the horizon by the time that the call returns, the result is
    * arbitrary, so callers check the horizon afterwards.

@@ -177,8 +177,8 @@ public final class CommitPages {
       long snapshotTid = request.exact() ? tid : request.lastTid();
       oldestSnapshotTid = Math.min(oldestSnapshotTid, snapshotTid);
       long currentTid = Math.abs(store.getCurrentTid(oid));
-      if (currentTid > tid && currentTid <= snapshotTid) {
-        return; // Superseded within an inexact range.
+      if (currentTid < tid || (currentTid > tid && currentTid <= snapshotTid)) {
+        return; // Only invalidated, or superseded within an inexact range.
       }
       Write scanned = request.exact() || currentTid == tid ? scanWrite(tid, oid) : null;
       if (scanned != null) {

@@ -59,14 +59,15 @@ public final class RangeVerifier {
         entries.add(new Entry(oid, 0, false));
         continue;
       }
-      byte[] envelope = version.envelope();
+      // Servers may differ in whether they store a version compressed.
+      byte[] envelope = version.envelope() == null ? null : Compression.expand(version.envelope());
       long checksum = envelope == null ? 0 : Envelope.getChecksum(envelope);
       if (version.startTid() != 0) {
         entries.add(
             new Entry(oid, (version.startTid() ^ (checksum << 31)) << 1 | 1, envelope != null));
       }
       if (envelope != null) {
-        Arrays.stream(Envelope.getReferencedOids(Compression.expand(envelope)))
+        Arrays.stream(Envelope.getReferencedOids(envelope))
             .filter(target -> isAbsent(store, target, snapshotTid))
             .findFirst()
             .ifPresent(target -> dangling.add(new DanglingReference(oid, target)));

@@ -1,5 +1,7 @@
 package dev.tidemark.storage.segment;
 
+import dev.tidemark.protocol.Compression;
+import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.tree.NodeLimits;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -103,7 +105,8 @@ final class ChainMerger {
       if (head == null || envelope == null) {
         return;
       }
-      replaceChain(address, baseAddress, head, envelope);
+      byte[] compressed = Envelope.isIntact(envelope) ? Compression.compress(envelope) : envelope;
+      replaceChain(address, baseAddress, head, Compression.isCachedExpanded(compressed) ? compressed : envelope);
       address = store.index.getAddress(oid);
     }
   }

@@ -17,7 +17,7 @@ final class PatchAppender {
 
   private final StoreState store;
   private final ByteBuffer buffer =
-      ByteBuffer.allocate(BATCH_SIZE * RecordAddress.MAX_PATCH_RECORD_BYTES);
+      ByteBuffer.allocate(BATCH_SIZE * RecordAddress.SMALL_PATCH_RECORD_BYTES);
   private final IndexPage[] pages = new IndexPage[BATCH_SIZE];
   private final long[] previousAddresses = new long[BATCH_SIZE];
   private final long[] addresses = new long[BATCH_SIZE];
@@ -56,10 +56,9 @@ final class PatchAppender {
     for (int index = 0; index < batch.size(); index++) {
       long previousAddress = previousAddresses[index];
       if (RecordAddress.getChainLength(previousAddress) < Patch.MAX_CHAIN_LENGTH) {
-        addresses[index] =
-            RecordAddress.encodePatchAddress(
-                segment.id, startOffset + buffer.position(), previousAddress);
-        encodeRecord(tid, batch.get(index), previousAddress);
+        long offset = startOffset + buffer.position();
+        RecordHeader header = encodeRecord(tid, batch.get(index), previousAddress);
+        addresses[index] = RecordAddress.encodePatchAddress(segment.id, offset, header);
       } else {
         addresses[index] = RecordAddress.NONE;
         wholeWriter.accept(batch.get(index));
@@ -69,12 +68,12 @@ final class PatchAppender {
         MemorySegment.ofArray(buffer.array()).asSlice(0, buffer.position()));
     for (int index = 0; index < batch.size(); index++) {
       if (addresses[index] != RecordAddress.NONE) {
-        publishRecord(tid, batch.get(index).oid(), index, segment);
+        publishRecord(tid, batch.get(index).oid(), pages[index], addresses[index], segment);
       }
     }
   }
 
-  private void encodeRecord(long tid, Patch patch, long previousAddress) {
+  private RecordHeader encodeRecord(long tid, Patch patch, long previousAddress) {
     Invariant.check(
         patch.getOperationBytes() <= Patch.MAX_OPERATION_BYTES,
         "a patch fits its record",
@@ -83,25 +82,38 @@ final class PatchAppender {
     int headerOffset = buffer.position();
     int payloadOffset = headerOffset + RecordHeader.MIN_BYTES;
     patch.encode(tid, buffer.position(payloadOffset));
-    RecordHeader.createHeader(
+    RecordHeader header =
+        RecordHeader.createHeader(
             patch.oid(),
             tid,
             buffer.array(),
             payloadOffset,
             buffer.position(),
             previousAddress,
-            RecordAddress.NONE)
-        .writeHeader(buffer, headerOffset);
+            RecordAddress.NONE);
+    header.writeHeader(buffer, headerOffset);
+    return header;
+  }
+
+  /** Appends one of {@link ObjectDeltas}, and returns the number of appended bytes. */
+  long appendDelta(long tid, long oid, byte[] payload) {
+    long previousAddress = store.index.getAddress(oid);
+    RecordHeader header =
+        RecordHeader.createHeader(oid, tid, payload, previousAddress, store.index.getWholeAddress(oid));
+    Segment segment = store.patchWriter.prepareSegment(store.lastTid);
+    long address = RecordAddress.encodePatchAddress(segment.id, segment.sizeBytes, header);
+    store.patchWriter.appendBytes(MemorySegment.ofArray(header.encodeHeader()));
+    store.patchWriter.appendBytes(MemorySegment.ofArray(payload));
+    publishRecord(tid, oid, Objects.requireNonNull(store.index.findPage(oid)), address, segment);
+    return header.getRecordBytes();
   }
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // The write lock admits one writer.
-  private void publishRecord(long tid, long oid, int index, Segment segment) {
-    if (!RecordAddress.isPatch(previousAddresses[index])) {
-      store.index.putChain(oid, segment.id, previousAddresses[index]);
+  private void publishRecord(long tid, long oid, IndexPage page, long address, Segment segment) {
+    if (RecordAddress.getChainLength(address) == 1) {
+      store.index.putChain(oid, segment.id, page.getAddress(oid));
       segment.liveBytes++;
     }
-    IndexPage page = pages[index];
-    store.index.putEntry(
-        page, oid, IndexPage.encodeTidWord(tid, page.getKind(oid)), addresses[index]);
+    store.index.putEntry(page, oid, IndexPage.encodeTidWord(tid, page.getKind(oid)), address);
   }
 }

@@ -8,10 +8,10 @@ import dev.tidemark.protocol.Invariant;
  *
  * <pre>
  * bits: segmentId:24  offset:30  sizeExponent:5  sizeMantissa:5
- * bits: segmentId:24  offset:30  111  chainLength:7                  (a patch)
+ * bits: segmentId:24  offset:30  11  large:1  chainLength:7         (a patch)
  * </pre>
  *
- * <p>A patch is small, so its address holds its position in the chain instead of a size.
+ * <p>A patch is small, so its address holds its position in the chain and one of two sizes.
  */
 final class RecordAddress {
   static final long NONE = 0;
@@ -22,19 +22,20 @@ final class RecordAddress {
   static final int MAX_SEGMENT_ID = (1 << 24) - 1;
   static final int MAX_OFFSET = (1 << 30) - 1;
 
-  static final int MAX_PATCH_RECORD_BYTES = 1024;
+  static final int SMALL_PATCH_RECORD_BYTES = 1024;
+  static final int LARGE_PATCH_RECORD_BYTES = 8192;
 
-  private static final int PATCH_BITS = 7 << 7;
+  private static final int PATCH_BITS = 3 << 8;
+  private static final int LARGE_PATCH_BIT = 1 << 7;
 
   private RecordAddress() {}
 
-  /** Encodes the address of a patch that builds on the record at {@code previousAddress}. */
-  static long encodePatchAddress(int segmentId, long offset, long previousAddress) {
+  /** Encodes the address of the patch that has {@code header}. */
+  static long encodePatchAddress(int segmentId, long offset, RecordHeader header) {
     Invariant.check(offset <= MAX_OFFSET, "a record offset fits its address", offset, MAX_OFFSET);
-    return (long) segmentId << 40
-        | offset << 10
-        | PATCH_BITS
-        | (getChainLength(previousAddress) + 1);
+    int sizeBit = header.getRecordBytes() > SMALL_PATCH_RECORD_BYTES ? LARGE_PATCH_BIT : 0;
+    int chainLength = getChainLength(header.previousAddress()) + 1;
+    return (long) segmentId << 40 | offset << 10 | PATCH_BITS | sizeBit | chainLength;
   }
 
   static boolean isPatch(long address) {
@@ -63,8 +64,9 @@ final class RecordAddress {
   }
 
   static long getRoundedBytes(long address) {
-    return isPatch(address)
-        ? MAX_PATCH_RECORD_BYTES
-        : (32 + (address & 31)) << ((address >>> 5) & 31);
+    if (isPatch(address)) {
+      return (address & LARGE_PATCH_BIT) == 0 ? SMALL_PATCH_RECORD_BYTES : LARGE_PATCH_RECORD_BYTES;
+    }
+    return (32 + (address & 31)) << ((address >>> 5) & 31);
   }
 }

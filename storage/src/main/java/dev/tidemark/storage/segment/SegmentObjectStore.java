@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  * Each record points to its predecessor, so history takes no memory and nothing has to be rebuilt
  * at startup. {@link #apply} copies into a buffer and makes no system call.
  *
- * <p>A leaf of a map may instead be a chain of {@link Patch}es on a whole record, which a load
- * combines and the {@link ChainMerger} eventually replaces.
+ * <p>A version may instead end a chain of {@link Patch}es or {@link ObjectDeltas} on a whole record,
+ * which a load combines and the {@link ChainMerger} eventually replaces.
  *
  * <p>The store always opens exactly at its last {@link Manifest}. Nothing that a manifest needs is
  * overwritten, or deleted before a newer one is durable, so recovery scans nothing.
@@ -45,6 +45,7 @@ public final class SegmentObjectStore implements ObjectStore {
   private final Maintenance maintenance;
   private final SkipPointers skipPointers = new SkipPointers();
   private final PatchAppender patchAppender;
+  private final ObjectDeltas deltas;
   private final AtomicBoolean closed = new AtomicBoolean();
 
   /** Intact copies of superseded versions, which cannot be rewritten where successors point. */
@@ -59,6 +60,7 @@ public final class SegmentObjectStore implements ObjectStore {
     store = new StoreState(directory, settings, manifest);
     reader = new VersionReader(store);
     checkpointer = new Checkpointer(store, manifest);
+    deltas = new ObjectDeltas(store, reader);
     patchAppender = new PatchAppender(store);
     maintenance = new Maintenance(store, reader, checkpointer);
   }
@@ -94,7 +96,12 @@ public final class SegmentObjectStore implements ObjectStore {
       store.checkFailure();
       long supersededBytes = 0;
       for (Write write : writes) {
-        supersededBytes += appendVersion(tid, write.oid(), write.envelope());
+        byte[] envelope = write.envelope();
+        byte[] delta = envelope == null ? null : deltas.encodePayload(tid, write.oid(), envelope);
+        supersededBytes +=
+            delta == null
+                ? appendVersion(tid, write.oid(), envelope)
+                : patchAppender.appendDelta(tid, write.oid(), delta);
       }
       // A patch counts as history at once, and its base when the chain ends.
       supersededBytes +=

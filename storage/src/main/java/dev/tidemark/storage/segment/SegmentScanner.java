@@ -38,14 +38,16 @@ final class SegmentScanner implements CommitScanner {
     if (writes.stream().noneMatch(write -> write.oid() == writtenOid)) {
       long address = reader.findAddress(writtenOid, tid);
       Cursor cursor = RecordAddress.isPatch(address) ? patchCursor : wholeCursor;
-      cursor.moveTo(store.segments.findSegment(address), RecordAddress.getOffset(address));
-      cursor.readCommit(tid, writes);
+      if (address != RecordAddress.NONE) {
+        cursor.moveTo(store.segments.findSegment(address), RecordAddress.getOffset(address));
+        cursor.readCommit(tid, writes);
+      }
     }
     return writes;
   }
 
   /** A position in one segment. */
-  private static final class Cursor {
+  private final class Cursor {
     private @Nullable Segment segment;
     private long offset;
 
@@ -97,10 +99,15 @@ final class SegmentScanner implements CommitScanner {
       if (payload == null || segment == null) {
         return null;
       }
-      return new Write(
-          header.oid(),
-          Write.BLIND,
-          segment.holdsPatches ? Patch.wrapInEnvelope(payload) : payload);
+      byte[] envelope = payload;
+      if (segment.holdsPatches) {
+        // A restore encodes plain objects anew, so a delta of their bytes might not fit there.
+        envelope =
+            ObjectDeltas.isDelta(header)
+                ? reader.readEnvelope(RecordAddress.encodePatchAddress(segment.id, offset, header), header)
+                : Patch.wrapInEnvelope(payload);
+      }
+      return envelope == null ? null : new Write(header.oid(), Write.BLIND, envelope);
     }
 
     private void fillBuffer(int neededBytes) {

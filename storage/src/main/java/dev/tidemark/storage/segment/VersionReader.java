@@ -163,6 +163,16 @@ final class VersionReader {
     }
   }
 
+  /** Returns the last whole version of {@code oid}, or null unless it is intact and in memory. */
+  @Nullable Version readResidentBase(long oid) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment bytes = readRecord(store.index.getWholeAddress(oid), true, false, arena);
+      RecordHeader header = parseHeader(bytes, oid, Version.OPEN);
+      byte[] envelope = header == null ? null : header.readPayload(bytes, 0);
+      return header == null || envelope == null ? null : new Version(oid, header.tid(), Version.OPEN, envelope);
+    }
+  }
+
   /** Returns the whole envelope of the record at {@code address}, or null if it is unreadable. */
   byte @Nullable [] readEnvelope(long address, RecordHeader header) {
     try (Arena arena = Arena.ofConfined()) {
@@ -213,7 +223,7 @@ final class VersionReader {
     return MemorySegment.ofBuffer(buffer.flip());
   }
 
-  /** Returns the address of the version at {@code snapshotTid}, or NONE if it is unreadable. */
+  /** Returns the address of the version that {@code snapshotTid} wrote, or else NONE. */
   long findAddress(long oid, long snapshotTid) {
     long address = store.index.getAddress(oid);
     RecordHeader header = readHeader(address, oid, Version.OPEN);
@@ -222,7 +232,7 @@ final class VersionReader {
       address = header.previousAddress();
       header = readHeader(address, oid, header.tid());
     }
-    return header == null ? RecordAddress.NONE : address;
+    return header == null || header.tid() != snapshotTid ? RecordAddress.NONE : address;
   }
 
   /** Returns as much of the record, or of only its header, as is available. */
@@ -266,6 +276,13 @@ final class VersionReader {
     byte[] payload = head.readPayload(headBytes, 0);
     if (!RecordAddress.isPatch(address)) {
       return payload;
+    }
+    if (payload != null && ObjectDeltas.isDelta(head)) {
+      MemorySegment bytes = records.apply(head.skipAddress());
+      RecordHeader base = parseHeader(bytes, head.oid(), head.tid());
+      byte[] baseEnvelope =
+          base == null || base.tid() != ObjectDeltas.getBaseTid(payload) ? null : base.readPayload(bytes, 0);
+      return baseEnvelope == null ? null : ObjectDeltas.applyPayload(baseEnvelope, payload);
     }
     List<Patch> patches = new ArrayList<>(RecordAddress.getChainLength(address));
     for (RecordHeader header = head; payload != null && RecordAddress.isPatch(address); ) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;
@@ -21,6 +22,7 @@ import dev.tidemark.tree.NodeEnvelopes;
 import dev.tidemark.tree.TreeEntry;
 import dev.tidemark.tree.TreeNode;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -88,7 +90,7 @@ final class PatchChainTest {
                 Version version = store.load(oid, tid);
                 // The horizon stays 50 commits behind.
                 if (tid >= store.getLastTid() - 50) {
-                  assertThat(version.envelope()).isEqualTo(model.load(oid, tid).envelope());
+                  assertThat(expand(version)).isEqualTo(expand(model.load(oid, tid)));
                 }
               }
             },
@@ -160,6 +162,29 @@ final class PatchChainTest {
   }
 
   @Test
+  void smallChangesOfAPlainObjectAreStoredAsDeltasAndScannedWhole() {
+    openStore(1 << 20, NEVER);
+    CommitScanner scanner = store.createScanner();
+    for (int count = 0; count < 200; count++) {
+      applyCommit(List.of(createPlainWrite(3, count % 20 == 0)), List.of());
+      assertThat(scanner.scanCommit(store.getLastTid(), 3))
+          .extracting(write -> Compression.expand(write.envelope()))
+          .containsExactly(expand(model.load(3, store.getLastTid())));
+      assertVersionMatches(store, 3, store.getLastTid());
+    }
+    assertThat(store.getSizeBytes()).isLessThan(model.getSizeBytes() * 6 / 10);
+  }
+
+  @Test
+  void anObjectThatWasNotWrittenRecentlyStaysWhole() throws IOException {
+    openStore(1 << 20, NEVER);
+    applyCommit(List.of(createPlainWrite(3, true)), List.of());
+    store.apply(1 + NEVER.toNanos() / 1000, List.of(createPlainWrite(3, false)));
+    store.sync();
+    assertThat(listPatchFiles()).isEmpty();
+  }
+
+  @Test
   void aPatchOnAnotherVersionIsRefused() {
     openStore(1 << 20, NEVER);
     applyCommit(List.of(createLeaf(0)), List.of());
@@ -207,7 +232,7 @@ final class PatchChainTest {
     store = SegmentObjectStore.open(exportDirectory.resolve("store"));
     store.rewindTo(150);
     for (long oid = 0; oid < LEAF_COUNT; oid++) {
-      assertThat(store.load(oid, 300).envelope()).isEqualTo(model.load(oid, 150).envelope());
+      assertThat(expand(store.load(oid, 300))).isEqualTo(expand(model.load(oid, 150)));
     }
   }
 
@@ -243,7 +268,9 @@ final class PatchChainTest {
           continue;
         }
         int choice = random.nextInt(200);
-        if (model.getCurrentTid(oid) <= 0 || choice < 2) {
+        if (oid % 4 == 3 && choice != 2) {
+          writes.add(createPlainWrite(oid, choice < 20));
+        } else if (model.getCurrentTid(oid) <= 0 || choice < 2) {
           writes.add(createLeaf(oid));
         } else if (choice == 2) {
           writes.add(new Write(oid, Write.BLIND, null));
@@ -264,6 +291,25 @@ final class PatchChainTest {
   private Write createLeaf(long oid) {
     TreeNode leaf = TreeNode.EMPTY.applyOperations(createOperation(), 0, 1);
     return new Write(oid, Write.BLIND, NodeEnvelopes.encodeNode(oid, leaf, ROOT_OID, false));
+  }
+
+  /** Rewrites an object, or replaces a part of it with one of another length. Half is compressible. */
+  private Write createPlainWrite(long oid, boolean rewrite) {
+    byte[] previous = rewrite ? null : expand(model.load(oid, model.getLastTid()));
+    byte[] kept = previous == null ? new byte[0] : Envelope.getData(previous);
+    byte[] inserted = new byte[previous == null ? random.nextInt(4000, 9000) : random.nextInt(600)];
+    for (int index = 0; index < inserted.length; index++) {
+      inserted[index] = index % 64 < 32 ? (byte) random.nextInt() : 0;
+    }
+    int start = random.nextInt(kept.length + 1);
+    int end = Math.min(kept.length, start + random.nextInt(600));
+    ByteBuffer data = ByteBuffer.allocate(kept.length - (end - start) + inserted.length);
+    data.put(kept, 0, start).put(inserted).put(kept, end, kept.length - end);
+    return new Write(oid, Write.BLIND, Compression.compress(Envelope.encode(data.array(), new long[0])));
+  }
+
+  private static byte[] expand(Version version) {
+    return version.envelope() == null ? null : Compression.expand(version.envelope());
   }
 
   private Patch createPatch(long oid) {
@@ -298,7 +344,7 @@ final class PatchChainTest {
   private void assertVersionMatches(ObjectStore actualStore, long oid, long tid) {
     Version expected = model.load(oid, tid);
     Version actual = actualStore.load(oid, tid);
-    assertThat(actual.envelope()).as("object %s at %s", oid, tid).isEqualTo(expected.envelope());
+    assertThat(expand(actual)).as("object %s at %s", oid, tid).isEqualTo(expand(expected));
     assertThat(actual.startTid()).isEqualTo(expected.startTid());
     assertThat(actual.endTid()).isEqualTo(expected.endTid());
   }

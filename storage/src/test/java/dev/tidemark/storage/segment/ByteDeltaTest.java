@@ -1,0 +1,52 @@
+package dev.tidemark.storage.segment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+final class ByteDeltaTest {
+  private final Random random = new Random(1);
+
+  @Test
+  void anyMixOfCopiesAndLiteralsIsRestoredOrDeclined() {
+    int encodedCount = 0;
+    for (int trial = 0; trial < 20_000; trial++) {
+      // Few distinct bytes give matches at wrong offsets.
+      byte[] base = createBytes(random.nextInt(400), trial % 2 == 0 ? 2 : 256);
+      ByteArrayOutputStream target = new ByteArrayOutputStream();
+      for (int count = random.nextInt(5); count > 0; count--) {
+        int start = random.nextInt(base.length + 1);
+        target.write(base, start, random.nextInt(base.length - start + 1));
+        target.writeBytes(createBytes(random.nextInt(3) * random.nextInt(20), 2));
+      }
+      byte[] delta = ByteDelta.encodeDelta(base, target.toByteArray(), random.nextInt(200));
+      if (delta != null) {
+        encodedCount++;
+        assertThat(ByteDelta.applyDelta(base, ByteBuffer.wrap(delta))).isEqualTo(target.toByteArray());
+      }
+    }
+    assertThat(encodedCount).isBetween(10_000, 19_000);
+  }
+
+  @Test
+  void insertionsCostTheirOwnBytes() {
+    byte[] base = createBytes(10_000, 256);
+    ByteArrayOutputStream target = new ByteArrayOutputStream();
+    for (int start = 0; start < base.length; start += 2000) {
+      target.writeBytes(createBytes(7, 256));
+      target.write(base, start, 2000);
+    }
+    assertThat(ByteDelta.encodeDelta(base, target.toByteArray(), 1000)).hasSizeLessThan(5 * 15);
+  }
+
+  private byte[] createBytes(int length, int valueCount) {
+    byte[] bytes = new byte[length];
+    for (int index = 0; index < length; index++) {
+      bytes[index] = (byte) random.nextInt(valueCount);
+    }
+    return bytes;
+  }
+}
