@@ -54,8 +54,8 @@ public final class Compression {
   }
 
   /**
-   * Returns whether clients cache the plain form. Only then may servers differ in the form that they
-   * store, because an audit compares the checksum of the cached one.
+   * Returns whether clients cache the plain form. Only then may servers differ in the form that
+   * they store, because an audit compares the checksum of the cached one.
    */
   public static boolean isCachedExpanded(byte[] envelope) {
     return envelope.length <= MAX_SMALL_BYTES;

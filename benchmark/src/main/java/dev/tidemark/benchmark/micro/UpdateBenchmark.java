@@ -27,8 +27,9 @@ import java.util.concurrent.locks.LockSupport;
  * is a fortieth of the default one, with segments to match. Its objects are updated as often in one
  * {@code maxChainAge} as those of the default database at SCALE are in the default ten minutes.
  *
- * <p>Arguments: DIRECTORY SCALE WRITE_SKEW DELTAS LOAD_FIRST. Without DELTAS, every version is whole.
- * With LOAD_FIRST, each object is loaded before its update, as on the server that the writer uses.
+ * <p>Arguments: DIRECTORY SCALE WRITE_SKEW DELTAS LOAD_FIRST. Without DELTAS, every version is
+ * whole. With LOAD_FIRST, each object is loaded before its update, as on the server that the writer
+ * uses.
  */
 public final class UpdateBenchmark {
   private static final int OBJECT_COUNT = 50_000;
@@ -60,7 +61,8 @@ public final class UpdateBenchmark {
       UpdateBenchmark benchmark = new UpdateBenchmark(store);
       benchmark.fillStore(dataset);
       benchmark.runUpdates(
-          new VandelWorkload(dataset, 1, VandelWorkload.READ_SKEW, Double.parseDouble(arguments[2])),
+          new VandelWorkload(
+              dataset, 1, VandelWorkload.READ_SKEW, Double.parseDouble(arguments[2])),
           Double.parseDouble(arguments[1]),
           Boolean.parseBoolean(arguments[4]));
     }
@@ -86,10 +88,13 @@ public final class UpdateBenchmark {
         applyNanos = 0;
         startBytes = ProcessCounters.readCounter("io", "wchar");
       }
-      LockSupport.parkNanos(firstNanos + RUN_DURATION.toNanos() / commitCount * count - System.nanoTime());
+      LockSupport.parkNanos(
+          firstNanos + RUN_DURATION.toNanos() / commitCount * count - System.nanoTime());
       int choice = random.nextInt(1150);
       TransactionType type =
-          choice < 1000 ? TransactionType.EDIT : choice < 1138 ? TransactionType.PUBLISH : TransactionType.REINDEX;
+          choice < 1000
+              ? TransactionType.EDIT
+              : choice < 1138 ? TransactionType.PUBLISH : TransactionType.REINDEX;
       commitUpdates(workload.createPlan(type, 0, random).updatedOids(), loadFirst);
       if (store.getLastTid() - checkpointTid > CHECKPOINT_MICROS) {
         store.sync();
@@ -123,7 +128,8 @@ public final class UpdateBenchmark {
   }
 
   private Write createWrite(int oid) {
-    return new Write(oid, Write.BLIND, Compression.compress(Envelope.encode(payloads[oid], new long[0])));
+    return new Write(
+        oid, Write.BLIND, Compression.compress(Envelope.encode(payloads[oid], new long[0])));
   }
 
   private long createTid() {

@@ -50,7 +50,9 @@ class BackupPatchTest {
         commitChanges(client, maps, 150);
         assertThat(
                 Commands.createCommandLine(new BackupCommand())
-                    .execute("--servers=" + server.getAddress(), "--output=" + directory.resolve("backup")))
+                    .execute(
+                        "--servers=" + server.getAddress(),
+                        "--output=" + directory.resolve("backup")))
             .isZero();
       }
 

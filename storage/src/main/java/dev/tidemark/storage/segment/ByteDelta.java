@@ -9,8 +9,8 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The difference between two arrays, as literal bytes and copies from the first. Copies are found by
- * a hash of its blocks, so insertions and moves cost as little as overwrites.
+ * The difference between two arrays, as literal bytes and copies from the first. Copies are found
+ * by a hash of its blocks, so insertions and moves cost as little as overwrites.
  *
  * <pre>
  * targetLength:varint  (literalLength:varint  literal  copyLength:varint  baseOffset:varint) ...
@@ -46,10 +46,13 @@ final class ByteDelta {
         }
       }
       shift = baseOffset - offset;
-      while (offset > literalStart && offset + shift > 0 && target[offset - 1] == base[offset + shift - 1]) {
+      while (offset > literalStart
+          && offset + shift > 0
+          && target[offset - 1] == base[offset + shift - 1]) {
         offset--;
       }
-      int mismatch = Arrays.mismatch(base, offset + shift, base.length, target, offset, target.length);
+      int mismatch =
+          Arrays.mismatch(base, offset + shift, base.length, target, offset, target.length);
       int copyLength = mismatch < 0 ? target.length - offset : mismatch;
       putInstruction(output, target, literalStart, offset, copyLength, offset + shift);
       offset += copyLength;
@@ -93,7 +96,7 @@ final class ByteDelta {
 
   private static int getSlot(byte[] bytes, int offset, int slotCount) {
     long words = getWord(bytes, offset) * 31 + getWord(bytes, offset + Long.BYTES);
-    return (int) (words * 0x9e3779b97f4a7c15L >>> (Long.numberOfLeadingZeros(slotCount) + 1));
+    return (int) ((words * 0x9e3779b97f4a7c15L) >>> (Long.numberOfLeadingZeros(slotCount) + 1));
   }
 
   private static boolean matchesAt(byte[] base, int baseOffset, byte[] target, int offset) {

@@ -106,7 +106,11 @@ final class ChainMerger {
         return;
       }
       byte[] compressed = Envelope.isIntact(envelope) ? Compression.compress(envelope) : envelope;
-      replaceChain(address, baseAddress, head, Compression.isCachedExpanded(compressed) ? compressed : envelope);
+      replaceChain(
+          address,
+          baseAddress,
+          head,
+          Compression.isCachedExpanded(compressed) ? compressed : envelope);
       address = store.index.getAddress(oid);
     }
   }

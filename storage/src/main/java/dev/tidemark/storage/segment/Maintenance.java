@@ -1,6 +1,10 @@
 package dev.tidemark.storage.segment;
 
+import dev.tidemark.storage.DamagedRecordException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -18,6 +22,8 @@ final class Maintenance implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(Maintenance.class);
   private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final int LOADER_COUNT = 4;
+  private static final int PRELOAD_READ_BYTES = 512 << 10;
+  private static final long MAX_PRELOAD_BYTES = 2L << 30;
 
   /** Bounds the heap used by index changes when the owner rarely syncs, as in a bulk load. */
   private static final long MAX_UNSAVED_UPDATES = 4_000_000;
@@ -36,6 +42,10 @@ final class Maintenance implements AutoCloseable {
     for (int count = Math.min(LOADER_COUNT, unloadedPages.size()); count > 0; count--) {
       startThread("store-index-loader", () -> loadPages(unloadedPages));
     }
+    List<Segment> patchSegments = store.segments.listPatchSegments().reversed();
+    if (!patchSegments.isEmpty()) {
+      startThread("store-patch-loader", () -> preloadPatches(patchSegments));
+    }
     startThread("store-compactor", this::reclaimSpace);
   }
 
@@ -51,6 +61,25 @@ final class Maintenance implements AutoCloseable {
         logger.error("Cannot load index page {}", page.number, e);
         store.recordFailure(e);
       }
+    }
+  }
+
+  /** Reads patches into the page cache, where a chain would otherwise cost dozens of disk reads. */
+  private void preloadPatches(List<Segment> newestFirst) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment buffer = arena.allocate(PRELOAD_READ_BYTES);
+      long remainingBytes = MAX_PRELOAD_BYTES;
+      for (Segment segment : newestFirst) {
+        for (long offset = 0; offset < segment.sizeBytes; offset += PRELOAD_READ_BYTES) {
+          if (stopping || (remainingBytes -= PRELOAD_READ_BYTES) < 0) {
+            return;
+          }
+          segment.readBytes(buffer, offset, true);
+        }
+      }
+    } catch (DamagedRecordException | UncheckedIOException e) {
+      // Obsolete segments may be gone, and a load reports any other problem.
+      logger.debug("Stopped preloading patches", e);
     }
   }
 

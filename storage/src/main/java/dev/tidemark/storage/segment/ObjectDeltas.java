@@ -6,15 +6,16 @@ import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.Patch;
-import java.util.Arrays;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Stores a version of a plain object as its difference from the last whole one, where that pays
  * (journal/patches.md). Each delta includes the earlier ones, so a load reads two records however
- * long the chain is. Its record's skip address names the base. It loads as the uncompressed envelope.
+ * long the chain is. Its record's skip address names the base. It loads as the uncompressed
+ * envelope.
  *
  * <pre>
  * baseTid:8  an envelope, possibly compressed, whose data is a {@link ByteDelta}
@@ -54,11 +55,16 @@ final class ObjectDeltas {
     byte[] plain = Compression.expand(envelope);
     int maxBytes = Math.min(MAX_PAYLOAD_BYTES, envelope.length / MAX_SIZE_DIVISOR);
     byte[] delta =
-        ByteDelta.encodeDelta(Compression.expand(baseEnvelope), plain, plain.length / MAX_SIZE_DIVISOR);
-    byte[] stored = delta == null ? null : Compression.compress(Envelope.encode(delta, new long[0]));
+        ByteDelta.encodeDelta(
+            Compression.expand(baseEnvelope), plain, plain.length / MAX_SIZE_DIVISOR);
+    byte[] stored =
+        delta == null ? null : Compression.compress(Envelope.encode(delta, new long[0]));
     return stored == null || Long.BYTES + stored.length > maxBytes
         ? null
-        : ByteBuffer.allocate(Long.BYTES + stored.length).putLong(base.startTid()).put(stored).array();
+        : ByteBuffer.allocate(Long.BYTES + stored.length)
+            .putLong(base.startTid())
+            .put(stored)
+            .array();
   }
 
   /**

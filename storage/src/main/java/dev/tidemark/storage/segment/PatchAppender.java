@@ -99,7 +99,8 @@ final class PatchAppender {
   long appendDelta(long tid, long oid, byte[] payload) {
     long previousAddress = store.index.getAddress(oid);
     RecordHeader header =
-        RecordHeader.createHeader(oid, tid, payload, previousAddress, store.index.getWholeAddress(oid));
+        RecordHeader.createHeader(
+            oid, tid, payload, previousAddress, store.index.getWholeAddress(oid));
     Segment segment = store.patchWriter.prepareSegment(store.lastTid);
     long address = RecordAddress.encodePatchAddress(segment.id, segment.sizeBytes, header);
     store.patchWriter.appendBytes(MemorySegment.ofArray(header.encodeHeader()));

@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  * Each record points to its predecessor, so history takes no memory and nothing has to be rebuilt
  * at startup. {@link #apply} copies into a buffer and makes no system call.
  *
- * <p>A version may instead end a chain of {@link Patch}es or {@link ObjectDeltas} on a whole record,
- * which a load combines and the {@link ChainMerger} eventually replaces.
+ * <p>A version may instead end a chain of {@link Patch}es or {@link ObjectDeltas} on a whole
+ * record, which a load combines and the {@link ChainMerger} eventually replaces.
  *
  * <p>The store always opens exactly at its last {@link Manifest}. Nothing that a manifest needs is
  * overwritten, or deleted before a newer one is durable, so recovery scans nothing.

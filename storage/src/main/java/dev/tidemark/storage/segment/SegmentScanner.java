@@ -104,7 +104,8 @@ final class SegmentScanner implements CommitScanner {
         // A restore encodes plain objects anew, so a delta of their bytes might not fit there.
         envelope =
             ObjectDeltas.isDelta(header)
-                ? reader.readEnvelope(RecordAddress.encodePatchAddress(segment.id, offset, header), header)
+                ? reader.readEnvelope(
+                    RecordAddress.encodePatchAddress(segment.id, offset, header), header)
                 : Patch.wrapInEnvelope(payload);
       }
       return envelope == null ? null : new Write(header.oid(), Write.BLIND, envelope);

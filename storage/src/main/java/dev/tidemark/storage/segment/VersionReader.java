@@ -169,7 +169,9 @@ final class VersionReader {
       MemorySegment bytes = readRecord(store.index.getWholeAddress(oid), true, false, arena);
       RecordHeader header = parseHeader(bytes, oid, Version.OPEN);
       byte[] envelope = header == null ? null : header.readPayload(bytes, 0);
-      return header == null || envelope == null ? null : new Version(oid, header.tid(), Version.OPEN, envelope);
+      return header == null || envelope == null
+          ? null
+          : new Version(oid, header.tid(), Version.OPEN, envelope);
     }
   }
 
@@ -281,7 +283,9 @@ final class VersionReader {
       MemorySegment bytes = records.apply(head.skipAddress());
       RecordHeader base = parseHeader(bytes, head.oid(), head.tid());
       byte[] baseEnvelope =
-          base == null || base.tid() != ObjectDeltas.getBaseTid(payload) ? null : base.readPayload(bytes, 0);
+          base == null || base.tid() != ObjectDeltas.getBaseTid(payload)
+              ? null
+              : base.readPayload(bytes, 0);
       return baseEnvelope == null ? null : ObjectDeltas.applyPayload(baseEnvelope, payload);
     }
     List<Patch> patches = new ArrayList<>(RecordAddress.getChainLength(address));

@@ -25,7 +25,8 @@ final class ByteDeltaTest {
       byte[] delta = ByteDelta.encodeDelta(base, target.toByteArray(), random.nextInt(200));
       if (delta != null) {
         encodedCount++;
-        assertThat(ByteDelta.applyDelta(base, ByteBuffer.wrap(delta))).isEqualTo(target.toByteArray());
+        assertThat(ByteDelta.applyDelta(base, ByteBuffer.wrap(delta)))
+            .isEqualTo(target.toByteArray());
       }
     }
     assertThat(encodedCount).isBetween(10_000, 19_000);

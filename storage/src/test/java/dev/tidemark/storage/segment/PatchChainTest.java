@@ -9,6 +9,7 @@ import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
+import dev.tidemark.storage.ChecksummedFiles;
 import dev.tidemark.storage.CommitScanner;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.MemoryObjectStore;
@@ -185,6 +186,23 @@ final class PatchChainTest {
   }
 
   @Test
+  void aStoreOfFormat1OpensAndTakesPatches() throws IOException {
+    openStore(1 << 20, NEVER);
+    applyCommit(List.of(createPlainWrite(3, true)), List.of());
+    syncStores();
+    store.close();
+    Path manifest = directory.resolve(Manifest.FILE_NAME);
+    ChecksummedFiles.writeFile(manifest, 1, ChecksummedFiles.readFile(manifest, 2));
+
+    openStore(1 << 20, NEVER);
+    applyRandomCommits(50);
+    syncStores();
+    assertVersionsMatch(0);
+    assertThatThrownBy(() -> ChecksummedFiles.readFile(manifest, 1))
+        .hasMessageContaining("has format 2");
+  }
+
+  @Test
   void aPatchOnAnotherVersionIsRefused() {
     openStore(1 << 20, NEVER);
     applyCommit(List.of(createLeaf(0)), List.of());
@@ -293,7 +311,9 @@ final class PatchChainTest {
     return new Write(oid, Write.BLIND, NodeEnvelopes.encodeNode(oid, leaf, ROOT_OID, false));
   }
 
-  /** Rewrites an object, or replaces a part of it with one of another length. Half is compressible. */
+  /**
+   * Rewrites an object, or replaces a part of it with one of another length. Half is compressible.
+   */
   private Write createPlainWrite(long oid, boolean rewrite) {
     byte[] previous = rewrite ? null : expand(model.load(oid, model.getLastTid()));
     byte[] kept = previous == null ? new byte[0] : Envelope.getData(previous);
@@ -305,7 +325,8 @@ final class PatchChainTest {
     int end = Math.min(kept.length, start + random.nextInt(600));
     ByteBuffer data = ByteBuffer.allocate(kept.length - (end - start) + inserted.length);
     data.put(kept, 0, start).put(inserted).put(kept, end, kept.length - end);
-    return new Write(oid, Write.BLIND, Compression.compress(Envelope.encode(data.array(), new long[0])));
+    return new Write(
+        oid, Write.BLIND, Compression.compress(Envelope.encode(data.array(), new long[0])));
   }
 
   private static byte[] expand(Version version) {
