@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 /** Adds waiting to a {@link ClientCore}, and owns the resources under it. */
 final class BlockingClient implements TidemarkClient {
   /** The settings that only the blocking layer needs. */
-  record Options(Isolation isolation, Duration retryTimeout, boolean reservations) {}
+  record Options(
+      Isolation isolation, Duration retryTimeout, boolean reservations, long cacheSizeBytes) {}
 
   private final ClientCore core;
   private final Options options;
@@ -177,6 +178,11 @@ final class BlockingClient implements TidemarkClient {
   @Override
   public long getCacheGeneration() {
     return core.getCacheGeneration();
+  }
+
+  @Override
+  public long getCacheSizeBytes() {
+    return options.cacheSizeBytes;
   }
 
   @Override

@@ -189,6 +189,9 @@ public interface TidemarkClient extends AutoCloseable {
    */
   long getCacheGeneration();
 
+  /** Returns the value of {@link TidemarkClientBuilder#cacheSizeBytes}. */
+  long getCacheSizeBytes();
+
   ClientStatistics getStatistics();
 
   /** Checkpoints the cache and disconnects. Open transactions fail. */

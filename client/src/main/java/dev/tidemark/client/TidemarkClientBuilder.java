@@ -233,7 +233,7 @@ public final class TidemarkClientBuilder {
     BlockingClient client =
         new BlockingClient(
             core,
-            new BlockingClient.Options(isolation, retryTimeout, reservations),
+            new BlockingClient.Options(isolation, retryTimeout, reservations, cacheSizeBytes),
             listeners,
             releaseResources);
     try {

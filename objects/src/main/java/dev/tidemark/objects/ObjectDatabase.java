@@ -21,6 +21,12 @@ import org.jspecify.annotations.Nullable;
 public final class ObjectDatabase {
   public static final long DEFAULT_DECODED_CACHE_BYTES = 64L << 20;
 
+  /**
+   * A decoded object is used only while the client's cache has its version, so a small cache needs
+   * few of them.
+   */
+  private static final int DECODED_CACHE_DIVISOR = 4;
+
   /** A transaction body without a result. */
   @FunctionalInterface
   public interface Action<T extends ObjectSnapshot> {
@@ -59,7 +65,8 @@ public final class ObjectDatabase {
    * @throws SchemaException if a type cannot be stored, or two have the same stored name
    */
   public static ObjectDatabase open(TidemarkClient client, Class<?>... types) {
-    return open(client, DEFAULT_DECODED_CACHE_BYTES, types);
+    long shareBytes = client.getCacheSizeBytes() / DECODED_CACHE_DIVISOR;
+    return open(client, Math.min(DEFAULT_DECODED_CACHE_BYTES, shareBytes), types);
   }
 
   /** Also sets the estimated heap size of the cache of decoded objects. */
