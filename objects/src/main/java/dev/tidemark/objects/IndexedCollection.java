@@ -154,9 +154,14 @@ public final class IndexedCollection<T> {
     return started != null;
   }
 
-  /** Reads all members and all indexes, and reports each absent, wrong or surplus entry. */
+  /** Reads all members and all indexes past the disk cache, and reports each absent, wrong or surplus entry. */
   public IndexReport checkIndexes(ObjectSnapshot snapshot) {
-    return createChecker(snapshot).checkAll();
+    snapshot.unwrap().setCacheAdmission(false);
+    try {
+      return createChecker(snapshot).checkAll();
+    } finally {
+      snapshot.unwrap().setCacheAdmission(true);
+    }
   }
 
   /** Reports the absent or wrong entries of {@code members}. It finds no surplus entry. */
