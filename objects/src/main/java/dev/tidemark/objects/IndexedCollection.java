@@ -154,7 +154,10 @@ public final class IndexedCollection<T> {
     return started != null;
   }
 
-  /** Reads all members and all indexes past the disk cache, and reports each absent, wrong or surplus entry. */
+  /**
+   * Reads all members and all indexes past the disk cache, and reports each absent, wrong or
+   * surplus entry.
+   */
   public IndexReport checkIndexes(ObjectSnapshot snapshot) {
     snapshot.unwrap().setCacheAdmission(false);
     try {
