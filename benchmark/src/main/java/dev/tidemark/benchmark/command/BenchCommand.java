@@ -1,5 +1,6 @@
 package dev.tidemark.benchmark.command;
 
+import dev.tidemark.benchmark.scenario.ContentionCommand;
 import dev.tidemark.benchmark.driver.Driver;
 import dev.tidemark.benchmark.publishing.AppendsCommand;
 import dev.tidemark.benchmark.publishing.PublishingCommand;
@@ -31,6 +32,7 @@ import picocli.CommandLine.Spec;
     subcommands = {
       PublishingCommand.class,
       AppendsCommand.class,
+      ContentionCommand.class,
       ReadBackCommand.class,
       CheckCommand.class,
       HotNodeCommand.class,
