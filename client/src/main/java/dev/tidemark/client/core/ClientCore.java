@@ -8,12 +8,10 @@ import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.AllocateOids;
 import dev.tidemark.protocol.Message.Changes;
-import dev.tidemark.protocol.Message.Done;
 import dev.tidemark.protocol.Message.ListOids;
 import dev.tidemark.protocol.Message.OidBlock;
 import dev.tidemark.protocol.Message.OidList;
 import dev.tidemark.protocol.Message.ReadChanges;
-import dev.tidemark.protocol.Message.Reserve;
 import dev.tidemark.protocol.transport.Connector;
 import dev.tidemark.protocol.transport.Scheduler;
 import java.time.Duration;
@@ -105,16 +103,9 @@ public final class ClientCore {
           "OID count is " + count + "; it must be from 1 to " + Limits.MAX_COMMIT_OBJECTS);
     }
     long firstOid = session.oidPool.take(count);
-    if (firstOid != OidPool.NONE) {
-      return CompletableFuture.completedFuture(firstOid);
-    }
-    AllocateOids request = new AllocateOids(session.oidPool.computeBlockSize(count), 0);
-    Call<OidBlock> call = new Call<>(session, request, OidBlock.class, null);
-    // Chained before submission, so the refill runs on the scheduler, before any disconnection.
-    CompletableFuture<Long> result =
-        call.result.thenApply(block -> session.oidPool.refill(block, count));
-    var _ = session.submit(call);
-    return result;
+    return firstOid != OidPool.NONE
+        ? CompletableFuture.completedFuture(firstOid)
+        : session.submit(new OidAllocation(session, count));
   }
 
   /** Issues every OID up to {@code highestOid}, and returns the lowest that was still unissued. */
@@ -131,11 +122,6 @@ public final class ClientCore {
                   : call(new AllocateOids(1, highestOid), OidBlock.class)
                       .thenApply(_ -> unissued.firstOid());
             });
-  }
-
-  /** Reserves up to {@link Limits#MAX_REQUEST_OIDS} objects; an empty array releases them. */
-  public CompletableFuture<Done> reserve(long reservationId, long[] oids) {
-    return call(new Reserve(reservationId, oids), Done.class);
   }
 
   public CompletableFuture<OptionalLong> resolveCommit(CommitId commitId) {
