@@ -1,11 +1,11 @@
 package dev.tidemark.benchmark.command;
 
-import dev.tidemark.benchmark.scenario.ContentionCommand;
 import dev.tidemark.benchmark.driver.Driver;
 import dev.tidemark.benchmark.publishing.AppendsCommand;
 import dev.tidemark.benchmark.publishing.PublishingCommand;
 import dev.tidemark.benchmark.report.BenchmarkReport;
 import dev.tidemark.benchmark.scenario.AbsenceCommand;
+import dev.tidemark.benchmark.scenario.ContentionCommand;
 import dev.tidemark.benchmark.scenario.FailoverCommand;
 import dev.tidemark.benchmark.scenario.HotNodeCommand;
 import dev.tidemark.benchmark.scenario.RestartStormCommand;

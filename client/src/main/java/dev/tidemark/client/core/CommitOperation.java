@@ -6,6 +6,7 @@ import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Conflict;
+import dev.tidemark.protocol.Message.Fetched;
 import dev.tidemark.protocol.Message.Finish;
 import dev.tidemark.protocol.Message.OutcomeUnknown;
 import dev.tidemark.protocol.Message.Refused;
@@ -98,6 +99,10 @@ final class CommitOperation extends Operation<Long> implements Link.ReplyHandler
       case Saved saved -> {
         savedTid = saved.tid();
         installWrites(0);
+      }
+      case Fetched current -> {
+        request.installVersions(session, Objects.requireNonNull(attempt).link(), current);
+        return false;
       }
       case Conflict conflict -> {
         endAttempt();

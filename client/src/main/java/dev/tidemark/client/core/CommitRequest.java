@@ -4,6 +4,7 @@ import dev.tidemark.client.ConflictException;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Message.Conflict;
+import dev.tidemark.protocol.Message.Fetched;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.VoteCost;
 import dev.tidemark.protocol.Write;
@@ -110,6 +111,13 @@ record CommitRequest(
         metadata,
         reservationId,
         finish);
+  }
+
+  /** Caches the current versions that precede a conflict (I7). */
+  void installVersions(Session session, Link link, Fetched current) {
+    if (cacheAdmission) {
+      UnnamedVersions.install(session, link, current.publishedTid(), current.versions());
+    }
   }
 
   /** Reports {@code conflict} to the session, and returns the application's exception. */

@@ -2,13 +2,16 @@ package dev.tidemark.client.core;
 
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.Message.Fetched;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.RenewReservation;
 import dev.tidemark.protocol.Message.Reserve;
 import dev.tidemark.protocol.Message.Reserved;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reservation, from its request until its release. Its state is confined to the session's
@@ -87,6 +90,7 @@ public final class HeldReservation {
   private final class Acquisition extends Operation<Reserved> implements Link.ReplyHandler {
     private final LongFunction<Reserve> requestFactory;
     private final boolean ofLocks;
+    private @Nullable Link link;
 
     Acquisition(LongFunction<Reserve> requestFactory, boolean ofLocks) {
       super(
@@ -96,9 +100,10 @@ public final class HeldReservation {
     }
 
     @Override
-    void start(Link link) {
+    void start(Link servingLink) {
+      link = servingLink;
       id = id != 0 ? id : session.random.nextLong(1, Long.MAX_VALUE);
-      link.sendRequest(requestFactory.apply(id), this);
+      servingLink.sendRequest(requestFactory.apply(id), this);
     }
 
     @Override
@@ -116,6 +121,11 @@ public final class HeldReservation {
               TimeUnit.MILLISECONDS.toNanos(
                   Math.max(1, grant.periodMillis() / RENEWALS_PER_PERIOD)));
           complete(grant);
+        }
+        case Fetched current -> {
+          UnnamedVersions.install(
+              session, Objects.requireNonNull(link), current.publishedTid(), current.versions());
+          return false;
         }
         case Refused refused -> handleRefusal(refused);
         default -> throw new ProtocolViolation(reply);

@@ -4,6 +4,7 @@ import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Abort;
 import dev.tidemark.protocol.Message.Conflict;
+import dev.tidemark.protocol.Message.Fetched;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.Voted;
 import java.util.Objects;
@@ -49,8 +50,12 @@ final class VoteOperation extends Operation<VoteOperation.Grant> implements Link
 
   @Override
   public boolean onReply(Message reply) {
-    uploadPermit.release();
     Link usedLink = Objects.requireNonNull(link);
+    if (reply instanceof Fetched current) {
+      request.installVersions(session, usedLink, current);
+      return false;
+    }
+    uploadPermit.release();
     CommitId usedId = Objects.requireNonNull(commitId);
     switch (reply) {
       case Voted _ when result.isDone() -> usedLink.sendAndForget(new Abort(usedId));

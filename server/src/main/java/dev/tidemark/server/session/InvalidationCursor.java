@@ -96,6 +96,10 @@ final class InvalidationCursor {
         && !(summariesAllowed && (readingDisk || !readFromDisk.isEmpty()))) {
       Deferred reply = deferred.remove();
       summariesAllowed &= !(reply.message() instanceof Pong);
+      Message versions = ContendedVersions.findVersions(reply.message(), context);
+      if (versions != null) {
+        connection.send(reply.requestId(), versions);
+      }
       connection.send(reply.requestId(), reply.message());
     }
   }

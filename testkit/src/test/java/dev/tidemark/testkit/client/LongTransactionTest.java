@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -162,6 +163,47 @@ class LongTransactionTest {
     }
     await().until(waitingEdit::isDone);
     waitingEdit.join();
+  }
+
+  @Test
+  void conflictAndGrantBringTheCurrentVersions() {
+    long oid = createObjects(2);
+    Transaction conflicted = batch.begin().store(oid, DATA).store(oid + 1, DATA);
+    long firstTid = editor.begin().store(oid, new byte[] {2}).commit();
+    assertThatThrownBy(conflicted::commit).isInstanceOf(ConflictException.class);
+    long missCount = batch.getStatistics().missCount();
+    try (Transaction retry = batch.begin()) {
+      assertThat(retry.load(oid)).containsExactly(2);
+      assertThat(retry.getStartTid(oid)).isEqualTo(firstTid);
+    }
+
+    editor.begin().store(oid + 1, new byte[] {3}).commit();
+    try (Reservation reservation = batch.reserve(conflicted).orElseThrow();
+        Transaction retry = reservation.begin()) {
+      assertThat(retry.load(oid + 1)).containsExactly(3);
+    }
+    assertThat(batch.getStatistics().missCount()).isEqualTo(missCount);
+  }
+
+  @Test
+  void concurrentCreatesWasteNoOids() {
+    int threadCount = 200;
+    long firstOid = batch.claimOids(0);
+    CountDownLatch started = new CountDownLatch(threadCount);
+    List<CompletableFuture<Long>> oids =
+        IntStream.range(0, threadCount)
+            .mapToObj(
+                _ ->
+                    CompletableFuture.supplyAsync(
+                        () -> {
+                          started.countDown();
+                          await().pollDelay(Duration.ZERO).until(() -> started.getCount() == 0);
+                          return batch.allocateOids(1);
+                        },
+                        Thread::startVirtualThread))
+            .toList();
+    assertThat(oids.stream().map(CompletableFuture::join))
+        .containsExactlyInAnyOrderElementsOf(listOids(firstOid, threadCount).boxed().toList());
   }
 
   /** Runs {@code body}, and {@code edit} during each attempt. Returns the number of attempts. */

@@ -324,6 +324,9 @@ class TransactionTest {
     long[] readOids = Arrays.copyOfRange(oids, 1, oids.length);
     List<Long> snapshotTids = new ArrayList<>();
     assertThat(readLatestText(second, oids[0])).isEqualTo("node");
+    // Too large to arrive with the conflict.
+    byte[] largeData = new byte[70_000];
+    new Random(1).nextBytes(largeData);
 
     first.run(
         transaction -> {
@@ -332,7 +335,7 @@ class TransactionTest {
             transaction.loadAll(readOids);
             second.run(
                 edit -> {
-                  Arrays.stream(oids).forEach(oid -> edit.store(oid, encode("edited")));
+                  Arrays.stream(oids).forEach(oid -> edit.store(oid, largeData));
                 });
           } else {
             await()
