@@ -136,6 +136,10 @@ public record TreeEntry(byte[] key, byte[] value, long[] referencedOids) {
     return getLength(data, offset);
   }
 
+  static int getReferencesLength(byte[] data, int offset) {
+    return getLength(data, offset + 4);
+  }
+
   static int getEndOffset(byte[] data, int offset) {
     return offset
         + HEADER_BYTES

@@ -1,5 +1,6 @@
 package dev.tidemark.tree;
 
+import dev.tidemark.protocol.Varints;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -73,8 +74,12 @@ public record TreeNode(
   /** Returns the OIDs in all entries, in order and with repetitions. */
   public long[] collectReferencedOids() {
     LongArrayList oids = new LongArrayList(getEntryCount());
+    ByteBuffer input = ByteBuffer.wrap(data);
     for (int index = 0; index < getEntryCount(); index++) {
-      TreeEntry.visitReferences(data, offsets[index], oids::add);
+      input.position(offsets[index + 1] - TreeEntry.getReferencesLength(data, offsets[index]));
+      while (input.position() < offsets[index + 1]) {
+        oids.add(Varints.get(input));
+      }
     }
     return oids.toLongArray();
   }
@@ -92,24 +97,40 @@ public record TreeNode(
 
   /** Returns this node after the operations in {@code [start, end)}, whatever its size then is. */
   public TreeNode applyOperations(KeyOperations operations, int start, int end) {
-    ByteBuffer output = ByteBuffer.allocate(data.length + operations.getSizeBytes(start, end));
+    // The first pass finds the exact sizes, so that the second allocates and copies once.
+    int[] searchResults = new int[end - start];
+    int sizeBytes = data.length;
+    int entryCount = getEntryCount();
+    for (int operation = start, firstIndex = 0; operation < end; operation++) {
+      int found = search(operations, operation, firstIndex);
+      searchResults[operation - start] = found;
+      firstIndex = Math.abs(found + 1);
+      if (found >= 0) {
+        sizeBytes -= offsets[found + 1] - offsets[found];
+        entryCount--;
+      }
+      if (operations.getKind(operation) != KeyOperations.Kind.REMOVE) {
+        sizeBytes += operations.getSizeBytes(operation, operation + 1) - 1;
+        entryCount++;
+      }
+    }
+    Builder builder = new Builder(sizeBytes, entryCount);
     int copiedCount = 0;
     for (int operation = start; operation < end; operation++) {
-      int found = search(operations, operation, copiedCount);
-      int index = found >= 0 ? found : -found - 1;
-      output.put(data, offsets[copiedCount], offsets[index] - offsets[copiedCount]);
-      copiedCount = found >= 0 ? index + 1 : index;
+      int found = searchResults[operation - start];
+      builder.copyEntries(this, copiedCount, found >= 0 ? found : -found - 1);
+      copiedCount = Math.abs(found + 1);
       switch (operations.getKind(operation)) {
-        case PUT -> operations.copyEntry(operation, output);
+        case PUT -> operations.copyEntry(operation, builder.startEntry());
         case REMOVE -> {}
         case ADD ->
             KeyOperations.addCounts(
-                    found >= 0 ? getEntry(index) : null, operations.getEntry(operation))
-                .write(output);
+                    found >= 0 ? getEntry(found) : null, operations.getEntry(operation))
+                .write(builder.startEntry());
       }
     }
-    output.put(data, offsets[copiedCount], data.length - offsets[copiedCount]);
-    return of(level, lowKey, highKey, Arrays.copyOf(output.array(), output.position()));
+    builder.copyEntries(this, copiedCount, getEntryCount());
+    return builder.buildNode(level, lowKey, highKey);
   }
 
   /**
@@ -202,27 +223,31 @@ public record TreeNode(
     for (TreeEntry entry : replacements) {
       growthBytes += entry.getSizeBytes();
     }
-    ByteBuffer output = ByteBuffer.allocate(data.length + growthBytes).put(data, 0, offsets[start]);
-    replacements.forEach(entry -> entry.write(output));
-    output.put(data, offsets[end], data.length - offsets[end]);
-    return of(level, lowKey, highKey, output.array());
+    Builder builder =
+        new Builder(
+            data.length + growthBytes, getEntryCount() - (end - start) + replacements.size());
+    builder.copyEntries(this, 0, start);
+    replacements.forEach(entry -> entry.write(builder.startEntry()));
+    builder.copyEntries(this, end, getEntryCount());
+    return builder.buildNode(level, lowKey, highKey);
   }
 
   TreeNode mergeWith(TreeNode right) {
-    return of(
-        level,
-        lowKey,
-        right.highKey,
-        ByteBuffer.allocate(data.length + right.data.length).put(data).put(right.data).array());
+    Builder builder =
+        new Builder(data.length + right.data.length, getEntryCount() + right.getEntryCount());
+    builder.copyEntries(this, 0, getEntryCount());
+    builder.copyEntries(right, 0, right.getEntryCount());
+    return builder.buildNode(level, lowKey, right.highKey);
   }
 
   /** Returns the node of the entries in {@code [start, end)}. Adjacent slices share a bound. */
   TreeNode slice(int start, int end) {
-    return of(
+    Builder builder = new Builder(offsets[end] - offsets[start], end - start);
+    builder.copyEntries(this, start, end);
+    return builder.buildNode(
         level,
         start == 0 ? lowKey : createSeparator(start),
-        end == getEntryCount() ? highKey : createSeparator(end),
-        Arrays.copyOfRange(data, offsets[start], offsets[end]));
+        end == getEntryCount() ? highKey : createSeparator(end));
   }
 
   /** In a leaf, that is the shortest key above the previous entry and at most this one. */
@@ -250,5 +275,37 @@ public record TreeNode(
       }
     }
     return -low - 1;
+  }
+
+  /** Fills arrays of the exact size with entries, whose offsets it derives without parsing them. */
+  private static final class Builder {
+    private final ByteBuffer output;
+    private final int[] offsets;
+    private int entryCount;
+
+    Builder(int sizeBytes, int entryCount) {
+      output = ByteBuffer.allocate(sizeBytes);
+      offsets = new int[entryCount + 1];
+      offsets[entryCount] = sizeBytes;
+    }
+
+    void copyEntries(TreeNode source, int start, int end) {
+      int shift = output.position() - source.offsets[start];
+      for (int index = 0; index < end - start; index++) {
+        offsets[entryCount + index] = source.offsets[start + index] + shift;
+      }
+      entryCount += end - start;
+      output.put(source.data, source.offsets[start], source.offsets[end] - source.offsets[start]);
+    }
+
+    /** Returns the buffer to which the caller writes one entry. */
+    ByteBuffer startEntry() {
+      offsets[entryCount++] = output.position();
+      return output;
+    }
+
+    TreeNode buildNode(int level, byte[] lowKey, byte @Nullable [] highKey) {
+      return new TreeNode(level, lowKey, highKey, output.array(), offsets);
+    }
   }
 }

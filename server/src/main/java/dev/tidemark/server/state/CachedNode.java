@@ -214,14 +214,19 @@ final class CachedNode {
       return base;
     }
     byte[] buffer = patches;
-    ByteBuffer sequence = ByteBuffer.allocate(prefixBytes);
+    int operationBytes = 0;
+    for (int offset = 0;
+        offset < prefixBytes;
+        offset += PATCH_HEADER_BYTES + getLength(buffer, offset)) {
+      operationBytes += getLength(buffer, offset);
+    }
+    ByteBuffer sequence = ByteBuffer.allocate(operationBytes);
     for (int offset = 0;
         offset < prefixBytes;
         offset += PATCH_HEADER_BYTES + getLength(buffer, offset)) {
       sequence.put(buffer, offset + PATCH_HEADER_BYTES, getLength(buffer, offset));
     }
-    KeyOperations operations =
-        KeyOperations.combineSequence(Arrays.copyOf(sequence.array(), sequence.position()));
+    KeyOperations operations = KeyOperations.combineSequence(sequence.array());
     return base.applyOperations(operations, 0, operations.getCount());
   }
 
