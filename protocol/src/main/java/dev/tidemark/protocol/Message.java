@@ -112,6 +112,9 @@ public sealed interface Message {
   /** Shows that a server which cannot answer a hello or ping yet is running. Renews no lease. */
   record KeepAlive() implements Message {}
 
+  /** Advises a client to use another server, because this one is much slower than a majority. */
+  record Degraded() implements Message {}
+
   // Reads.
 
   /** Asks for the versions at {@code snapshotTid}, which is at most the client's watermark. */

@@ -370,6 +370,7 @@ final class Session {
       case ChangeSummary part when state instanceof CatchingUp -> watermark.applySummaryPart(part);
       case Welcome welcome when state instanceof Verifying -> acceptWelcome(link, welcome);
       case KeepAlive _ -> {}
+      case Message.Degraded _ -> rebalancer.recordDegraded(link);
       case Goodbye goodbye -> disconnect(link, goodbye.code() + ", " + goodbye.reason());
       default -> throw new ProtocolViolation(message);
     }

@@ -93,10 +93,12 @@ final class MemoryFile implements MemoryDisk.Node {
     unreadableSectors.set(offset / SECTOR_BYTES, countSectors(offset + length));
   }
 
-  /** Returns a durable copy of the cached content. */
+  /** Returns what the device would hold after a sync, which lacks what a failed sync dropped. */
   MemoryFile copyFile() {
     MemoryFile copy = new MemoryFile();
-    copy.writeBytes(ByteBuffer.wrap(cachedBytes, 0, sizeBytes), 0);
+    byte[] content = deviceBytes.clone();
+dirtySectors.stream().map(sector -> sector * SECTOR_BYTES).forEach(start -> System.arraycopy(cachedBytes, start, content, start, SECTOR_BYTES));
+copy.writeBytes(ByteBuffer.wrap(content, 0, sizeBytes), 0);
     copy.syncFile();
     return copy;
   }

@@ -127,6 +127,7 @@ final class MessageEncoder {
               .putUuid(m.epochId())
               .putBytes(m.oids())
               .putBoolean(m.last());
+      case Message.Degraded _ -> out.putEnum(MessageType.DEGRADED);
       case KeepAlive _ -> out.putEnum(MessageType.KEEP_ALIVE);
       case Audit m ->
           out.putEnum(MessageType.AUDIT)

@@ -46,5 +46,6 @@ enum MessageType {
   FETCH,
   FETCHED,
   LIST_OIDS,
-  OID_LIST
+  OID_LIST,
+  DEGRADED
 }

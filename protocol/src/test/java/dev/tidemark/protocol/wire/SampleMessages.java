@@ -89,6 +89,7 @@ public final class SampleMessages {
         new Ping(-1, 2, 3, true),
         new Pong(-4),
         new KeepAlive(),
+        new Message.Degraded(),
         new Load(1, oids),
         new Loaded(List.of(new Version(1, 2, 3, bytes), new Version(4, 0, Version.OPEN, null))),
         new Audit(1, oids, tids, new int[] {-1, 0, 1}),

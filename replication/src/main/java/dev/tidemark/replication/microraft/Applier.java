@@ -47,6 +47,10 @@ final class Applier {
   private volatile boolean stopped;
   private volatile long appliedIndex;
   private volatile long applicableIndex;
+
+/** The log cannot supply the entries through this index, because the disk has damaged one. */
+private volatile long damagedIndex;
+
   private volatile @Nullable CopyRequest copyRequest;
 
   Applier(
@@ -91,10 +95,15 @@ final class Applier {
     requestStep();
   }
 
-  /** Returns whether the state is older than the log, so that only a copy can advance it. */
-  boolean needsCopy() {
-    return appliedIndex < log.getTail().getBaseIndex() && appliedIndex < log.getBaseIndex();
-  }
+  /** Returns whether the next entry is purged or damaged, so that only a copy can advance the state. */
+boolean needsCopy() {
+return appliedIndex < log.getTail().getBaseIndex() && appliedIndex < getMinCopyIndex();
+}
+
+/** Returns the lowest index from which the log can continue a state. */
+long getMinCopyIndex() {
+return Math.max(log.getBaseIndex(), damagedIndex);
+}
 
   /** Returns whether a copy must or may still replace the state. */
   boolean isStateOutdated() {
@@ -129,21 +138,22 @@ final class Applier {
     }
   }
 
-  /** Returns false if the next entry is purged. */
+  /** Returns false if the next entry is purged or damaged. */
   private boolean applyBatch(long maxIndex) throws IOException {
     long nextIndex = appliedIndex + 1;
     Batch batch = log.getTail().getEntries(nextIndex, maxIndex, READ_BYTES);
     if (batch != null) {
       reader.close();
-    } else {
-      long lastIndex = Math.min(maxIndex, log.getTail().getBaseIndex());
+    } else if (!needsCopy()) {
+long lastIndex = Math.min(maxIndex, log.getTail().getBaseIndex());
       batch = reader.readEntries(nextIndex, lastIndex, READ_BYTES, READ_COUNT);
     }
     if (batch == null) {
-      if (needsCopy()) {
-        return false;
-      }
-      throw new IOException("Log entry " + nextIndex + " is damaged; a restart repairs the log");
+      if (!needsCopy()) {
+LOG.warn("Log entry {} is damaged, so only a copy of the store can continue", nextIndex);
+damagedIndex = log.getTail().getBaseIndex();
+}
+return false;
     }
     for (Entry entry : batch.entries()) {
       if (stopped) {

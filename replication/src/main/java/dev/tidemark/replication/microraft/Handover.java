@@ -1,5 +1,6 @@
 package dev.tidemark.replication.microraft;
 
+import dev.tidemark.replication.Member;
 import dev.tidemark.replication.LogListener;
 import dev.tidemark.replication.microraft.peer.PeerMessage.Health;
 import java.util.Comparator;
@@ -89,10 +90,10 @@ final class Handover {
     suspectCheckCount = Math.max(0, suspectCheckCount - 1);
     excusedCheckCount = Math.max(0, excusedCheckCount - 1);
     degradedCheckCount.updateAndGet(count -> Math.max(0, count - 1));
-    health =
-        new Health(
+    Member leader = context.getConsensus().findLeader();
+health = new Health(
             !listener.canUseLeader(),
-            !listener.hasDiskSpace(),
+            !listener.hasDiskSpace(), leader != null && context.getNetwork().checkPacketLoss(leader.id(), true),
             suspectCheckCount > 0,
             context.getLog().getRecentWriteMicros());
     if (leadership == null) {
@@ -113,7 +114,7 @@ final class Handover {
             .sorted(Comparator.comparing(FollowerStream::getHealth, BEST_FIRST))
             .toList();
     if (applier.isStateOutdated()) {
-      long baseIndex = context.getLog().getBaseIndex();
+      long baseIndex = applier.getMinCopyIndex();
       handOver(
           leadership,
           responsive,
@@ -131,7 +132,7 @@ final class Handover {
     } else if (unusable.isConfirmed()) {
       handOverOnTrial(leadership, current, "a majority cannot use its client port");
     } else if (badLinks.isConfirmed()) {
-      handOverOnTrial(leadership, responsive, "its links to a majority are slow");
+      handOverOnTrial(leadership, responsive, "its links to a majority are slow or lossy");
     } else if (slowDisk.isConfirmed()) {
       handOver(leadership, current, this::hasFasterDisk, "its disk is too slow");
     } else if (health.lacksDiskSpace()) {
@@ -150,10 +151,10 @@ final class Handover {
         !health.cannotUsePrimary()
             && isMajority(
                 current.stream().filter(voter -> voter.getHealth().cannotUsePrimary()).count()));
-    long maxDelayNanos = (long) (MAX_LINK_DELAY_TIMEOUTS * context.getElectionTimeoutNanos());
+    
     List<FollowerStream> delayed =
         leadership.listStreams().stream()
-            .filter(member -> member.takeMaxDelayNanos() > maxDelayNanos)
+            .filter(this::checkLink)
             .toList();
     badLinks.recordCheck(isMajority(responsive.stream().filter(delayed::contains).count()));
     slowDisk.recordCheck(current.stream().anyMatch(this::hasFasterDisk));
@@ -175,7 +176,14 @@ final class Handover {
     }
   }
 
-  private static boolean isMuchSlower(Health first, Health second) {
+  /** Returns whether the link to {@code member} was late or lossy since the last check. */
+private boolean checkLink(FollowerStream member) {
+boolean late = member.takeMaxDelayNanos() > MAX_LINK_DELAY_TIMEOUTS * context.getElectionTimeoutNanos();
+boolean lossy = context.getNetwork().checkPacketLoss(member.getFollower().id(), false);
+return late || lossy || member.getHealth().losesPackets();
+}
+
+private static boolean isMuchSlower(Health first, Health second) {
     return first.writeMicros() >= SLOW_WRITE_MICROS
         && first.writeMicros() / SLOW_WRITE_FACTOR > second.writeMicros();
   }

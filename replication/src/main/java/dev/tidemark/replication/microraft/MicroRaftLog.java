@@ -185,10 +185,10 @@ public final class MicroRaftLog implements ReplicatedLog {
     Member leader = driver.findLeader();
     if (settings.kind() == ClusterKind.STANDALONE) {
       throw new IOException(
-          "The store ends at index %s but the log starts after index %s; restore a backup"
-              .formatted(started.applier().getAppliedIndex(), started.log().getBaseIndex()));
+          "The store ends at index %s but the log is missing or damaged through index %s; restore a backup"
+              .formatted(started.applier().getAppliedIndex(), started.applier().getMinCopyIndex()));
     } else if (leader != null && leader.id() != settings.memberId()) {
-      started.applier().requestCopy(leader, started.log().getBaseIndex());
+      started.applier().requestCopy(leader, started.applier().getMinCopyIndex());
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.tidemark.testkit.simulation;
 
+import java.util.Optional;
 import dev.tidemark.client.cache.ObjectCache;
 import dev.tidemark.client.core.SessionObserver;
 import dev.tidemark.protocol.HistoryPosition;
@@ -68,7 +69,11 @@ final class ClientMonitor implements Connector, SessionObserver {
         && process.getNanos() - pongNanos < simulator.scenario.lease().toNanos();
   }
 
-  long getObservedTid() {
+  Optional<String> findLeasingServer() {
+return Optional.ofNullable(verifiedTap).filter(_ -> mayServe()).map(tap -> tap.address);
+}
+
+long getObservedTid() {
     return observedTid;
   }
 
@@ -89,7 +94,7 @@ final class ClientMonitor implements Connector, SessionObserver {
 
   @Override
   public Connection connect(String address, Scheduler scheduler, ConnectionHandler handler) {
-    Tap tap = new Tap(handler, cluster.getHistory(), address.equals(StrayServer.ADDRESS));
+    Tap tap = new Tap(handler, cluster.getHistory(), address);
     return new TappedConnection(cluster.network.connect(address, scheduler, tap), tap);
   }
 
@@ -108,15 +113,17 @@ final class ClientMonitor implements Connector, SessionObserver {
   private final class Tap implements ConnectionHandler {
     private final ConnectionHandler handler;
     private final TrueHistory serverHistory;
-    private final boolean toStrayServer;
+    private final String address;
+private final boolean toStrayServer;
     private @Nullable HistoryPosition presentedPosition;
     private boolean closed;
 
     /** False for the connection with which a client probes its preferred server. */
     private boolean pinged;
 
-    Tap(ConnectionHandler handler, TrueHistory serverHistory, boolean toStrayServer) {
-      this.toStrayServer = toStrayServer;
+    Tap(ConnectionHandler handler, TrueHistory serverHistory, String address) {
+this.address = address;
+toStrayServer = address.equals(StrayServer.ADDRESS);
       this.handler = handler;
       this.serverHistory = serverHistory;
     }
@@ -155,7 +162,8 @@ final class ClientMonitor implements Connector, SessionObserver {
           verifiedTap = this;
           pongNanos = pong.sendNanos();
         }
-        case ChangeSummary _ -> simulator.count(Coverage.CHANGE_SUMMARY);
+        case Message.Degraded _ -> simulator.count(Coverage.DEGRADED_SERVER);
+case ChangeSummary _ -> simulator.count(Coverage.CHANGE_SUMMARY);
         case AuditResult result -> {
           simulator.count(Coverage.AUDIT);
           simulator.check(

@@ -40,7 +40,11 @@ record ObservedLog(ReplicatedLog log, Consumer<byte[]> observer) implements Repl
   }
 
   @Override
-  public List<Member> getMembers() {
+public boolean isDegraded() {
+return log.isDegraded();
+}
+
+@Override public List<Member> getMembers() {
     return log.getMembers();
   }
 

@@ -30,7 +30,7 @@ final class ServerDisk {
   private long slowEndNanos;
   private long slowWriteNanos;
   private long clockOffsetNanos;
-  private boolean damaged;
+  
 
   ServerDisk(Simulator simulator, StoredState state) {
     this.simulator = simulator;
@@ -92,7 +92,7 @@ final class ServerDisk {
 
   void slowDown(long durationNanos) {
     slowEndNanos = simulator.getNanos() + durationNanos;
-    slowWriteNanos = random.nextDurationNanos(10, 1000);
+    slowWriteNanos = random.nextDurationNanos(25, 1000);
   }
 
   /** Fails one of the next syncs, or stops the process in the middle of one of its next writes. */
@@ -109,7 +109,7 @@ final class ServerDisk {
     String message = String.valueOf(failure.getMessage());
     return Stream.of("disk has halted", "Input/output error", "No space left")
             .anyMatch(message::contains)
-        || (damaged && message.contains("is damaged"))
+        
         || (failure.getCause() != null && explainsFailure(failure.getCause()));
   }
 
@@ -146,7 +146,7 @@ final class ServerDisk {
 
   /** Overwrites or makes unreadable a few sectors of the log's files, or deletes one of them. */
   void damageLog() {
-    damaged = true;
+    
     try {
       for (int count = random.nextInt(1, 4); count > 0 && log.fileExists(LOG_DIRECTORY); count--) {
         List<Path> files = log.listFiles(LOG_DIRECTORY);

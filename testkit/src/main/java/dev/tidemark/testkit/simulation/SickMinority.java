@@ -1,5 +1,7 @@
 package dev.tidemark.testkit.simulation;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -8,7 +10,7 @@ import java.util.stream.Stream;
 
 /**
  * Makes a minority of the servers sick for the rest of the fault phase, and checks that the others
- * carry on: commits are saved, and every client gets a lease, at least once in each bound.
+ * carry on: commits are saved, and every client gets a lease, at least once in each bound. A slow or full disk must also cost its server the primary role, and a slow one its clients.
  */
 final class SickMinority {
   /** Below the default of the clients' {@code unavailableTimeout}, so no application would fail. */
@@ -23,6 +25,12 @@ final class SickMinority {
   private final Map<String, Long> lastLeaseNanos = new HashMap<>();
   private long lastCommitNanos;
   private long lastTid;
+private long startNanos;
+
+/** The servers that must lose the primary role, and those that must lose their clients too. */
+private final Set<String> unfitHosts = new HashSet<>();
+
+private final Set<String> slowHosts = new HashSet<>();
 
   SickMinority(Simulator simulator, SimulatedCluster cluster, List<SimulatedClient> clients) {
     this.simulator = simulator;
@@ -47,7 +55,8 @@ final class SickMinority {
               .limit(cluster.servers.size() / 2)
               .toList()
               .forEach(this::makeSick);
-          lastCommitNanos = simulator.getNanos();
+          startNanos = simulator.getNanos();
+lastCommitNanos = startNanos;
           checkProgress();
         });
   }
@@ -56,6 +65,12 @@ final class SickMinority {
     Sickness sickness = simulator.random.choose(List.of(Sickness.values()));
     sicknesses.add(server.name + " " + sickness);
     simulator.count(Coverage.SICK_SERVER);
+if (sickness == Sickness.SLOW_DISK || sickness == Sickness.FULL_DISK) {
+unfitHosts.add(server.name);
+}
+if (sickness == Sickness.SLOW_DISK) {
+slowHosts.add(server.name);
+}
     sickness.applyTo(
         simulator,
         cluster,
@@ -73,12 +88,15 @@ final class SickMinority {
       lastCommitNanos = nowNanos;
     }
     checkGap("no commit", lastCommitNanos);
+if (cluster.findLeader().filter(leader -> unfitHosts.contains(leader.process.name)).isPresent()) {
+checkGap("no handover", startNanos);
+}
     for (SimulatedClient client : clients) {
-      if (client.hasLease()) {
+      if (client.findLeasingServer().filter(host -> !slowHosts.contains(host)).isPresent()) {
         lastLeaseNanos.put(client.name, nowNanos);
       }
       checkGap(
-          "no lease for " + client.name,
+          "no lease from a healthy server for " + client.name,
           lastLeaseNanos.computeIfAbsent(client.name, _ -> nowNanos));
     }
     simulator.schedule(CHECK_INTERVAL_NANOS, this::checkProgress);

@@ -113,9 +113,10 @@ final class SimulatedClient {
     return Optional.ofNullable(incarnation).map(Incarnation::process);
   }
 
-  boolean hasLease() {
-    return incarnation != null && incarnation.monitor().mayServe();
-  }
+  /** Returns the server from which this client has a running lease. */
+Optional<String> findLeasingServer() {
+return Optional.ofNullable(incarnation).flatMap(running -> running.monitor().findLeasingServer());
+}
 
   MemoryCacheFiles getFiles() {
     return files;

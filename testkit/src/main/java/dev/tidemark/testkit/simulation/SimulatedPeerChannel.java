@@ -32,6 +32,7 @@ final class SimulatedPeerChannel implements FrameChannel {
   private final Queue<Frame> inbox = new ArrayDeque<>();
   private SimulatedPeerChannel peer = this;
   private long lastArrivalNanos;
+private long retransmissionCount;
   private boolean deliveryScheduled;
   private boolean closed;
 
@@ -64,7 +65,11 @@ final class SimulatedPeerChannel implements FrameChannel {
   }
 
   @Override
-  public void writeFrame(ByteBuf frame) {
+public long countRetransmissions() {
+return retransmissionCount;
+}
+
+@Override public void writeFrame(ByteBuf frame) {
     if (!closed) {
       unflushed.add(ByteBufUtil.getBytes(frame.skipBytes(Integer.BYTES)));
     }
@@ -77,7 +82,11 @@ final class SimulatedPeerChannel implements FrameChannel {
     }
     long arrivalNanos =
         simulator.getNanos() + simulator.nextDelayNanos(simulator.scenario.latencyNanos());
-    long nanosPerByte = network.getNanosPerByte(thread.process.name, getRemoteAddress());
+    if (network.losesPacket(thread.process.name)) {
+retransmissionCount++;
+arrivalNanos += simulator.random.nextDurationNanos(1, 200);
+}
+long nanosPerByte = network.getNanosPerByte(thread.process.name, getRemoteAddress());
     for (byte[] bytes : unflushed) {
       long startNanos = Math.max(arrivalNanos, lastArrivalNanos);
       lastArrivalNanos = startNanos + bytes.length * nanosPerByte;

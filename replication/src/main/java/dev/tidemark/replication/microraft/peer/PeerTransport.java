@@ -16,7 +16,10 @@ public interface PeerTransport {
     /** Returns false while more is unsent than flow control can explain. */
     boolean isWritable();
 
-    /** Queues and releases {@code frame}, which starts with its length. */
+    /** Returns how many packets this end has had to send again, or 0 if the system does not tell. */
+long countRetransmissions();
+
+/** Queues and releases {@code frame}, which starts with its length. */
     void writeFrame(ByteBuf frame);
 
     void flush();
