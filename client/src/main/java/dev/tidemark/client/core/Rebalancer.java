@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Moves a serving client to a better server: a nearer one, one that it prefers and that has
- * restarted, or any other while its own is unresponsive or degraded. It first sends that server a hello on a
- * second connection. Only a current server welcomes it, so a failed attempt costs the client
- * nothing. Confined to the session's scheduler (journal/server-choice.md).
+ * restarted, or any other while its own is unresponsive or degraded. It first sends that server a
+ * hello on a second connection. Only a current server welcomes it, so a failed attempt costs the
+ * client nothing. Confined to the session's scheduler (journal/server-choice.md).
  */
 final class Rebalancer {
   /** Covers the hello and the wait for an idle moment; after it the server's answer is too old. */
@@ -26,12 +26,12 @@ final class Rebalancer {
   private static final long MIN_FAILOVER_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** A degraded server says so five times a second. */
-private static final long ADVICE_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long ADVICE_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-/** How long a client of a degraded server waits for an idle moment. */
-private static final long DEGRADED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+  /** How long a client of a degraded server waits for an idle moment. */
+  private static final long DEGRADED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
-/** The mean delay of the first round after a connection that may lead to a poor server. */
+  /** The mean delay of the first round after a connection that may lead to a poor server. */
   static final long EARLY_ROUND_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Session session;
@@ -43,8 +43,8 @@ private static final long DEGRADED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(40
   private @Nullable Probe probe;
   private long nextFailoverNanos;
   private int failoverAttemptCount;
-private @Nullable Link degradedLink;
-private long adviceNanos;
+  private @Nullable Link degradedLink;
+  private long adviceNanos;
 
   Rebalancer(Session session, ServerSelector servers, ClusterBinding binding, Connector connector) {
     this.session = session;
@@ -68,23 +68,26 @@ private long adviceNanos;
   }
 
   /** Notes that the server on {@code link} advises its clients to use another. */
-void recordDegraded(Link link) {
-degradedLink = link;
-adviceNanos = session.getNanos();
-}
+  void recordDegraded(Link link) {
+    degradedLink = link;
+    adviceNanos = session.getNanos();
+  }
 
-private boolean isDegraded(Link link) {
-return link.equals(degradedLink) && session.getNanos() - adviceNanos < ADVICE_LIFETIME_NANOS;
-}
+  private boolean isDegraded(Link link) {
+    return link.equals(degradedLink) && session.getNanos() - adviceNanos < ADVICE_LIFETIME_NANOS;
+  }
 
-/** Called on each tick: looks for another server while the one on {@code link} is of little use. */
-void checkResponsiveness(Link link) {
-if (!session.heartbeat.isServerUnresponsive() && !isDegraded(link)) {
-failoverAttemptCount = 0;
+  /**
+   * Called on each tick: looks for another server while the one on {@code link} is of little use.
+   */
+  void checkResponsiveness(Link link) {
+    if (!session.heartbeat.isServerUnresponsive() && !isDegraded(link)) {
+      failoverAttemptCount = 0;
       if (probe != null && probe.failover) {
         cancelAttempt();
       }
-    } else if ((probe == null || probe.failed) && (isDegraded(link) || session.getNanos() - nextFailoverNanos >= 0)) {
+    } else if ((probe == null || probe.failed)
+        && (isDegraded(link) || session.getNanos() - nextFailoverNanos >= 0)) {
       startAttempt(servers.findAlternative(link.address, failoverAttemptCount++), true);
     }
   }
@@ -99,9 +102,11 @@ failoverAttemptCount = 0;
       return probe.address;
     }
     if (isDegraded(link)) {
-return link.isIdle() || session.getNanos() - probe.startNanos >= DEGRADED_WAIT_NANOS ? probe.address : null;
-}
-return !probe.failover && link.isIdle() ? probe.address : null;
+      return link.isIdle() || session.getNanos() - probe.startNanos >= DEGRADED_WAIT_NANOS
+          ? probe.address
+          : null;
+    }
+    return !probe.failover && link.isIdle() ? probe.address : null;
   }
 
   /** Ends the current attempt, if there is one. */
@@ -175,7 +180,7 @@ return !probe.failover && link.isIdle() ? probe.address : null;
     final boolean failover;
     final Connection connection;
     final long startNanos = session.getNanos();
-boolean welcomed;
+    boolean welcomed;
     boolean failed;
 
     Probe(String address, boolean failover) {

@@ -29,6 +29,8 @@ import dev.tidemark.protocol.transport.ClusterSurvey;
 import dev.tidemark.protocol.transport.ClusterTally;
 import dev.tidemark.protocol.transport.Connector;
 import dev.tidemark.protocol.transport.Scheduler;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -96,7 +98,9 @@ final class Session {
   private long disconnectNanos;
   private long lastPongNanos;
   private long lastCommitSequence;
-  private int timeoutFactor = 1;
+
+  /** Per server, so that one that is silent does not prolong the wait for the next. */
+  private final Map<String, Integer> timeoutFactors = new HashMap<>();
 
   Session(
       SessionOptions options,
@@ -440,7 +444,7 @@ final class Session {
     if (nowNanos - deadlineNanos >= 0) {
       heartbeat.requestUrgentPing();
     } else {
-      timeoutFactor = 1;
+      timeoutFactors.clear();
       heartbeat.recordMessage(pong, true);
     }
     operations.startWaiting();
@@ -456,15 +460,15 @@ final class Session {
     wallOffsetNanos = offsetNanos;
     if (state instanceof Linked linked) {
       heartbeat.recordTraffic(linked.link().getReceivedBytes(), linked.link().getSentBytes());
+      int timeoutFactor = timeoutFactors.getOrDefault(linked.link().address, 1);
       // Leaving the only server gains nothing unless the connection itself has failed.
       String failure =
           heartbeat.countTick(servers.hasAlternative() ? timeoutFactor : MAX_TIMEOUT_FACTOR);
       if (failure != null) {
-        timeoutFactor =
-            Math.min(
-                timeoutFactor
-                    + (state instanceof Serving && findLeasedGeneration() != null ? 0 : 1),
-                MAX_TIMEOUT_FACTOR);
+        if (!(state instanceof Serving) || findLeasedGeneration() == null) {
+          timeoutFactors.put(
+              linked.link().address, Math.min(timeoutFactor + 1, MAX_TIMEOUT_FACTOR));
+        }
         disconnect(linked.link(), failure);
       } else if (heartbeat.isPingDue(nowNanos, linked.link().hasRequestInFlight())) {
         sendPing(linked.link());

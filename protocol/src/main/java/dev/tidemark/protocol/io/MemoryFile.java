@@ -97,8 +97,10 @@ final class MemoryFile implements MemoryDisk.Node {
   MemoryFile copyFile() {
     MemoryFile copy = new MemoryFile();
     byte[] content = deviceBytes.clone();
-dirtySectors.stream().map(sector -> sector * SECTOR_BYTES).forEach(start -> System.arraycopy(cachedBytes, start, content, start, SECTOR_BYTES));
-copy.writeBytes(ByteBuffer.wrap(content, 0, sizeBytes), 0);
+    dirtySectors.stream()
+        .map(sector -> sector * SECTOR_BYTES)
+        .forEach(start -> System.arraycopy(cachedBytes, start, content, start, SECTOR_BYTES));
+    copy.writeBytes(ByteBuffer.wrap(content, 0, sizeBytes), 0);
     copy.syncFile();
     return copy;
   }

@@ -48,8 +48,8 @@ final class Applier {
   private volatile long appliedIndex;
   private volatile long applicableIndex;
 
-/** The log cannot supply the entries through this index, because the disk has damaged one. */
-private volatile long damagedIndex;
+  /** The log cannot supply the entries through this index, because the disk has damaged one. */
+  private volatile long damagedIndex;
 
   private volatile @Nullable CopyRequest copyRequest;
 
@@ -95,15 +95,17 @@ private volatile long damagedIndex;
     requestStep();
   }
 
-  /** Returns whether the next entry is purged or damaged, so that only a copy can advance the state. */
-boolean needsCopy() {
-return appliedIndex < log.getTail().getBaseIndex() && appliedIndex < getMinCopyIndex();
-}
+  /**
+   * Returns whether the next entry is purged or damaged, so that only a copy can advance the state.
+   */
+  boolean needsCopy() {
+    return appliedIndex < log.getTail().getBaseIndex() && appliedIndex < getMinCopyIndex();
+  }
 
-/** Returns the lowest index from which the log can continue a state. */
-long getMinCopyIndex() {
-return Math.max(log.getBaseIndex(), damagedIndex);
-}
+  /** Returns the lowest index from which the log can continue a state. */
+  long getMinCopyIndex() {
+    return Math.max(log.getBaseIndex(), damagedIndex);
+  }
 
   /** Returns whether a copy must or may still replace the state. */
   boolean isStateOutdated() {
@@ -145,15 +147,15 @@ return Math.max(log.getBaseIndex(), damagedIndex);
     if (batch != null) {
       reader.close();
     } else if (!needsCopy()) {
-long lastIndex = Math.min(maxIndex, log.getTail().getBaseIndex());
+      long lastIndex = Math.min(maxIndex, log.getTail().getBaseIndex());
       batch = reader.readEntries(nextIndex, lastIndex, READ_BYTES, READ_COUNT);
     }
     if (batch == null) {
       if (!needsCopy()) {
-LOG.warn("Log entry {} is damaged, so only a copy of the store can continue", nextIndex);
-damagedIndex = log.getTail().getBaseIndex();
-}
-return false;
+        LOG.warn("Log entry {} is damaged, so only a copy of the store can continue", nextIndex);
+        damagedIndex = log.getTail().getBaseIndex();
+      }
+      return false;
     }
     for (Entry entry : batch.entries()) {
       if (stopped) {

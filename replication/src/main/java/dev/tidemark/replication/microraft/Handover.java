@@ -1,7 +1,7 @@
 package dev.tidemark.replication.microraft;
 
-import dev.tidemark.replication.Member;
 import dev.tidemark.replication.LogListener;
+import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.peer.PeerMessage.Health;
 import java.util.Comparator;
 import java.util.List;
@@ -91,9 +91,11 @@ final class Handover {
     excusedCheckCount = Math.max(0, excusedCheckCount - 1);
     degradedCheckCount.updateAndGet(count -> Math.max(0, count - 1));
     Member leader = context.getConsensus().findLeader();
-health = new Health(
+    health =
+        new Health(
             !listener.canUseLeader(),
-            !listener.hasDiskSpace(), leader != null && context.getNetwork().checkPacketLoss(leader.id(), true),
+            !listener.hasDiskSpace(),
+            leader != null && context.getNetwork().checkPacketLoss(leader.id(), true),
             suspectCheckCount > 0,
             context.getLog().getRecentWriteMicros());
     if (leadership == null) {
@@ -151,11 +153,9 @@ health = new Health(
         !health.cannotUsePrimary()
             && isMajority(
                 current.stream().filter(voter -> voter.getHealth().cannotUsePrimary()).count()));
-    
+
     List<FollowerStream> delayed =
-        leadership.listStreams().stream()
-            .filter(this::checkLink)
-            .toList();
+        leadership.listStreams().stream().filter(this::checkLink).toList();
     badLinks.recordCheck(isMajority(responsive.stream().filter(delayed::contains).count()));
     slowDisk.recordCheck(current.stream().anyMatch(this::hasFasterDisk));
 
@@ -177,13 +177,14 @@ health = new Health(
   }
 
   /** Returns whether the link to {@code member} was late or lossy since the last check. */
-private boolean checkLink(FollowerStream member) {
-boolean late = member.takeMaxDelayNanos() > MAX_LINK_DELAY_TIMEOUTS * context.getElectionTimeoutNanos();
-boolean lossy = context.getNetwork().checkPacketLoss(member.getFollower().id(), false);
-return late || lossy || member.getHealth().losesPackets();
-}
+  private boolean checkLink(FollowerStream member) {
+    boolean late =
+        member.takeMaxDelayNanos() > MAX_LINK_DELAY_TIMEOUTS * context.getElectionTimeoutNanos();
+    boolean lossy = context.getNetwork().checkPacketLoss(member.getFollower().id(), false);
+    return late || lossy || member.getHealth().losesPackets();
+  }
 
-private static boolean isMuchSlower(Health first, Health second) {
+  private static boolean isMuchSlower(Health first, Health second) {
     return first.writeMicros() >= SLOW_WRITE_MICROS
         && first.writeMicros() / SLOW_WRITE_FACTOR > second.writeMicros();
   }

@@ -140,9 +140,9 @@ public final class SessionGroup {
           handler.refuse(unavailability);
         } else if (client.isIdleTooLong()) {
           handler.refuse("The client sent no ping for an hour");
-} else {
-adviseIfDegraded(handler.connection);
-}
+        } else {
+          adviseIfDegraded(handler.connection);
+        }
       } else if (handler.session == null
           && scheduler.getNanos() - handler.acceptNanos > HELLO_TIMEOUT_NANOS) {
         handler.refuse("The connection sent no hello");
@@ -157,14 +157,14 @@ adviseIfDegraded(handler.connection);
   }
 
   /** A client that has no other server stays, and is served as well as this server can. */
-private void adviseIfDegraded(Connection connection) {
-if (context.environment().log().isDegraded() && connection.isOrderedWritable()) {
-connection.send(0, new Message.Degraded());
-connection.flush();
-}
-}
+  private void adviseIfDegraded(Connection connection) {
+    if (context.environment().log().isDegraded() && connection.isOrderedWritable()) {
+      connection.send(0, new Message.Degraded());
+      connection.flush();
+    }
+  }
 
-private @Nullable String findUnavailability() {
+  private @Nullable String findUnavailability() {
     if (closed || context.draining().getAsBoolean()) {
       return "The server is draining";
     }
@@ -203,7 +203,7 @@ private @Nullable String findUnavailability() {
         return;
       }
       adviseIfDegraded(connection);
-ClientSession client = new ClientSession(connection, context, SessionGroup.this, hello);
+      ClientSession client = new ClientSession(connection, context, SessionGroup.this, hello);
       session = client;
       clients.add(client);
       context.clientCount().incrementAndGet();

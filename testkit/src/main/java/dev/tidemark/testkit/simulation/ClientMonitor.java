@@ -1,6 +1,5 @@
 package dev.tidemark.testkit.simulation;
 
-import java.util.Optional;
 import dev.tidemark.client.cache.ObjectCache;
 import dev.tidemark.client.core.SessionObserver;
 import dev.tidemark.protocol.HistoryPosition;
@@ -21,6 +20,7 @@ import dev.tidemark.protocol.transport.ConnectionHandler;
 import dev.tidemark.protocol.transport.Connector;
 import dev.tidemark.protocol.transport.Role;
 import dev.tidemark.protocol.transport.Scheduler;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,10 +70,10 @@ final class ClientMonitor implements Connector, SessionObserver {
   }
 
   Optional<String> findLeasingServer() {
-return Optional.ofNullable(verifiedTap).filter(_ -> mayServe()).map(tap -> tap.address);
-}
+    return Optional.ofNullable(verifiedTap).filter(_ -> mayServe()).map(tap -> tap.address);
+  }
 
-long getObservedTid() {
+  long getObservedTid() {
     return observedTid;
   }
 
@@ -114,7 +114,7 @@ long getObservedTid() {
     private final ConnectionHandler handler;
     private final TrueHistory serverHistory;
     private final String address;
-private final boolean toStrayServer;
+    private final boolean toStrayServer;
     private @Nullable HistoryPosition presentedPosition;
     private boolean closed;
 
@@ -122,8 +122,8 @@ private final boolean toStrayServer;
     private boolean pinged;
 
     Tap(ConnectionHandler handler, TrueHistory serverHistory, String address) {
-this.address = address;
-toStrayServer = address.equals(StrayServer.ADDRESS);
+      this.address = address;
+      toStrayServer = address.equals(StrayServer.ADDRESS);
       this.handler = handler;
       this.serverHistory = serverHistory;
     }
@@ -163,7 +163,7 @@ toStrayServer = address.equals(StrayServer.ADDRESS);
           pongNanos = pong.sendNanos();
         }
         case Message.Degraded _ -> simulator.count(Coverage.DEGRADED_SERVER);
-case ChangeSummary _ -> simulator.count(Coverage.CHANGE_SUMMARY);
+        case ChangeSummary _ -> simulator.count(Coverage.CHANGE_SUMMARY);
         case AuditResult result -> {
           simulator.count(Coverage.AUDIT);
           simulator.check(

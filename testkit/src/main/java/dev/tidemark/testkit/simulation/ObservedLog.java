@@ -40,11 +40,12 @@ record ObservedLog(ReplicatedLog log, Consumer<byte[]> observer) implements Repl
   }
 
   @Override
-public boolean isDegraded() {
-return log.isDegraded();
-}
+  public boolean isDegraded() {
+    return log.isDegraded();
+  }
 
-@Override public List<Member> getMembers() {
+  @Override
+  public List<Member> getMembers() {
     return log.getMembers();
   }
 

@@ -30,7 +30,6 @@ final class ServerDisk {
   private long slowEndNanos;
   private long slowWriteNanos;
   private long clockOffsetNanos;
-  
 
   ServerDisk(Simulator simulator, StoredState state) {
     this.simulator = simulator;
@@ -109,7 +108,6 @@ final class ServerDisk {
     String message = String.valueOf(failure.getMessage());
     return Stream.of("disk has halted", "Input/output error", "No space left")
             .anyMatch(message::contains)
-        
         || (failure.getCause() != null && explainsFailure(failure.getCause()));
   }
 
@@ -146,7 +144,7 @@ final class ServerDisk {
 
   /** Overwrites or makes unreadable a few sectors of the log's files, or deletes one of them. */
   void damageLog() {
-    
+
     try {
       for (int count = random.nextInt(1, 4); count > 0 && log.fileExists(LOG_DIRECTORY); count--) {
         List<Path> files = log.listFiles(LOG_DIRECTORY);

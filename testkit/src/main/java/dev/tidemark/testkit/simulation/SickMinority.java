@@ -1,16 +1,17 @@
 package dev.tidemark.testkit.simulation;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
  * Makes a minority of the servers sick for the rest of the fault phase, and checks that the others
- * carry on: commits are saved, and every client gets a lease, at least once in each bound. A slow or full disk must also cost its server the primary role, and a slow one its clients.
+ * carry on: commits are saved, and every client gets a lease, at least once in each bound. A slow
+ * or full disk must also cost its server the primary role, and a slow one its clients.
  */
 final class SickMinority {
   /** Below the default of the clients' {@code unavailableTimeout}, so no application would fail. */
@@ -25,12 +26,12 @@ final class SickMinority {
   private final Map<String, Long> lastLeaseNanos = new HashMap<>();
   private long lastCommitNanos;
   private long lastTid;
-private long startNanos;
+  private long startNanos;
 
-/** The servers that must lose the primary role, and those that must lose their clients too. */
-private final Set<String> unfitHosts = new HashSet<>();
+  /** The servers that must lose the primary role, and those that must lose their clients too. */
+  private final Set<String> unfitHosts = new HashSet<>();
 
-private final Set<String> slowHosts = new HashSet<>();
+  private final Set<String> slowHosts = new HashSet<>();
 
   SickMinority(Simulator simulator, SimulatedCluster cluster, List<SimulatedClient> clients) {
     this.simulator = simulator;
@@ -56,7 +57,7 @@ private final Set<String> slowHosts = new HashSet<>();
               .toList()
               .forEach(this::makeSick);
           startNanos = simulator.getNanos();
-lastCommitNanos = startNanos;
+          lastCommitNanos = startNanos;
           checkProgress();
         });
   }
@@ -65,12 +66,12 @@ lastCommitNanos = startNanos;
     Sickness sickness = simulator.random.choose(List.of(Sickness.values()));
     sicknesses.add(server.name + " " + sickness);
     simulator.count(Coverage.SICK_SERVER);
-if (sickness == Sickness.SLOW_DISK || sickness == Sickness.FULL_DISK) {
-unfitHosts.add(server.name);
-}
-if (sickness == Sickness.SLOW_DISK) {
-slowHosts.add(server.name);
-}
+    if (sickness == Sickness.SLOW_DISK || sickness == Sickness.FULL_DISK) {
+      unfitHosts.add(server.name);
+    }
+    if (sickness == Sickness.SLOW_DISK) {
+      slowHosts.add(server.name);
+    }
     sickness.applyTo(
         simulator,
         cluster,
@@ -88,9 +89,12 @@ slowHosts.add(server.name);
       lastCommitNanos = nowNanos;
     }
     checkGap("no commit", lastCommitNanos);
-if (cluster.findLeader().filter(leader -> unfitHosts.contains(leader.process.name)).isPresent()) {
-checkGap("no handover", startNanos);
-}
+    if (cluster
+        .findLeader()
+        .filter(leader -> unfitHosts.contains(leader.process.name))
+        .isPresent()) {
+      checkGap("no handover", startNanos);
+    }
     for (SimulatedClient client : clients) {
       if (client.findLeasingServer().filter(host -> !slowHosts.contains(host)).isPresent()) {
         lastLeaseNanos.put(client.name, nowNanos);

@@ -8,7 +8,9 @@ enum Sickness {
   PEER_PORT_BLOCKED,
   CANNOT_SEND,
   CANNOT_RECEIVE,
-  SLOW_LINK, LOSSY_LINK, SLOW_DISK,
+  SLOW_LINK,
+  LOSSY_LINK,
+  SLOW_DISK,
   FULL_DISK,
   SLOW_APPLY;
 
@@ -36,7 +38,7 @@ enum Sickness {
           network.limitBandwidth(
               server.name, simulator.random.choose(4_000, 8_000, 16_000, 50_000), durationNanos);
       case LOSSY_LINK -> network.dropPackets(server.name, durationNanos);
-case SLOW_DISK -> server.getDisk().slowDown(durationNanos);
+      case SLOW_DISK -> server.getDisk().slowDown(durationNanos);
       case FULL_DISK -> server.getDisk().fill(durationNanos);
       case SLOW_APPLY -> server.slowDownApply(durationNanos);
     }

@@ -114,9 +114,10 @@ final class SimulatedClient {
   }
 
   /** Returns the server from which this client has a running lease. */
-Optional<String> findLeasingServer() {
-return Optional.ofNullable(incarnation).flatMap(running -> running.monitor().findLeasingServer());
-}
+  Optional<String> findLeasingServer() {
+    return Optional.ofNullable(incarnation)
+        .flatMap(running -> running.monitor().findLeasingServer());
+  }
 
   MemoryCacheFiles getFiles() {
     return files;

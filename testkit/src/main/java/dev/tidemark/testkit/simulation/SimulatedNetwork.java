@@ -34,7 +34,7 @@ final class SimulatedNetwork {
   private final List<SimulatedPeerChannel> openPeerChannels = new ArrayList<>();
   private final Map<String, Long> clientPortBlockEndNanos = new HashMap<>();
   private final Map<String, Long> packetLossEndNanos = new HashMap<>();
-private final Map<String, SlowLink> slowLinks = new HashMap<>();
+  private final Map<String, SlowLink> slowLinks = new HashMap<>();
 
   SimulatedNetwork(Simulator simulator) {
     this.simulator = simulator;
@@ -98,15 +98,16 @@ private final Map<String, SlowLink> slowLinks = new HashMap<>();
   }
 
   /** Makes {@code host} lose some of the packets that it sends to its peers. */
-void dropPackets(String host, long durationNanos) {
-packetLossEndNanos.put(host, simulator.getNanos() + durationNanos);
-}
+  void dropPackets(String host, long durationNanos) {
+    packetLossEndNanos.put(host, simulator.getNanos() + durationNanos);
+  }
 
-boolean losesPacket(String host) {
-return packetLossEndNanos.getOrDefault(host, 0L) > simulator.getNanos() && simulator.random.isHit(0.15);
-}
+  boolean losesPacket(String host) {
+    return packetLossEndNanos.getOrDefault(host, 0L) > simulator.getNanos()
+        && simulator.random.isHit(0.15);
+  }
 
-long getNanosPerByte(String from, String to) {
+  long getNanosPerByte(String from, String to) {
     return Math.max(getNanosPerByte(from), getNanosPerByte(to));
   }
 

@@ -32,7 +32,7 @@ final class SimulatedPeerChannel implements FrameChannel {
   private final Queue<Frame> inbox = new ArrayDeque<>();
   private SimulatedPeerChannel peer = this;
   private long lastArrivalNanos;
-private long retransmissionCount;
+  private long retransmissionCount;
   private boolean deliveryScheduled;
   private boolean closed;
 
@@ -65,11 +65,12 @@ private long retransmissionCount;
   }
 
   @Override
-public long countRetransmissions() {
-return retransmissionCount;
-}
+  public long countRetransmissions() {
+    return retransmissionCount;
+  }
 
-@Override public void writeFrame(ByteBuf frame) {
+  @Override
+  public void writeFrame(ByteBuf frame) {
     if (!closed) {
       unflushed.add(ByteBufUtil.getBytes(frame.skipBytes(Integer.BYTES)));
     }
@@ -83,10 +84,10 @@ return retransmissionCount;
     long arrivalNanos =
         simulator.getNanos() + simulator.nextDelayNanos(simulator.scenario.latencyNanos());
     if (network.losesPacket(thread.process.name)) {
-retransmissionCount++;
-arrivalNanos += simulator.random.nextDurationNanos(1, 200);
-}
-long nanosPerByte = network.getNanosPerByte(thread.process.name, getRemoteAddress());
+      retransmissionCount++;
+      arrivalNanos += simulator.random.nextDurationNanos(1, 200);
+    }
+    long nanosPerByte = network.getNanosPerByte(thread.process.name, getRemoteAddress());
     for (byte[] bytes : unflushed) {
       long startNanos = Math.max(arrivalNanos, lastArrivalNanos);
       lastArrivalNanos = startNanos + bytes.length * nanosPerByte;

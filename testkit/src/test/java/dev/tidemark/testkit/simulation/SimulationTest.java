@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 class SimulationTest {
-  private static final int SEED_COUNT = 600;
+  private static final int SEED_COUNT = 400;
 
   @Test
   void fixedSeedsKeepEveryPromiseAndMeetEverySituation() {

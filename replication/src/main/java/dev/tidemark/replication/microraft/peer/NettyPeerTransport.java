@@ -229,11 +229,14 @@ public final class NettyPeerTransport implements PeerTransport, Scheduler, AutoC
     }
 
     @Override
-public long countRetransmissions() {
-return channel instanceof EpollSocketChannel socket && socket.isActive() ? socket.tcpInfo().totalRetrans() : 0;
-}
+    public long countRetransmissions() {
+      return channel instanceof EpollSocketChannel socket && socket.isActive()
+          ? socket.tcpInfo().totalRetrans()
+          : 0;
+    }
 
-@Override public void writeFrame(ByteBuf frame) {
+    @Override
+    public void writeFrame(ByteBuf frame) {
       var _ = channel.write(frame, channel.voidPromise());
     }
 

@@ -122,7 +122,8 @@ final class PeerCodec {
         frame
             .writeBoolean(health.cannotUsePrimary())
             .writeBoolean(health.lacksDiskSpace())
-            .writeBoolean(health.losesPackets()).writeBoolean(health.suspect())
+            .writeBoolean(health.losesPackets())
+            .writeBoolean(health.suspect())
             .writeInt(health.writeMicros());
       }
       case VoteRequest request -> {
@@ -166,8 +167,12 @@ final class PeerCodec {
               frame.readLong(),
               frame.readLong(),
               frame.readLong(),
-              new Health(frame.readBoolean(), 
-                  frame.readBoolean(), frame.readBoolean(), frame.readBoolean(), frame.readInt()));
+              new Health(
+                  frame.readBoolean(),
+                  frame.readBoolean(),
+                  frame.readBoolean(),
+                  frame.readBoolean(),
+                  frame.readInt()));
       case VOTE_REQUEST ->
           new VoteRequest(
               term,

@@ -24,11 +24,15 @@ public sealed interface PeerMessage {
    * @param cannotUsePrimary whether its confirmations through the primary have stopped completing
    * @param lacksDiskSpace whether it has less free space than commits require
    * @param losesPackets whether its replies to the leader often had to be sent again
- * @param suspect whether it has recently handed over because the others could not reach it well
+   * @param suspect whether it has recently handed over because the others could not reach it well
    * @param writeMicros the duration of the fastest of its last few log writes
    */
   record Health(
-      boolean cannotUsePrimary, boolean lacksDiskSpace, boolean losesPackets, boolean suspect, int writeMicros) {
+      boolean cannotUsePrimary,
+      boolean lacksDiskSpace,
+      boolean losesPackets,
+      boolean suspect,
+      int writeMicros) {
     public static final Health GOOD = new Health(false, false, false, false, 0);
   }
 

@@ -37,11 +37,11 @@ public final class PeerNetwork {
   private static final int SILENT_ELECTION_TIMEOUTS = 4;
 
   /** A link that has to send this part of its packets again stalls often. */
-private static final double MAX_LOSS_FRACTION = 0.01;
+  private static final double MAX_LOSS_FRACTION = 0.01;
 
-private static final int PACKET_BYTES = 1400;
+  private static final int PACKET_BYTES = 1400;
 
-/** Receives the events, on the Raft thread. */
+  /** Receives the events, on the Raft thread. */
   public interface Handler {
     /** Returns what this server states at the start of each connection. */
     Hello getHello();
@@ -120,13 +120,16 @@ private static final int PACKET_BYTES = 1400;
     }
   }
 
-  /** Returns whether the requests or {@code replies} for {@code memberId} were often lost, since the last call. */
-public boolean checkPacketLoss(int memberId, boolean replies) {
-Link link = (replies ? inboundLinks : outboundLinks).get(memberId);
-return link != null && link.checkPacketLoss();
-}
+  /**
+   * Returns whether the requests or {@code replies} for {@code memberId} were often lost, since the
+   * last call.
+   */
+  public boolean checkPacketLoss(int memberId, boolean replies) {
+    Link link = (replies ? inboundLinks : outboundLinks).get(memberId);
+    return link != null && link.checkPacketLoss();
+  }
 
-/** Closes the connections whose peers the handler no longer accepts. */
+  /** Closes the connections whose peers the handler no longer accepts. */
   public void closeRefusedConnections() {
     Stream.concat(inboundLinks.values().stream(), outboundLinks.values().stream())
         .filter(link -> link.peer != null && !link.closed && !handler.acceptsPeer(link.peer))
@@ -162,10 +165,10 @@ return link != null && link.checkPacketLoss();
     private @Nullable PeerMessage waitingRequest;
     private @Nullable VoteRequest unconfirmedRequest;
     private long lastInputNanos;
-private long retransmissionCount;
+    private long retransmissionCount;
 
-/** An estimate for the time since the last check. */
-private long sentPacketCount;
+    /** An estimate for the time since the last check. */
+    private long sentPacketCount;
 
     private boolean hasPartialFrame;
     private boolean closed;
@@ -181,25 +184,25 @@ private long sentPacketCount;
         return;
       }
       ByteBuf frame = PeerCodec.encodeMessage(open.getAllocator(), message);
-sentPacketCount += Math.ceilDiv(frame.readableBytes(), PACKET_BYTES);
-open.writeFrame(frame);
+      sentPacketCount += Math.ceilDiv(frame.readableBytes(), PACKET_BYTES);
+      open.writeFrame(frame);
       if (!unflushedChannels.contains(open)) {
         unflushedChannels.add(open);
       }
     }
 
     boolean checkPacketLoss() {
-if (channel == null || closed) {
-return false;
-}
-long lostCount = channel.countRetransmissions() - retransmissionCount;
-boolean lossy = lostCount > MAX_LOSS_FRACTION * sentPacketCount;
-retransmissionCount += lostCount;
-sentPacketCount = 0;
-return lossy;
-}
+      if (channel == null || closed) {
+        return false;
+      }
+      long lostCount = channel.countRetransmissions() - retransmissionCount;
+      boolean lossy = lostCount > MAX_LOSS_FRACTION * sentPacketCount;
+      retransmissionCount += lostCount;
+      sentPacketCount = 0;
+      return lossy;
+    }
 
-private void close() {
+    private void close() {
       closed = true;
       Objects.requireNonNull(channel).close();
     }

@@ -16,10 +16,12 @@ public interface PeerTransport {
     /** Returns false while more is unsent than flow control can explain. */
     boolean isWritable();
 
-    /** Returns how many packets this end has had to send again, or 0 if the system does not tell. */
-long countRetransmissions();
+    /**
+     * Returns how many packets this end has had to send again, or 0 if the system does not tell.
+     */
+    long countRetransmissions();
 
-/** Queues and releases {@code frame}, which starts with its length. */
+    /** Queues and releases {@code frame}, which starts with its length. */
     void writeFrame(ByteBuf frame);
 
     void flush();
