@@ -53,6 +53,10 @@ open-addressing table, and allocate only the changed entries. In the first, the 
 the profile. What remains is the scan of the text and the table's probes, and for a publication the sorted map that buffers
 its operations.
 
+In a profile of `bench publishing`, `Instant.parse` had 107 of the 249 samples that decoded objects, so `InstantText`
+parses the usual form itself. Its gain was not timed. Insertions into the cache of decoded objects had another 107 of the
+clients' 1,918 samples, and are unchanged.
+
 `PublisherTest` counts read requests: a cold render takes two, a warm one none, an edit of a cached article none, and a
 search two.
 

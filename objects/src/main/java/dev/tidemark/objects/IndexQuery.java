@@ -11,6 +11,7 @@ import dev.tidemark.tree.TreeEntry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -157,17 +158,21 @@ public final class IndexQuery<T, K, V> {
       throw new IllegalStateException("The index " + index.name + " includes no value");
     }
     List<TreeEntry> entries = readEntries(0);
-    List<TreeEntry> withoutValue =
-        entries.stream().filter(entry -> entry.value().length == 0).toList();
-    Iterator<T> members = snapshot.getAll(listReferences(withoutValue)).iterator();
-    return entries.stream()
-        .map(
-            entry ->
-                (V)
-                    (entry.value().length == 0
-                        ? included.function().apply(members.next())
-                        : included.codec().decode(entry.value())))
-        .toList();
+    List<TreeEntry> withoutValue = new ArrayList<>(entries);
+    withoutValue.removeIf(entry -> entry.value().length > 0);
+    Iterator<T> members =
+        withoutValue.isEmpty()
+            ? Collections.emptyIterator()
+            : snapshot.getAll(listReferences(withoutValue)).iterator();
+    List<V> values = new ArrayList<>(entries.size());
+    for (TreeEntry entry : entries) {
+      values.add(
+          (V)
+              (entry.value().length == 0
+                  ? included.function().apply(members.next())
+                  : included.codec().decode(entry.value())));
+    }
+    return values;
   }
 
   /** Counts the entries, which reads them all. */

@@ -1,5 +1,7 @@
 package dev.tidemark.objects;
 
+import java.nio.charset.StandardCharsets;
+
 /** Reads what {@link KeyWriter} wrote. It belongs to the calling thread. */
 final class KeyReader {
   private final byte[] bytes;
@@ -19,7 +21,16 @@ final class KeyReader {
   }
 
   String readString() {
-    StringBuilder value = new StringBuilder();
+    int start = offset;
+    while (bytes[offset] > KeyWriter.ESCAPE) {
+      offset++;
+    }
+    String asciiPrefix = new String(bytes, start, offset - start, StandardCharsets.ISO_8859_1);
+    if (bytes[offset] == 0) {
+      offset++;
+      return asciiPrefix;
+    }
+    StringBuilder value = new StringBuilder(asciiPrefix);
     for (int first = readByte(); first != 0; first = readByte()) {
       int unit;
       if (first == KeyWriter.ESCAPE) {

@@ -49,7 +49,11 @@ public sealed class ObjectSnapshot implements AutoCloseable permits ObjectTransa
 
   /** Returns the number of object reads so far, tree nodes and repetitions included. */
   public int getReadCount() {
-    return readCount + maps.values().stream().mapToInt(MapReader::getReadCount).sum();
+    int count = readCount;
+    for (MapReader map : maps.values()) {
+      count += map.getReadCount();
+    }
+    return count;
   }
 
   /** Returns the byte-level transaction. */

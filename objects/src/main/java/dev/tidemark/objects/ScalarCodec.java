@@ -10,7 +10,6 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.ZonedDateTime;
-import java.time.temporal.ChronoField;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -245,9 +244,13 @@ record ScalarCodec(
         (generator, value) -> generator.writeString(formatter.apply(type.cast(value))),
         decoder -> {
           String text = decoder.readString();
+          Instant instant = type == Instant.class ? InstantText.parseCanonical(text) : null;
+          if (instant != null) {
+            return instant;
+          }
           Object value = parser.apply(text);
           // The parsers accept several texts per value, such as "007" for 7.
-          if (!isCanonicalInstant(value, text) && !formatter.apply(value).equals(text)) {
+          if (!formatter.apply(value).equals(text)) {
             throw new SchemaException(
                 "the stored text \"%s\" would become \"%s\" as a %s. Declare it as a String"
                     .formatted(text, value, type.getSimpleName()));
@@ -256,20 +259,6 @@ record ScalarCodec(
         },
         parser,
         null);
-  }
-
-  /** Recognizes the usual text of an {@code Instant}, which is much faster than formatting it. */
-  private static boolean isCanonicalInstant(Object value, String text) {
-    if (!(value instanceof Instant instant)) {
-      return false;
-    }
-    int nanos = instant.get(ChronoField.NANO_OF_SECOND);
-    int fractionLength = nanos == 0 ? 0 : nanos % 1_000_000 == 0 ? 4 : nanos % 1000 == 0 ? 7 : 10;
-    return text.length() == "0000-00-00T00:00:00Z".length() + fractionLength
-        && text.charAt(10) == 'T'
-        && text.endsWith("Z")
-        && !text.startsWith("24", 11)
-        && !text.startsWith("60", 17);
   }
 
   static int narrowToInt(long value) {

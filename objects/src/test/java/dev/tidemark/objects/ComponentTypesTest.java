@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.URI;
+import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
@@ -14,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -129,6 +131,29 @@ class ComponentTypesTest {
                 .sorted(Arrays::compareUnsigned)
                 .map(codec::decode))
         .isEqualTo(keys);
+  }
+
+  @Test
+  void instantTextParsesExactlyTheCanonicalTexts() {
+    Random random = new Random(1);
+    for (int round = 0; round < 20_000; round++) {
+      long unitNanos = List.of(1, 1000, 1_000_000, 1_000_000_000).get(random.nextInt(4));
+      Instant instant =
+          Instant.ofEpochSecond(
+              random.nextLong(-60_000_000_000L, 250_000_000_000L),
+              unitNanos * random.nextInt(1 << 30));
+      assertThat(InstantText.parseCanonical(instant.toString())).isEqualTo(instant);
+      StringBuilder text = new StringBuilder(instant.toString());
+      int start = random.nextInt(text.length());
+      text.replace(
+          start,
+          start + random.nextInt(4),
+          List.of("", "0", "000", "24", "60", "+", "z").get(random.nextInt(7)));
+      Instant parsed = InstantText.parseCanonical(text.toString());
+      if (parsed != null) {
+        assertThat(parsed).hasToString(text.toString());
+      }
+    }
   }
 
   private static Object convertValue(Object value, Class<?> readType) {
