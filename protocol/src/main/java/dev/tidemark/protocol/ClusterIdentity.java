@@ -1,6 +1,7 @@
 package dev.tidemark.protocol;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 
 /**
@@ -37,5 +38,16 @@ public record ClusterIdentity(UUID databaseId, UUID clusterId, List<Ancestor> an
   public OidGaps listOidGaps() {
     return new OidGaps(
         ancestors.stream().map(Ancestor::skippedOids).filter(gap -> gap.countOids() > 0).toList());
+  }
+
+  // Not generated: the JDK would keep this class, and so its loader, softly reachable.
+  @Override
+  public boolean equals(Object object) {
+    return object instanceof ClusterIdentity other && databaseId.equals(other.databaseId) && clusterId.equals(other.clusterId) && ancestors.equals(other.ancestors);
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(databaseId, clusterId, ancestors);
   }
 }

@@ -67,6 +67,13 @@ public final class InlineScheduler implements Scheduler {
   }
 
   @Override
+  public void checkStackHeadroom() {
+    if (!lock.isHeldByCurrentThread()) {
+      StackProbe.checkHeadroom();
+    }
+  }
+
+  @Override
   public void pollUntilDone(Future<?> result, boolean durable) {
     replyPoller.pollUntilDone(result, durable);
   }

@@ -41,6 +41,12 @@ public interface Scheduler extends Executor {
   }
 
   /**
+   * Throws {@link StackOverflowError} if tasks run on their submitters, and this thread's stack is
+   * too full for one. An application's thread calls it before it changes any shared state.
+   */
+  default void checkStackHeadroom() {}
+
+  /**
    * Lends the calling thread to the scheduler for a bounded time, to read the reply that completes
    * {@code result}. The caller waits for {@code result} afterwards. Never call it from a task.
    *

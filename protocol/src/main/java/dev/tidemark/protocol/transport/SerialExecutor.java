@@ -3,7 +3,8 @@ package dev.tidemark.protocol.transport;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs tasks one at a time, in submission order, on the threads that submit them. No thread waits
@@ -14,7 +15,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  */
 public final class SerialExecutor implements Executor {
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
-  private final AtomicBoolean locked = new AtomicBoolean();
+  private final AtomicReference<@Nullable Thread> holder = new AtomicReference<>();
   private final int maxTasksPerCall;
   private final Executor overflowExecutor;
 
@@ -43,14 +44,18 @@ public final class SerialExecutor implements Executor {
     try {
       task.run();
     } finally {
-      locked.set(false);
+      holder.set(null);
       runQueuedTasks();
     }
     return true;
   }
 
+  boolean isHeldByCurrentThread() {
+    return Thread.currentThread().equals(holder.get());
+  }
+
   private boolean tryLock() {
-    return !locked.get() && locked.compareAndSet(false, true);
+    return holder.get() == null && holder.compareAndSet(null, Thread.currentThread());
   }
 
   private void runQueuedTasks() {
@@ -70,7 +75,7 @@ public final class SerialExecutor implements Executor {
         }
         returned = true;
       } finally {
-        locked.set(false);
+        holder.set(null);
         if (!returned) {
           overflowExecutor.execute(this::runQueuedTasks);
         }
