@@ -43,7 +43,10 @@ public record ClusterIdentity(UUID databaseId, UUID clusterId, List<Ancestor> an
   // Not generated: the JDK would keep this class, and so its loader, softly reachable.
   @Override
   public boolean equals(Object object) {
-    return object instanceof ClusterIdentity other && databaseId.equals(other.databaseId) && clusterId.equals(other.clusterId) && ancestors.equals(other.ancestors);
+    return object instanceof ClusterIdentity other
+        && databaseId.equals(other.databaseId)
+        && clusterId.equals(other.clusterId)
+        && ancestors.equals(other.ancestors);
   }
 
   @Override

@@ -8,7 +8,10 @@ public record HistoryPosition(UUID databaseId, UUID epochId, long tid) {
   // Not generated: the JDK would keep this class, and so its loader, softly reachable.
   @Override
   public boolean equals(Object object) {
-    return object instanceof HistoryPosition other && databaseId.equals(other.databaseId) && epochId.equals(other.epochId) && tid == other.tid;
+    return object instanceof HistoryPosition other
+        && databaseId.equals(other.databaseId)
+        && epochId.equals(other.epochId)
+        && tid == other.tid;
   }
 
   @Override
