@@ -144,7 +144,8 @@ public interface TidemarkClient extends AutoCloseable {
 
   /**
    * Ensures that no later allocation returns an OID at or below {@code highestOid}, for an import
-   * that keeps its OIDs. {@code claimOids(0)} changes nothing and tells where a scan ends.
+   * that keeps its OIDs. {@code claimOids(0)} changes nothing and tells where a scan ends. The last
+   * quarter of the 2^40 OIDs cannot be claimed.
    *
    * @return the lowest OID that had not been issued before this call
    */

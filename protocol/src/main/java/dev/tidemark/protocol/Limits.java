@@ -27,6 +27,9 @@ public final class Limits {
   /** Clients get OIDs below this one. The rest are left for the nodes of commits in flight. */
   public static final long END_CLIENT_OID = MAX_OID + 1 - (1L << 30);
 
+  /** No claim skips beyond this OID, so that a quarter of all OIDs is left for later creates. */
+  public static final long MAX_CLAIMED_OID = MAX_OID - (1L << 38);
+
   /** The most OIDs in one load or audit request. */
   public static final int MAX_REQUEST_OIDS = 4096;
 

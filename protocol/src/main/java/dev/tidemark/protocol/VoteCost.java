@@ -21,7 +21,8 @@ public final class VoteCost {
     long maxExpandedBytes = 0;
     for (Write write : writes) {
       byte[] envelope = write.envelope();
-      if (envelope != null) {
+      // A server asks before it has checked the envelopes.
+      if (envelope != null && envelope.length > Envelope.HEADER_BYTES) {
         long expandedBytes = Compression.getExpandedBytes(envelope);
         costBytes += write.isMapWrite() ? MAP_WRITE_RATIO * expandedBytes : envelope.length;
         maxExpandedBytes = Math.max(maxExpandedBytes, expandedBytes);

@@ -20,6 +20,7 @@ import java.time.Duration;
  * @param minFreeBytes the free disk space below which commits are refused
  * @param changeTailBytes the size of the change log's in-memory tail
  * @param maxInlineCommitBytes the size above which a commit is logged in parts
+ * @param heapBytes the size of the heap, of which commits get shares
  */
 public record ServerSettings(
     Duration historyRetention,
@@ -35,7 +36,8 @@ public record ServerSettings(
     long checkpointBytes,
     long minFreeBytes,
     int changeTailBytes,
-    int maxInlineCommitBytes) {
+    int maxInlineCommitBytes,
+    long heapBytes) {
 
   public static final ServerSettings DEFAULTS =
       new ServerSettings(
@@ -52,7 +54,8 @@ public record ServerSettings(
           128L << 20,
           1L << 30,
           8 << 20,
-          ReplicatedLog.MAX_ENTRY_BYTES / 4);
+          ReplicatedLog.MAX_ENTRY_BYTES / 4,
+          4L << 30);
 
   ServerSettings withHistoryRetention(Duration retention) {
     return new ServerSettings(
@@ -69,6 +72,7 @@ public record ServerSettings(
         checkpointBytes,
         minFreeBytes,
         changeTailBytes,
-        maxInlineCommitBytes);
+        maxInlineCommitBytes,
+        heapBytes);
   }
 }

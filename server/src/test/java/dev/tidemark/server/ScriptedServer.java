@@ -34,12 +34,14 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** A real {@link ServerCore} on one thread, whose log commits only while the test allows it. */
 final class ScriptedServer {
   private static final Member SELF = new Member(0, "client", "peer", true);
 
   final ManualScheduler scheduler = new ManualScheduler();
+  final NodeCachingStore store = new NodeCachingStore(new MemoryObjectStore());
   final ServerCore core;
   final List<ReplicatedState> checkpoints = new ArrayList<>();
   long freeBytes = 1L << 40;
@@ -54,7 +56,7 @@ final class ScriptedServer {
     ServerEnvironment environment =
         new ServerEnvironment(
             0,
-            new NodeCachingStore(new MemoryObjectStore()),
+            store,
             new MemoryChangeLog(0),
             new Log(),
             checkpoints::add,
@@ -88,6 +90,14 @@ final class ScriptedServer {
     this.committing = committing;
     commitEntries();
     runDueTasks();
+  }
+
+  /** While the log does not commit by itself, commits entries until {@code condition} holds. */
+  void commitUntil(BooleanSupplier condition) {
+    while (!condition.getAsBoolean()) {
+      runDueTasks();
+      core.apply(new LogPosition(term, ++lastIndex), uncommittedEntries.remove());
+    }
   }
 
   /** Wins the next term; the uncommitted entries are then logged in it. */

@@ -369,10 +369,25 @@ class ServerCoreTest {
   }
 
   @Test
-  void fullQueueRefusesVotesAndRecovers() {
+  void fullQueueRefusesLargeVotesOnlyAndRecovers() {
     byte[] envelope = Envelope.encode(new byte[50 << 20], new long[0]);
     server.setCommitting(false);
     for (long oid = 1; oid <= 3; oid++) {
+      first.submit(first.createCommit(new Write(oid, Write.CREATE, envelope)));
+    }
+    Write large = new Write(4, Write.CREATE, envelope);
+    assertRefused(second.call(second.createCommit(large)), ErrorCode.OVERLOADED);
+    long small = second.submit(second.createCommit(write(9, 0)));
+    server.setCommitting(true);
+    assertThat(second.getReply(small)).isInstanceOf(Saved.class);
+    assertThat(second.call(second.createCommit(large))).isInstanceOf(Saved.class);
+  }
+
+  @Test
+  void fullQueueOfSmallVotesRefusesMoreAndRecovers() {
+    byte[] envelope = Envelope.encode(new byte[3 << 19], new long[0]);
+    server.setCommitting(false);
+    for (long oid = 10; oid < 100; oid++) {
       first.submit(first.createCommit(new Write(oid, Write.CREATE, envelope)));
     }
     assertRefused(second.call(second.createCommit(write(9, 0))), ErrorCode.OVERLOADED);

@@ -5,6 +5,8 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * @param operations applied after {@code action}
- * @param checks the commit conflicts if one of these keys was written after its snapshot
+ * @param checks ascending and disjoint. The commit conflicts if one of these keys was written after
+ *     its snapshot
  * @param reads the stored entries on which the operations are based
  */
 public record MapWrite(
@@ -48,10 +51,27 @@ public record MapWrite(
   public record KeyRead(byte[] key, int checksum) {}
 
   private static final Action[] ACTIONS = Action.values();
+  private static final Comparator<KeyInterval> BY_LOW_KEY =
+      Comparator.comparing(KeyInterval::lowKey, Arrays::compareUnsigned);
 
   /** Returns whether it only checks keys. */
   public boolean isReadOnly() {
     return action == Action.UPDATE && operations.getCount() == 0;
+  }
+
+  /** Returns whether a checked range holds a key of {@code written}. It walks the shorter list. */
+  public boolean checksKeyOf(KeyOperations written) {
+    if (checks.size() <= written.getCount()) {
+      return checks.stream().anyMatch(written::hasKeyIn);
+    }
+    for (int index = 0; !checks.isEmpty() && index < written.getCount(); index++) {
+      byte[] key = written.getKey(index);
+      int found = Collections.binarySearch(checks, new KeyInterval(key, null), BY_LOW_KEY);
+      if (found >= 0 || (found < -1 && checks.get(-found - 2).contains(key))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns a write without values that locks the same keys and ranges. */
@@ -129,6 +149,12 @@ public record MapWrite(
           || (write.action == Action.DELETE && write.operations.getCount() > 0)) {
         throw new MalformedTreeException(
             "it has trailing bytes, an empty checked range, or operations on a deleted map");
+      }
+      for (int index = 1; index < write.checks.size(); index++) {
+        if (KeyInterval.isBelow(
+            write.checks.get(index).lowKey(), write.checks.get(index - 1).highKey())) {
+          throw new MalformedTreeException("its checked ranges overlap or descend");
+        }
       }
       return write;
     } catch (IllegalArgumentException e) {

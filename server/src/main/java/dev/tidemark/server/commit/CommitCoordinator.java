@@ -47,19 +47,21 @@ final class CommitCoordinator implements PrimaryEndpoint {
   private final Scheduler scheduler;
   private final Proposer proposer;
   private final DiskBudget diskBudget;
+  private final CommitMemory memory;
   private final Votes votes;
   private final HorizonPolicy horizonPolicy;
   private boolean ready;
   private long lastTickNanos;
 
-  CommitCoordinator(long term, CommitContext context, Runnable onReady) {
+  CommitCoordinator(long term, CommitContext context, CommitMemory memory, Runnable onReady) {
+    this.memory = memory;
     this.term = term;
     this.context = context;
     this.scheduler = context.scheduler();
     this.proposer = new Proposer(term, context);
     this.diskBudget =
         new DiskBudget(() -> context.environment().log().listVoterIds(), scheduler.getNanos());
-    this.votes = new Votes(context, proposer, diskBudget);
+    this.votes = new Votes(context, proposer, diskBudget, memory);
     this.lastTickNanos = scheduler.getNanos();
     this.horizonPolicy = new HorizonPolicy(context.settings(), lastTickNanos);
     RandomGenerator random = context.environment().random();
@@ -79,16 +81,21 @@ final class CommitCoordinator implements PrimaryEndpoint {
   }
 
   @Override
-  public void submit(PrimaryRequest request, Consumer<PrimaryReply> reply) {
-    switch (request) {
-      case Vote vote -> votes.vote(vote, reply);
+  public void submit(ReceivedRequest request, Consumer<PrimaryReply> reply) {
+    Refused refusal = request.prepare(context, memory);
+    if (refusal != null) {
+      reply.accept(refusal);
+      return;
+    }
+    switch (request.getMessage()) {
+      case Vote _ -> votes.vote(request.getFootprint(), reply);
       case RenewVote renewal -> votes.renew(renewal.commitId(), reply);
       case Finish finish -> votes.finish(finish.commitId(), reply);
       case Abort abort -> {
         votes.abort(abort.commitId());
         reply.accept(new Done(0));
       }
-      case Reserve reserve -> votes.reserve(reserve, reply);
+      case Reserve reserve -> votes.reserve(reserve, request.getMaps(), reply);
       case RenewReservation renewal -> votes.renewReservation(renewal.reservationId(), reply);
       case QueryOutcome query -> queryOutcome(query.commitId(), reply);
       case AllocateOids allocation -> allocateOids(allocation, reply);

@@ -31,16 +31,18 @@ final class ConflictIndex {
 
   private final LockTable lockTable = new LockTable();
   private final CommitContext context;
+  private final CommitMemory memory;
   private final ObjectStore store;
   private final RecentCommits recentCommits;
   private final RecentKeys recentKeys;
 
-  ConflictIndex(CommitContext context) {
+  ConflictIndex(CommitContext context, CommitMemory memory) {
+    this.memory = memory;
     this.context = context;
     this.store = context.environment().store();
     // Both hold the end of the change log, so one setting sizes them.
     this.recentCommits = new RecentCommits(context.settings().changeTailBytes());
-    long maxKeyBytes = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_KEY_BYTE;
+    long maxKeyBytes = context.settings().heapBytes() / HEAP_BYTES_PER_KEY_BYTE;
     long keyBytes = (long) KEY_MEMORY_RATIO * context.settings().changeTailBytes();
     this.recentKeys = new RecentKeys(Math.min(keyBytes, maxKeyBytes / 2), maxKeyBytes);
   }
@@ -81,16 +83,20 @@ final class ConflictIndex {
     long floorTid = recentCommits.getFloorTid();
     boolean belowFloor =
         footprint.deletedOids().length > 0 && footprint.vote().snapshotTid() < floorTid;
-    boolean belowKeyFloor = footprint.vote().snapshotTid() < recentKeys.getFloorTid();
+    boolean belowKeyFloor =
+        !footprint.maps().isEmpty() && footprint.vote().snapshotTid() < recentKeys.getFloorTid();
+    long maxLeafBytes = memory.getMaxLeafBytes();
     if (absentTargets.isEmpty()
         && !belowFloor
-        && footprint.maps().stream()
-            .noneMatch(map -> StoredMapValidation.isRequired(map, belowKeyFloor))) {
+        && !belowKeyFloor
+        && footprint.readsVerified()
+        && !StoredMapValidation.mayExceedLeafBytes(footprint.maps(), maxLeafBytes)) {
       verdict.accept(Optional.empty());
       return;
     }
     DiskValidation validation =
-        new DiskValidation(context, footprint, absentTargets, floorTid, belowKeyFloor);
+        new DiskValidation(
+            context, footprint, absentTargets, floorTid, belowKeyFloor, maxLeafBytes);
     Executor executor =
         belowFloor ? context.catchUpExecutor() : context.environment().loadExecutor();
     CompletableFuture<Optional<PrimaryReply>> result =

@@ -6,6 +6,7 @@ import dev.tidemark.protocol.Message.Conflict;
 import dev.tidemark.protocol.Message.PrimaryReply;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.Vote;
+import dev.tidemark.protocol.Units;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.server.state.NodeCachingStore;
 import dev.tidemark.storage.DamagedRecordException;
@@ -30,6 +31,7 @@ final class DiskValidation {
   private final LongSet absentTargets;
   private final long floorTid;
   private final boolean belowKeyFloor;
+  private final long maxLeafBytes;
 
   /**
    * Prepares the checks.
@@ -43,7 +45,9 @@ final class DiskValidation {
       Footprint footprint,
       LongSet absentTargets,
       long floorTid,
-      boolean belowKeyFloor) {
+      boolean belowKeyFloor,
+      long maxLeafBytes) {
+    this.maxLeafBytes = maxLeafBytes;
     this.belowKeyFloor = belowKeyFloor;
     this.context = context;
     this.store = context.environment().store();
@@ -57,8 +61,8 @@ final class DiskValidation {
     PrimaryReply rejection;
     try {
       rejection = findReferenceToDeletedObject();
-      for (int index = 0; rejection == null && index < footprint.maps().size(); index++) {
-        rejection = createMapValidation(footprint.maps().get(index)).findRejection(belowKeyFloor);
+      if (rejection == null) {
+        rejection = findMapRejection();
       }
       if (rejection == null) {
         rejection = findDanglingReference();
@@ -72,6 +76,33 @@ final class DiskValidation {
     // The reads are at or above the snapshot, and are arbitrary if the horizon has passed them.
     Refused tooOld = context.state().get().findSnapshotError(vote.snapshotTid());
     return Optional.ofNullable(tooOld != null ? tooOld : rejection);
+  }
+
+  private @Nullable PrimaryReply findMapRejection() {
+    boolean countsLeaves = StoredMapValidation.mayExceedLeafBytes(footprint.maps(), maxLeafBytes);
+    long leafBytes = 0;
+    for (MapFootprint map : footprint.maps()) {
+      if (map.write().action().isCreate()) {
+        continue;
+      }
+      StoredMapValidation validation = createMapValidation(map);
+      leafBytes += countsLeaves ? validation.computeLeafBytes() : 0;
+      if (leafBytes > maxLeafBytes) {
+        return new Refused(
+            ErrorCode.INVALID_REQUEST,
+            "The commit changes at least %s of leaves, in map %s and others; the limit is %s, which is at most a fifth of the smallest server heap. Use several commits"
+                .formatted(
+                    Units.formatBytes(leafBytes), map.rootOid(), Units.formatBytes(maxLeafBytes)));
+      }
+      Conflict conflict = belowKeyFloor ? validation.findNewerLeaf() : null;
+      if (conflict == null && !footprint.readsVerified()) {
+        conflict = validation.findCacheFault();
+      }
+      if (conflict != null) {
+        return conflict;
+      }
+    }
+    return null;
   }
 
   /** Searches the commits between the snapshot and the floor for a reference that they added. */

@@ -16,6 +16,7 @@ import java.util.List;
  *     only those that create a map do
  * @param deletedOids in ascending order, with the roots of deleted maps
  * @param loggedWrites the writes that change something
+ * @param readsVerified whether {@link ResidentReads} has matched every entry that the vote read
  */
 record Footprint(
     Vote vote,
@@ -23,18 +24,16 @@ record Footprint(
     long[] deletedOids,
     List<MapFootprint> maps,
     List<Write> loggedWrites,
-    LockSet locks) {
-  static Footprint createFromVote(Vote vote) {
+    LockSet locks,
+    boolean readsVerified) {
+  /** {@code maps} has the decoded form of each map write of the vote. */
+  static Footprint createFromVote(Vote vote, List<MapFootprint> maps, boolean readsVerified) {
     List<Write> objectWrites = new ArrayList<>(vote.writes().size());
     List<Write> loggedWrites = new ArrayList<>(vote.writes().size());
-    List<MapFootprint> maps = new ArrayList<>(0);
+    int mapIndex = 0;
     LongArrayList deletedOids = new LongArrayList(0);
     for (Write write : vote.writes()) {
-      MapWrite mapWrite = null;
-      if (write.isMapWrite()) {
-        maps.add(MapFootprint.createFromWrite(write));
-        mapWrite = maps.getLast().write();
-      }
+      MapWrite mapWrite = write.isMapWrite() ? maps.get(mapIndex++).write() : null;
       if (mapWrite == null || mapWrite.action().isCreate()) {
         objectWrites.add(write);
       }
@@ -57,7 +56,7 @@ record Footprint(
             deleted,
             vote.addedReferences(),
             maps);
-    return new Footprint(vote, objectWrites, deleted, maps, loggedWrites, locks);
+    return new Footprint(vote, objectWrites, deleted, maps, loggedWrites, locks, readsVerified);
   }
 
   /** Every vote shares the marker's lock, so that none that was granted finishes in an import. */

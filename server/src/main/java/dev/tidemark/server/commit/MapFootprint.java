@@ -3,9 +3,10 @@ package dev.tidemark.server.commit;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Write;
-import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.KeyOperations;
 import dev.tidemark.tree.MapWrite;
+import dev.tidemark.tree.NodeSource;
+import dev.tidemark.tree.TreeEntry;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 
@@ -16,20 +17,22 @@ import java.util.Objects;
  *     vote writes every key
  */
 record MapFootprint(long rootOid, boolean uncached, MapWrite write, long[] keyIds) {
-  /** Decodes a map write that passed {@link RequestChecks}. */
-  static MapFootprint createFromWrite(Write rootWrite) {
-    MapWrite write = MapWrite.decode(viewMapWrite(rootWrite));
+  /** Decodes an intact envelope, and throws as {@link MapWrite#decodeChecked} does. */
+  static MapFootprint decodeChecked(Write rootWrite) {
+    byte[] envelope = Compression.expand(Objects.requireNonNull(rootWrite.envelope()));
+    return createFromWrite(
+        rootWrite.oid(),
+        rootWrite.isUncachedMapWrite(),
+        MapWrite.decodeChecked(Envelope.viewData(ByteBuffer.wrap(envelope))));
+  }
+
+  static MapFootprint createFromWrite(long rootOid, boolean uncached, MapWrite write) {
     KeyOperations operations = write.operations();
     long[] keyIds = new long[write.action() == MapWrite.Action.UPDATE ? operations.getCount() : 0];
     for (int index = 0; index < keyIds.length; index++) {
-      keyIds[index] = operations.computeKeyId(rootWrite.oid(), index);
+      keyIds[index] = operations.computeKeyId(rootOid, index);
     }
-    return new MapFootprint(rootWrite.oid(), rootWrite.isUncachedMapWrite(), write, keyIds);
-  }
-
-  static ByteBuffer viewMapWrite(Write write) {
-    byte[] envelope = Compression.expand(Objects.requireNonNull(write.envelope()));
-    return Envelope.viewData(ByteBuffer.wrap(envelope));
+    return new MapFootprint(rootOid, uncached, write, keyIds);
   }
 
   boolean writesEveryKey() {
@@ -50,11 +53,16 @@ record MapFootprint(long rootOid, boolean uncached, MapWrite write, long[] keyId
     if (writesEveryKey() || other.writesEveryKey()) {
       return !other.write.isReadOnly();
     }
-    for (KeyInterval check : write.checks()) {
-      if (other.write.operations().hasKeyIn(check)) {
-        return true;
+    return write.checksKeyOf(other.write.operations());
+  }
+
+  /** Returns whether {@code nodes} hold the entries on which its operations are based. */
+  boolean matchesReads(NodeSource nodes) {
+    for (MapWrite.KeyRead read : write.reads()) {
+      if (TreeEntry.computeChecksum(nodes.findEntry(rootOid, read.key())) != read.checksum()) {
+        return false;
       }
     }
-    return false;
+    return true;
   }
 }

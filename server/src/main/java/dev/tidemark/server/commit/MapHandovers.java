@@ -31,7 +31,7 @@ final class MapHandovers {
   private final CommitContext context;
   private final ObjectStore store;
   private final ConflictIndex conflictIndex;
-  private final BiConsumer<Vote, Consumer<PrimaryReply>> voter;
+  private final BiConsumer<Footprint, Consumer<PrimaryReply>> voter;
   private final Long2ObjectOpenHashMap<List<Consumer<Optional<Refused>>>> waitersByRoot =
       new Long2ObjectOpenHashMap<>();
   private boolean closed;
@@ -39,7 +39,7 @@ final class MapHandovers {
   MapHandovers(
       CommitContext context,
       ConflictIndex conflictIndex,
-      BiConsumer<Vote, Consumer<PrimaryReply>> voter) {
+      BiConsumer<Footprint, Consumer<PrimaryReply>> voter) {
     this.context = context;
     this.store = context.environment().store();
     this.conflictIndex = conflictIndex;
@@ -131,7 +131,9 @@ final class MapHandovers {
             new byte[0],
             0,
             true);
-    voter.accept(vote, reply -> onReply(rootOid, handover, reply));
+    voter.accept(
+        Footprint.createFromVote(vote, List.of(), true),
+        reply -> onReply(rootOid, handover, reply));
   }
 
   private void onReply(long rootOid, MapHandover handover, PrimaryReply reply) {

@@ -63,8 +63,8 @@ final class PrimaryLink implements PrimaryEndpoint {
   }
 
   @Override
-  public void submit(PrimaryRequest request, Consumer<PrimaryReply> reply) {
-    Objects.requireNonNull(attempt).forward(request, reply);
+  public void submit(ReceivedRequest request, Consumer<PrimaryReply> reply) {
+    Objects.requireNonNull(attempt).forward(request.getMessage(), reply);
   }
 
   @Override

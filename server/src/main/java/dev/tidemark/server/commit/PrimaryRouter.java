@@ -6,16 +6,13 @@ import dev.tidemark.protocol.Message.BarrierProposed;
 import dev.tidemark.protocol.Message.PrimaryReply;
 import dev.tidemark.protocol.Message.PrimaryRequest;
 import dev.tidemark.protocol.Message.Refused;
-import dev.tidemark.protocol.Message.Reserve;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.transport.Scheduler;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.state.Entry;
-import dev.tidemark.server.state.EntryCodec;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,14 +24,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Any thread may call the public methods. The rest runs on the commit scheduler.
  */
 public final class PrimaryRouter {
-  /** New votes are refused while open requests hold more than this, so one of any size fits. */
-  static final long MAX_PENDING_BYTES = 128L << 20;
-
-  /** What a request or a locked object is charged besides the bytes of its envelopes. */
-  private static final int REQUEST_OVERHEAD_BYTES = 4096;
-
-  private static final int OBJECT_OVERHEAD_BYTES = 128;
-
   /** An event loop may handle a vote up to this cost itself, in about the time of a wake-up. */
   private static final int MAX_INLINE_VOTE_BYTES = 32 << 10;
 
@@ -42,16 +31,13 @@ public final class PrimaryRouter {
   private static final Refused NO_PRIMARY =
       new Refused(ErrorCode.UNAVAILABLE, "This server has no primary");
 
-  private record Waiting(PrimaryRequest request, Consumer<PrimaryReply> reply, long sinceNanos) {}
+  private record Waiting(ReceivedRequest request, Consumer<PrimaryReply> reply, long sinceNanos) {}
 
   private final CommitContext context;
   private final Scheduler scheduler;
   private final Runnable onPrimaryReady;
-  private final AtomicLong pendingBytes = new AtomicLong();
-
-  /** A vote above the limit is counted apart, or it would stop all others while it is logged. */
-  private final AtomicLong oversizedBytes = new AtomicLong();
-
+  private final CommitMemory memory;
+  private final RequestAdmission admission;
   private final Queue<Waiting> waiting = new ArrayDeque<>();
   private volatile @Nullable PrimaryEndpoint endpoint;
   private long term = -1;
@@ -60,6 +46,8 @@ public final class PrimaryRouter {
     this.context = context;
     this.scheduler = context.scheduler();
     this.onPrimaryReady = onPrimaryReady;
+    this.memory = new CommitMemory(context.settings().heapBytes());
+    this.admission = new RequestAdmission(memory);
   }
 
   /** Submits a client's request. {@code reply} is called once, on any thread. */
@@ -87,7 +75,7 @@ public final class PrimaryRouter {
     if (current != null && current.isReady()) {
       long sentNanos = scheduler.getNanos();
       current.submit(
-          barrier,
+          new ReceivedRequest(barrier),
           reply -> {
             if (reply instanceof BarrierProposed(long primaryMicros) && !isPrimary()) {
               context.clock().adoptPrimaryTime(primaryMicros, sentNanos);
@@ -130,56 +118,38 @@ public final class PrimaryRouter {
   }
 
   private void admit(
-      PrimaryRequest request,
+      PrimaryRequest message,
       Consumer<PrimaryReply> reply,
-      BiConsumer<PrimaryRequest, Consumer<PrimaryReply>> delivery) {
-    String error = RequestChecks.findError(request);
-    if (error != null) {
-      reply.accept(new Refused(ErrorCode.INVALID_REQUEST, error));
-      return;
-    }
-    // Finishes, aborts, queries and barriers free resources or keep leases, so they always pass.
-    boolean refusable = request instanceof Vote || request instanceof Reserve;
-    // The queue may be waiting for a reservation, so the vote that ends one has room of its own.
-    boolean reserved = request instanceof Vote vote && vote.reservationId() != 0;
-    long cost = getCost(request);
-    AtomicLong heldBytes = cost > MAX_PENDING_BYTES ? oversizedBytes : pendingBytes;
-    if (heldBytes.getAndAdd(cost) > (reserved ? 2 : 1) * MAX_PENDING_BYTES && refusable) {
-      heldBytes.addAndGet(-cost);
+      BiConsumer<ReceivedRequest, Consumer<PrimaryReply>> delivery) {
+    ReceivedRequest request = new ReceivedRequest(message);
+    int admissionClass = admission.acquire(request);
+    if (admissionClass == RequestAdmission.REFUSED) {
       context.counters().overloadRefusals.increment();
       reply.accept(
           new Refused(
-              ErrorCode.OVERLOADED, "The commit queue holds over " + MAX_PENDING_BYTES + " bytes"));
+              ErrorCode.OVERLOADED,
+              "The commit queue holds over " + memory.getPoolBytes() + " bytes"));
       return;
     }
     Consumer<PrimaryReply> release =
         answer -> {
-          heldBytes.addAndGet(-cost);
+          admission.release(request, admissionClass);
           reply.accept(answer);
         };
+    Refused refusal = isPrimary() ? request.prepare(context, memory) : null;
+    if (refusal != null) {
+      release.accept(refusal);
+      return;
+    }
     // A finish or an abort is small, but may end a vote of any size.
-    if (request instanceof Vote && cost <= MAX_INLINE_VOTE_BYTES) {
+    if (message instanceof Vote && request.getHeldBytes() <= MAX_INLINE_VOTE_BYTES) {
       scheduler.executeInline(() -> delivery.accept(request, release));
     } else {
       scheduler.execute(() -> delivery.accept(request, release));
     }
   }
 
-  private static long getCost(PrimaryRequest request) {
-    return REQUEST_OVERHEAD_BYTES
-        + switch (request) {
-          case Vote vote ->
-              EntryCodec.getSize(vote.writes())
-                  + (long) OBJECT_OVERHEAD_BYTES
-                      * (vote.writes().size()
-                          + (long) vote.checkedOids().length
-                          + vote.addedReferences().length);
-          case Reserve reserve -> (long) OBJECT_OVERHEAD_BYTES * reserve.getOidCount();
-          default -> 0;
-        };
-  }
-
-  private void route(PrimaryRequest request, Consumer<PrimaryReply> reply) {
+  private void route(ReceivedRequest request, Consumer<PrimaryReply> reply) {
     PrimaryEndpoint current = endpoint;
     if (current != null && current.isReady()) {
       current.submit(request, reply);
@@ -210,7 +180,7 @@ public final class PrimaryRouter {
     if (leader != null) {
       endpoint =
           leader.id() == context.environment().memberId()
-              ? new CommitCoordinator(newTerm, context, this::onReady)
+              ? new CommitCoordinator(newTerm, context, memory, this::onReady)
               : new PrimaryLink(leader.clientAddress(), context, this::onReady);
     }
   }

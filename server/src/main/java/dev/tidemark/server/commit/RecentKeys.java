@@ -1,6 +1,5 @@
 package dev.tidemark.server.commit;
 
-import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.KeyOperations;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -182,10 +181,8 @@ final class RecentKeys {
       if (write.tid() <= snapshotTid) {
         break;
       }
-      for (KeyInterval check : map.write().checks()) {
-        if (write.operations().hasKeyIn(check)) {
-          return write.tid();
-        }
+      if (map.write().checksKeyOf(write.operations())) {
+        return write.tid();
       }
     }
     return 0;

@@ -10,7 +10,6 @@ import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.tree.MalformedTreeException;
-import dev.tidemark.tree.MapWrite;
 import java.nio.BufferUnderflowException;
 import java.util.Arrays;
 import java.util.List;
@@ -20,20 +19,23 @@ import org.jspecify.annotations.Nullable;
 final class RequestChecks {
   private RequestChecks() {}
 
-  /** Returns what is wrong with {@code request}, or null. */
-  static @Nullable String findError(PrimaryRequest request) {
+  /** Returns what is wrong with {@code request}, or null. Adds its map writes to {@code maps}. */
+  static @Nullable String findError(PrimaryRequest request, List<MapFootprint> maps) {
     return switch (request) {
-      case Vote vote -> findVoteError(vote);
-      case Reserve reserve -> findReserveError(reserve);
+      case Vote vote -> findVoteError(vote, maps);
+      case Reserve reserve -> findReserveError(reserve, maps);
       case AllocateOids(int count, long minimumOid)
-          when count < 0 || minimumOid < 0 || minimumOid > Limits.MAX_OID ->
-          "Cannot allocate %s OIDs from %s; OIDs range from 0 to %s"
-              .formatted(count, minimumOid, Limits.MAX_OID);
+          when count < 0
+              || count > Limits.MAX_COMMIT_OBJECTS
+              || minimumOid < 0
+              || minimumOid > Limits.MAX_CLAIMED_OID ->
+          "Cannot allocate %s OIDs from OID %s. The limit is %s at once, and a claim may reach OID %s, so that others can still create objects"
+              .formatted(count, minimumOid, Limits.MAX_COMMIT_OBJECTS, Limits.MAX_CLAIMED_OID);
       default -> null;
     };
   }
 
-  private static @Nullable String findReserveError(Reserve reserve) {
+  private static @Nullable String findReserveError(Reserve reserve, List<MapFootprint> maps) {
     if (reserve.reservationId() == 0 || reserve.uploadBytes() < 0) {
       return "reservationId must not be 0, and uploadBytes must not be negative";
     }
@@ -55,7 +57,7 @@ final class RequestChecks {
       byte[] envelope = write.envelope();
       String error =
           envelope != null && Envelope.isIntact(envelope) && write.isMapWrite()
-              ? findMapWriteError(write)
+              ? findMapWriteError(write, maps)
               : "they are not an intact map write";
       if (error != null) {
         return "The reserved keys of map " + write.oid() + " are malformed: " + error;
@@ -64,7 +66,7 @@ final class RequestChecks {
     return null;
   }
 
-  private static @Nullable String findVoteError(Vote vote) {
+  private static @Nullable String findVoteError(Vote vote, List<MapFootprint> maps) {
     long[] checkedOids = vote.checkedOids();
     if (vote.writes().isEmpty() && checkedOids.length == 0) {
       return "A vote needs a write or a read check";
@@ -97,7 +99,7 @@ final class RequestChecks {
         return "Object " + write.oid() + " fails its checksum";
       }
       if (write.isMapWrite()) {
-        String error = findMapWriteError(write);
+        String error = findMapWriteError(write, maps);
         if (error != null) {
           return "The operations on map " + write.oid() + " are malformed: " + error;
         }
@@ -112,16 +114,16 @@ final class RequestChecks {
         return "A commit is limited to " + Limits.MAX_COMMIT_BYTES + " bytes";
       }
       // Once saved, such an object would fail every load, backup and export that meets it.
-      if (!Compression.isWellFormed(envelope)) {
+      if (!write.isMapWrite() && !Compression.isWellFormed(envelope)) {
         return "Object " + write.oid() + " has malformed compressed data or references";
       }
     }
     return null;
   }
 
-  private static @Nullable String findMapWriteError(Write write) {
+  private static @Nullable String findMapWriteError(Write write, List<MapFootprint> maps) {
     try {
-      MapWrite.decodeChecked(MapFootprint.viewMapWrite(write));
+      maps.add(MapFootprint.decodeChecked(write));
       return null;
     } catch (MalformedTreeException | IllegalArgumentException | BufferUnderflowException e) {
       return String.valueOf(e.getMessage());

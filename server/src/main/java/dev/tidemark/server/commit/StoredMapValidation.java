@@ -1,10 +1,6 @@
 package dev.tidemark.server.commit;
 
-import dev.tidemark.protocol.ErrorCode;
-import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message.Conflict;
-import dev.tidemark.protocol.Message.PrimaryReply;
-import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.server.state.NodeCachingStore;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.tree.KeyInterval;
@@ -15,6 +11,7 @@ import dev.tidemark.tree.TreeEntry;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * while the vote holds its locks, and read at the published TID.
  */
 final class StoredMapValidation {
-  /** Apply holds all the leaves that one commit changes in memory. Leaves are about half full. */
-  private static final long MAX_CHANGED_LEAF_BYTES = 2L * Limits.MAX_COMMIT_BYTES;
+  /** What apply holds for a leaf that it only deletes. */
+  private static final int DELETED_LEAF_BYTES = 512;
 
   private final ObjectStore store;
   private final NodeSource nodes;
@@ -40,27 +37,36 @@ final class StoredMapValidation {
     this.snapshotTid = snapshotTid;
   }
 
-  /** Returns whether {@link #findRejection} has anything to check. */
-  static boolean isRequired(MapFootprint map, boolean belowFloor) {
-    return !map.write().action().isCreate()
-        && (belowFloor || !map.write().reads().isEmpty() || mayChangeTooManyLeaves(map));
+  /** Returns whether the leaves that {@code maps} change may take more than {@code maxBytes}. */
+  static boolean mayExceedLeafBytes(List<MapFootprint> maps, long maxBytes) {
+    long sizeBytes = 0;
+    for (MapFootprint map : maps) {
+      if (map.writesEveryKey() && !map.write().action().isCreate()) {
+        return true;
+      }
+      sizeBytes += (long) map.keyIds().length * map.write().maxNodeBytes();
+    }
+    return sizeBytes > maxBytes;
   }
 
-  /** {@code belowFloor} says that the memory of recent writes does not reach the snapshot. */
-  @Nullable PrimaryReply findRejection(boolean belowFloor) {
-    if (write.action().isCreate()) {
-      return null;
-    }
-    PrimaryReply rejection = null;
-    if (belowFloor || mayChangeTooManyLeaves(map)) {
-      LongSet leafOids = collectWrittenLeaves();
-      rejection = findSizeRefusal(leafOids.size());
-      if (rejection == null && belowFloor) {
-        write.checks().forEach(check -> nodes.visitLeafOids(map.rootOid(), check, leafOids::add));
-        rejection = findNewerLeaf(leafOids);
-      }
-    }
-    return rejection != null ? rejection : findCacheFault();
+  /** Returns the memory that the stored leaves which it changes take at apply. */
+  long computeLeafBytes() {
+    return (long) collectWrittenLeaves().size()
+        * (map.writesEveryKey() ? DELETED_LEAF_BYTES : write.maxNodeBytes());
+  }
+
+  /** Every operation versions its leaf, so this may report a needless conflict but misses none. */
+  @Nullable Conflict findNewerLeaf() {
+    LongSet leafOids = collectWrittenLeaves();
+    write.checks().forEach(check -> nodes.visitLeafOids(map.rootOid(), check, leafOids::add));
+    long newestTid =
+        leafOids.longStream().map(oid -> Math.abs(store.getCurrentTid(oid))).max().orElse(0);
+    return newestTid > snapshotTid ? createConflict(newestTid, false) : null;
+  }
+
+  /** None of the written keys changed after the snapshot, so the client must have read these. */
+  @Nullable Conflict findCacheFault() {
+    return map.matchesReads(nodes) ? null : createConflict(snapshotTid, true);
   }
 
   /** Adds the targets in {@code absentTargets} that an entry refers to and did not before. */
@@ -81,17 +87,6 @@ final class StoredMapValidation {
         && Arrays.stream(stored.referencedOids()).anyMatch(oid -> oid == targetOid);
   }
 
-  private static boolean mayChangeTooManyLeaves(MapFootprint map) {
-    return map.writesEveryKey() || map.keyIds().length > getMaxChangedLeaves(map);
-  }
-
-  /** A leaf that is only deleted takes no memory. */
-  private static long getMaxChangedLeaves(MapFootprint map) {
-    return map.writesEveryKey()
-        ? Limits.MAX_COMMIT_OBJECTS
-        : Math.min(Limits.MAX_COMMIT_OBJECTS, MAX_CHANGED_LEAF_BYTES / map.write().maxNodeBytes());
-  }
-
   private LongSet collectWrittenLeaves() {
     LongSet leafOids = new LongOpenHashSet();
     if (map.writesEveryKey()) {
@@ -101,33 +96,6 @@ final class StoredMapValidation {
       leafOids.add(nodes.findLeafOid(map.rootOid(), write.operations().getKey(index)));
     }
     return leafOids;
-  }
-
-  private @Nullable Refused findSizeRefusal(int leafCount) {
-    return leafCount <= getMaxChangedLeaves(map)
-        ? null
-        : new Refused(
-            ErrorCode.INVALID_REQUEST,
-            "The commit changes %s leaves of map %s; the limit is %s. Use several commits"
-                .formatted(leafCount, map.rootOid(), getMaxChangedLeaves(map)));
-  }
-
-  /** Every operation versions its leaf, so this may report a needless conflict but misses none. */
-  private @Nullable Conflict findNewerLeaf(LongSet leafOids) {
-    long newestTid =
-        leafOids.longStream().map(oid -> Math.abs(store.getCurrentTid(oid))).max().orElse(0);
-    return newestTid > snapshotTid ? createConflict(newestTid, false) : null;
-  }
-
-  /** None of the written keys changed after the snapshot, so the client must have read these. */
-  private @Nullable Conflict findCacheFault() {
-    for (MapWrite.KeyRead read : write.reads()) {
-      TreeEntry stored = nodes.findEntry(map.rootOid(), read.key());
-      if (TreeEntry.computeChecksum(stored) != read.checksum()) {
-        return createConflict(snapshotTid, true);
-      }
-    }
-    return null;
   }
 
   private Conflict createConflict(long tid, boolean cacheFault) {

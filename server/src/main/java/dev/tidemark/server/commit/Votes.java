@@ -15,6 +15,7 @@ import dev.tidemark.protocol.Message.Voted;
 import dev.tidemark.server.state.Command;
 import dev.tidemark.server.state.EntryCodec;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -45,14 +46,14 @@ final class Votes {
   private final DiskBudget diskBudget;
   private long grantedBytes;
 
-  Votes(CommitContext context, Proposer proposer, DiskBudget diskBudget) {
+  Votes(CommitContext context, Proposer proposer, DiskBudget diskBudget, CommitMemory memory) {
     this.diskBudget = diskBudget;
     this.context = context;
     this.proposer = proposer;
-    this.conflictIndex = new ConflictIndex(context);
+    this.conflictIndex = new ConflictIndex(context, memory);
     this.lockTable = conflictIndex.getLockTable();
     this.handovers = new MapHandovers(context, conflictIndex, this::vote);
-    this.memory = new CommitMemory(Runtime.getRuntime().maxMemory());
+    this.memory = memory;
     this.reservations =
         new Reservations(
             lockTable,
@@ -69,21 +70,16 @@ final class Votes {
     conflictIndex.startAfter(epochTid);
   }
 
-  void reserve(Reserve request, Consumer<PrimaryReply> reply) {
-    Refused tooLarge = memory.findRefusal(request.uploadBytes());
-    if (tooLarge != null) {
-      reply.accept(tooLarge);
-      return;
-    }
-    reservations.reserve(
-        request, request.mapWrites().stream().map(MapFootprint::createFromWrite).toList(), reply);
+  void reserve(Reserve request, List<MapFootprint> maps, Consumer<PrimaryReply> reply) {
+    reservations.reserve(request, maps, reply);
   }
 
   void renewReservation(long reservationId, Consumer<PrimaryReply> reply) {
     reservations.renew(reservationId, reply);
   }
 
-  void vote(Vote vote, Consumer<PrimaryReply> reply) {
+  void vote(Footprint footprint, Consumer<PrimaryReply> reply) {
+    Vote vote = footprint.vote();
     if (commits.containsKey(vote.commitId())) {
       // The client repeats a vote whose reply it lost.
       if (vote.finish()) {
@@ -95,7 +91,7 @@ final class Votes {
     }
     Reservations.Consumed reserved = reservations.consume(vote.reservationId());
     PendingCommit commit =
-        new PendingCommit(vote, reserved == null ? null : reserved.keyPin(), reply);
+        new PendingCommit(footprint, reserved == null ? null : reserved.keyPin(), reply);
     commits.put(vote.commitId(), commit);
     if (commit.awaitHandover()) {
       if (reserved != null) {
@@ -166,9 +162,10 @@ final class Votes {
     long expiryNanos;
     long maxExpiryNanos;
 
-    PendingCommit(Vote vote, RecentKeys.@Nullable Pin keyPin, Consumer<PrimaryReply> reply) {
-      this.vote = vote;
-      this.footprint = Footprint.createFromVote(vote);
+    PendingCommit(
+        Footprint footprint, RecentKeys.@Nullable Pin keyPin, Consumer<PrimaryReply> reply) {
+      this.vote = footprint.vote();
+      this.footprint = footprint;
       this.sizeBytes = EntryCodec.getSize(vote.writes());
       this.reply = reply;
       this.keyPin = keyPin;
@@ -245,7 +242,7 @@ final class Votes {
 
     /** A granted vote has no open request, so the router's limit no longer counts its bytes. */
     private void grant(long waitedNanos) {
-      if (grantedBytes > PrimaryRouter.MAX_PENDING_BYTES) {
+      if (grantedBytes > memory.getPoolBytes()) {
         end(new Refused(ErrorCode.OVERLOADED, "Unfinished votes hold " + grantedBytes + " bytes"));
         return;
       }

@@ -1,5 +1,6 @@
 package dev.tidemark.server.config;
 
+import dev.tidemark.protocol.Units;
 import dev.tidemark.protocol.tls.TlsCredentials;
 import dev.tidemark.protocol.transport.Addresses;
 import dev.tidemark.protocol.transport.Role;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One server's validated configuration: a TOML file, with flags over it. Immutable. */
 public final class ServerConfig {
+  /** What every collector reports at least for -Xmx256m. */
+  private static final long MIN_HEAP_BYTES = 220L << 20;
+
   public static final String FILE_NAME = "tidemark.toml";
 
   private final Path file;
@@ -137,6 +141,15 @@ public final class ServerConfig {
     }
   }
 
+  /** Refuses a heap that the buffers of the log and the store would exhaust. */
+  public void checkHeap(long heapBytes) {
+    if (heapBytes < MIN_HEAP_BYTES) {
+      throw createError(
+          "the heap of %s is too small for a server; set TIDEMARK_JAVA_OPTIONS=-Xmx256m or more"
+              .formatted(Units.formatBytes(heapBytes)));
+    }
+  }
+
   public ServerSettings createServerSettings() {
     return new ServerSettings(
         get(Settings.HISTORY_RETENTION),
@@ -152,7 +165,8 @@ public final class ServerConfig {
         get(Settings.CHECKPOINT_SIZE),
         get(Settings.MIN_FREE_SPACE),
         Math.toIntExact(get(Settings.CHANGE_TAIL_SIZE)),
-        ServerSettings.DEFAULTS.maxInlineCommitBytes());
+        ServerSettings.DEFAULTS.maxInlineCommitBytes(),
+        Runtime.getRuntime().maxMemory());
   }
 
   public LogSettings createLogSettings(

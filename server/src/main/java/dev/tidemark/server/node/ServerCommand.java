@@ -79,6 +79,7 @@ public final class ServerCommand implements Callable<Integer> {
       Thread.ofPlatform().name("tidemark-stdin").daemon().start(ServerCommand::exitAtEndOfInput);
     }
     QueuedOutput diagnostics = QueuedOutput.wrapStandardError();
+    config.checkHeap(Runtime.getRuntime().maxMemory());
     awaitHostNames(config);
     TidemarkServer server = TidemarkServer.start(config);
     Thread.setDefaultUncaughtExceptionHandler(

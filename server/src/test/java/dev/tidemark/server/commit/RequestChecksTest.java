@@ -8,6 +8,7 @@ import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Write;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -49,6 +50,7 @@ class RequestChecksTest {
             "",
             new byte[0],
             0,
-            true));
+            true),
+        new ArrayList<>());
   }
 }

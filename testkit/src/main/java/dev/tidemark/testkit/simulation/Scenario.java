@@ -99,7 +99,8 @@ record Scenario(
         random.choose(2000, 1_000_000),
         defaults.minFreeBytes(),
         random.choose(40, 200, 4096),
-        random.choose(150, 100_000));
+        random.choose(150, 100_000),
+        defaults.heapBytes());
   }
 
   SessionOptions createSessionOptions(String name, List<String> servers, SeededRandom random) {

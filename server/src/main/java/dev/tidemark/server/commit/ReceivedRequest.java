@@ -1,0 +1,87 @@
+package dev.tidemark.server.commit;
+
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.Message.PrimaryRequest;
+import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.Message.Reserve;
+import dev.tidemark.protocol.Message.Vote;
+import dev.tidemark.protocol.VoteCost;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request on its way to the primary, with all the work on it that needs no lock. The primary does
+ * that work once, on the thread that received the request, and a standby not at all. One thread
+ * uses it at a time.
+ */
+final class ReceivedRequest {
+  /** What an open request holds besides its contents. */
+  private static final int OVERHEAD_BYTES = 4096;
+
+  private final PrimaryRequest message;
+  private final long costBytes;
+  private final List<MapFootprint> maps = new ArrayList<>(0);
+  private boolean prepared;
+  private @Nullable Refused refusal;
+  private @Nullable Footprint footprint;
+
+  ReceivedRequest(PrimaryRequest message) {
+    this.message = message;
+    this.costBytes =
+        switch (message) {
+          case Vote vote ->
+              VoteCost.computeBytes(
+                  vote.writes(), (long) vote.checkedOids().length + vote.addedReferences().length);
+          case Reserve reserve -> VoteCost.computeBytes(reserve.mapWrites(), reserve.getOidCount());
+          default -> 0;
+        };
+  }
+
+  PrimaryRequest getMessage() {
+    return message;
+  }
+
+  /** Returns the {@link VoteCost} of its writes and locks. */
+  long getCostBytes() {
+    return costBytes;
+  }
+
+  long getHeldBytes() {
+    return OVERHEAD_BYTES + costBytes;
+  }
+
+  /** Checks and decodes the request, unless that is done. Returns its refusal, or null. */
+  @Nullable Refused prepare(CommitContext context, CommitMemory memory) {
+    if (prepared) {
+      return refusal;
+    }
+    prepared = true;
+    // First, since the checks expand what is compressed.
+    refusal =
+        memory.findRefusal(
+            message instanceof Reserve reserve
+                ? Math.max(costBytes, reserve.uploadBytes())
+                : costBytes);
+    String error = refusal == null ? RequestChecks.findError(message, maps) : null;
+    if (error != null) {
+      refusal = new Refused(ErrorCode.INVALID_REQUEST, error);
+    }
+    if (refusal == null && message instanceof Vote vote) {
+      footprint =
+          Footprint.createFromVote(vote, maps, ResidentReads.areVerified(vote, maps, context));
+    }
+    return refusal;
+  }
+
+  /** Returns the footprint of a prepared vote. */
+  Footprint getFootprint() {
+    return Objects.requireNonNull(footprint);
+  }
+
+  /** Returns the maps of a prepared vote or reservation. */
+  List<MapFootprint> getMaps() {
+    return maps;
+  }
+}

@@ -1,0 +1,300 @@
+package dev.tidemark.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.protocol.Compression;
+import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.Message.AllocateOids;
+import dev.tidemark.protocol.Message.Conflict;
+import dev.tidemark.protocol.Message.Finish;
+import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.Message.Saved;
+import dev.tidemark.protocol.Message.Vote;
+import dev.tidemark.protocol.ObjectKind;
+import dev.tidemark.protocol.Write;
+import dev.tidemark.tree.KeyInterval;
+import dev.tidemark.tree.KeyOperations;
+import dev.tidemark.tree.MapChanges;
+import dev.tidemark.tree.MapWrite;
+import dev.tidemark.tree.NodeCodec;
+import dev.tidemark.tree.NodeLimits;
+import dev.tidemark.tree.NodeStore;
+import dev.tidemark.tree.TreeEntry;
+import dev.tidemark.tree.TreeNode;
+import dev.tidemark.tree.TreeUpdate;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The validation of operations on a map (M0 to M2). */
+class MapVoteTest {
+  private static final long ROOT_OID = 1;
+  private static final int NODE_BYTES = NodeLimits.MIN_NODE_BYTES;
+  private static final int KEY_COUNT = 600;
+
+  private final ScriptedServer server = new ScriptedServer();
+  private final ScriptedServer.Client client = server.connect();
+
+  @BeforeEach
+  void allocateOids() {
+    client.call(new AllocateOids(100_000, 0));
+  }
+
+  @Test
+  void belowTheFloorEveryWrittenKeyConflictsWhateverSplitsAndMerges() {
+    createMap();
+    SplittableRandom random = new SplittableRandom(1);
+    for (int round = 0; round < 300; round++) {
+      int key = random.nextInt(KEY_COUNT);
+      List<Vote> staleVotes =
+          List.of(
+              createVote(changes -> putKeys(changes, key, key + 1)),
+              createVote(changes -> changes.checkCurrent(createRange(key, key + 1))),
+              createVote(changes -> changes.reset(MapWrite.Action.CLEAR)));
+      // The key may be absent already.
+      commit(changes -> changes.remove(toKey(key)));
+      int firstKey = Math.max(0, key - random.nextInt(200));
+      int endKey = key + random.nextInt(1, 200);
+      switch (random.nextInt(7)) {
+        case 0, 1 -> commit(changes -> putKeys(changes, firstKey, endKey));
+        case 2, 3 ->
+            commit(
+                changes ->
+                    IntStream.range(firstKey, endKey).forEach(old -> changes.remove(toKey(old))));
+        default -> {}
+      }
+      server.startNextTerm();
+      for (Vote vote : staleVotes) {
+        assertThat(client.call(vote)).as("round %s", round).isInstanceOf(Conflict.class);
+      }
+    }
+  }
+
+  @Test
+  void onlyBelowTheFloorDoOtherKeysOfALeafConflict() {
+    createMap();
+    Vote neighbor = createVote(changes -> putKeys(changes, 1, 2));
+    Vote lateNeighbor = createVote(changes -> putKeys(changes, 2, 3));
+    Vote distant = createVote(changes -> putKeys(changes, KEY_COUNT - 1, KEY_COUNT));
+    commit(changes -> putKeys(changes, 0, 1));
+    assertThat(client.call(neighbor)).isInstanceOf(Saved.class);
+
+    server.startNextTerm();
+    assertThat(client.call(lateNeighbor)).isInstanceOf(Conflict.class);
+    assertThat(client.call(distant)).isInstanceOf(Saved.class);
+  }
+
+  @Test
+  void insertWaitsForAGrantedRangeCheckWhileOtherKeysPass() {
+    createMap();
+    Vote checking =
+        client.createVote(
+            false,
+            0,
+            new long[0],
+            createWrite(changes -> changes.checkCurrent(createRange(1000, 1010)), Write.BLIND));
+    client.call(checking);
+    long insert = client.submit(createVote(changes -> putKeys(changes, 1009, 1010)));
+    commit(changes -> putKeys(changes, 1010, 1011));
+    assertThat(client.getReply(insert)).isNull();
+
+    assertThat(client.call(new Finish(checking.commitId()))).isInstanceOf(Saved.class);
+    assertThat(client.getReply(insert)).isInstanceOf(Saved.class);
+  }
+
+  /** Few reads are compared without locks, and many under them. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, KEY_COUNT})
+  void entryFromAFaultyCacheCannotBeWrittenBack(int readCount) {
+    createMap();
+    Message faulty = client.call(createUpdate(readCount, 99));
+    assertThat(faulty)
+        .isInstanceOfSatisfying(
+            Conflict.class, conflict -> assertThat(conflict.cacheFault()).isTrue());
+
+    Vote stale = createUpdate(readCount, 0);
+    assertThat(client.call(createUpdate(readCount, 0))).isInstanceOf(Saved.class);
+    assertThat(client.call(stale))
+        .isInstanceOfSatisfying(
+            Conflict.class, conflict -> assertThat(conflict.cacheFault()).isFalse());
+  }
+
+  @Test
+  void interruptedHandoverContinuesInTheNextTermAndMissesNoPlainWrite() {
+    Vote beforePlainWrite = createVote(changes -> putKeys(changes, 5, 6));
+    List<Write> nodes = createPlainNodes(60_000);
+    client.commit(nodes.toArray(Write[]::new));
+    long firstLeafOid = nodes.get(1).oid();
+
+    // The first batch of the handover is saved, and the term ends before the second.
+    server.setCommitting(false);
+    long interrupted = client.submit(createVote(changes -> putKeys(changes, 5, 6)));
+    server.commitUntil(() -> server.store.getCurrentKind(firstLeafOid) != ObjectKind.PLAIN);
+    assertThat(server.store.getCurrentKind(ROOT_OID)).isEqualTo(ObjectKind.PLAIN);
+    server.startNextTerm();
+    server.setCommitting(true);
+    assertThat(((Refused) client.getReply(interrupted)).code()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(server.store.getCurrentKind(ROOT_OID)).isEqualTo(ObjectKind.PLAIN);
+
+    client.call(new AllocateOids(0, 0));
+    assertThat(client.call(beforePlainWrite)).isInstanceOf(Conflict.class);
+    assertThat(nodes).allMatch(node -> server.store.getCurrentKind(node.oid()) != ObjectKind.PLAIN);
+    commit(changes -> putKeys(changes, 5, 6));
+    assertRefused(ScriptedServer.write(firstLeafOid, Write.BLIND), "is a node of a map");
+  }
+
+  @Test
+  void refusesMalformedOperationsAndKeepsServing() {
+    createMap();
+    KeyOperations none = KeyOperations.of(List.of());
+    KeyOperations descending = KeyOperations.of(List.of(createPut(2), createPut(1)));
+    List<KeyInterval> overlapping = List.of(createRange(1, 5), createRange(4, 6));
+    assertRefused(
+        createRawWrite(MapWrite.Action.UPDATE, NODE_BYTES, descending, List.of()), "ascend");
+    assertRefused(createRawWrite(MapWrite.Action.UPDATE, NODE_BYTES, none, overlapping), "overlap");
+    assertRefused(
+        createRawWrite(MapWrite.Action.UPDATE, NODE_BYTES, none, List.of(createRange(2, 2))),
+        "empty");
+    assertRefused(createRawWrite(MapWrite.Action.CLEAR, 1, none, List.of()), "maxNodeBytes");
+    assertRefused(new Write(ROOT_OID, Write.BLIND, new byte[2]), "checksum");
+
+    MapChanges changes = new MapChanges(NODE_BYTES);
+    putKeys(changes, 0, 3);
+    changes.checkCurrent(createRange(7, 9));
+    byte[] valid = changes.createWrite(false).encode();
+    for (int length = 0; length < valid.length; length++) {
+      assertRefused(wrapWrite(Arrays.copyOf(valid, length), Write.BLIND), "malformed");
+    }
+    SplittableRandom random = new SplittableRandom(1);
+    for (int round = 0; round < 2_000; round++) {
+      byte[] damaged = valid.clone();
+      damaged[random.nextInt(1, damaged.length)] = (byte) random.nextInt();
+      assertThat(client.call(client.createCommit(wrapWrite(damaged, Write.BLIND))))
+          .isInstanceOfAny(Saved.class, Refused.class);
+    }
+    commit(last -> putKeys(last, 0, 3));
+  }
+
+  private void assertRefused(Write write, String reason) {
+    Refused refused = (Refused) client.call(client.createCommit(write));
+    assertThat(refused.code()).isEqualTo(ErrorCode.INVALID_REQUEST);
+    assertThat(refused.reason()).contains(reason);
+  }
+
+  private void createMap() {
+    client.commit(
+        createWrite(
+            changes -> {
+              changes.reset(MapWrite.Action.CREATE);
+              putKeys(changes, 0, KEY_COUNT);
+            },
+            Write.CREATE));
+  }
+
+  /** Increments the first keys, having read {@code lastCount} in the last of them and else 0. */
+  private Vote createUpdate(int keyCount, long lastCount) {
+    return createVote(
+        changes -> {
+          for (int key = 0; key < keyCount; key++) {
+            TreeEntry read = TreeEntry.ofCounter(toKey(key), key == keyCount - 1 ? lastCount : 0);
+            changes.findEntry(read.key(), _ -> read);
+            changes.put(TreeEntry.ofCounter(read.key(), TreeEntry.getCount(read) + 1));
+          }
+        });
+  }
+
+  private void commit(Consumer<MapChanges> body) {
+    client.commit(createWrite(body, Write.BLIND));
+  }
+
+  private Vote createVote(Consumer<MapChanges> body) {
+    return client.createCommit(createWrite(body, Write.BLIND));
+  }
+
+  private static Write createWrite(Consumer<MapChanges> body, long readTid) {
+    MapChanges changes = new MapChanges(NODE_BYTES);
+    body.accept(changes);
+    return wrapWrite(changes.createWrite(false).encode(), readTid);
+  }
+
+  private static Write createRawWrite(
+      MapWrite.Action action, int nodeBytes, KeyOperations operations, List<KeyInterval> checks) {
+    return wrapWrite(
+        new MapWrite(action, nodeBytes, operations, checks, List.of()).encode(), Write.BLIND);
+  }
+
+  private static Write wrapWrite(byte[] data, long readTid) {
+    byte[] envelope = Envelope.encode(ObjectKind.MAP_WRITE, data, new long[0], true);
+    return new Write(ROOT_OID, readTid, Compression.compress(envelope));
+  }
+
+  /** Returns the creates of a tree of plain objects, as version 0.1 wrote it. */
+  private static List<Write> createPlainNodes(int keyCount) {
+    Map<Long, TreeNode> nodes = new TreeMap<>();
+    MapChanges changes = new MapChanges(NODE_BYTES);
+    changes.reset(MapWrite.Action.CREATE);
+    putKeys(changes, 0, keyCount);
+    TreeUpdate.applyWrite(
+        new NodeStore() {
+          @Override
+          public TreeNode getNode(long oid) {
+            return nodes.get(oid);
+          }
+
+          @Override
+          public long createNode(TreeNode node) {
+            nodes.put(nodes.size() + 1L, node);
+            return nodes.size();
+          }
+
+          @Override
+          public void setNode(long oid, TreeNode node) {
+            nodes.put(oid, node);
+          }
+
+          @Override
+          public void deleteNode(long oid) {
+            throw new AssertionError("A new tree has no node to delete");
+          }
+        },
+        ROOT_OID,
+        changes.createWrite(false));
+    List<Write> writes = new ArrayList<>();
+    nodes.forEach(
+        (oid, node) ->
+            writes.add(
+                new Write(
+                    oid,
+                    Write.CREATE,
+                    Envelope.encode(NodeCodec.encode(node), node.collectReferencedOids()))));
+    return writes;
+  }
+
+  private static void putKeys(MapChanges changes, int firstKey, int endKey) {
+    IntStream.range(firstKey, endKey).forEach(key -> changes.put(createPut(key).entry()));
+  }
+
+  private static KeyOperations.Operation createPut(int key) {
+    return new KeyOperations.Operation(KeyOperations.Kind.PUT, TreeEntry.ofCounter(toKey(key), 0));
+  }
+
+  private static KeyInterval createRange(int firstKey, int endKey) {
+    return new KeyInterval(toKey(firstKey), toKey(endKey));
+  }
+
+  private static byte[] toKey(int key) {
+    return ByteBuffer.allocate(Integer.BYTES).putInt(key).array();
+  }
+}
