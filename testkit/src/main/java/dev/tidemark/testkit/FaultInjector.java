@@ -182,6 +182,11 @@ final class FaultInjector implements TidemarkServer.Interceptor {
     }
 
     @Override
+    public long getUnsentBytes() {
+      return delegate.getUnsentBytes();
+    }
+
+    @Override
     public void setReading(boolean reading) {
       delegate.setReading(reading);
     }

@@ -66,6 +66,22 @@ class LargeObjectsTest {
         assertThat(client.<byte[]>read(transaction -> transaction.load(smallOid))).hasSize(1);
       }
 
+      // These readers hold the whole shared budget, until the server disconnects them.
+      try (SocketTransport transport = new SocketTransport("stopped-readers", 1);
+          TidemarkClient waitingClient =
+              TidemarkClient.builder()
+                  .servers(cluster.getServers())
+                  .inMemoryCache()
+                  .unavailableTimeout(Duration.ofSeconds(45))
+                  .connect()) {
+        for (int count = 0; count < 4; count++) {
+          requestWithoutReading(transport, cluster, new Load(largeTid, new long[] {oid}));
+        }
+        try (var transaction = waitingClient.beginAt(largeTid)) {
+          assertThat(transaction.load(oid).length).isEqualTo(data.length);
+        }
+      }
+
       try (var transaction = client.beginAt(largeTid)) {
         assertThat(Arrays.equals(transaction.load(oid), data)).isTrue();
       }

@@ -4,6 +4,7 @@ import dev.tidemark.protocol.transport.Connection;
 import dev.tidemark.storage.ObjectStore;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Bounds the heap that one connection's large load replies hold, from before they are read until
@@ -18,13 +19,25 @@ public final class ReplyMemory {
   private static final int SHARED_BYTES = 256 << 20;
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
+  private static final long STALL_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   /**
-   * A client that takes this long to receive one object is disconnected, so that others can load.
+   * While others wait for the budget, a holder that receives nothing for this long is disconnected.
+   * It is the default lease, which such a client has lost anyway.
    */
+  private static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** The same for one that takes this long over an object. It also ends an uncontended stall. */
   private static final long HOLD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
+  /** What all connections of a server share. Thread-safe. */
+  public static final class SharedBudget {
+    private final Semaphore bytes = new Semaphore(SHARED_BYTES);
+    private final AtomicLong refusalCount = new AtomicLong();
+  }
+
   private final Connection connection;
-  private final Semaphore sharedBudget;
+  private final SharedBudget sharedBudget;
   private final Runnable onRetry;
   private long heldBytes;
   private int sharedBytes;
@@ -32,14 +45,14 @@ public final class ReplyMemory {
   private long releaseCount;
   private boolean retryScheduled;
 
-  ReplyMemory(Connection connection, Semaphore sharedBudget, Runnable onRetry) {
+  ReplyMemory(Connection connection, SharedBudget sharedBudget, Runnable onRetry) {
     this.connection = connection;
     this.sharedBudget = sharedBudget;
     this.onRetry = onRetry;
   }
 
-  public static Semaphore createSharedBudget() {
-    return new Semaphore(SHARED_BYTES);
+  public static SharedBudget createSharedBudget() {
+    return new SharedBudget();
   }
 
   /** Returns whether an object may be read now. If so, {@link #endRead} must follow. */
@@ -70,27 +83,19 @@ public final class ReplyMemory {
   }
 
   void release() {
-    sharedBudget.release(sharedBytes);
+    sharedBudget.bytes.release(sharedBytes);
     sharedBytes = 0;
     heldBytes = 0;
     releaseCount++;
   }
 
   private boolean tryAcquireShared(int bytes) {
-    if (sharedBudget.tryAcquire(bytes)) {
+    if (sharedBudget.bytes.tryAcquire(bytes)) {
       sharedBytes = bytes;
-      long countAtAcquisition = releaseCount;
-      connection
-          .getScheduler()
-          .schedule(
-              HOLD_TIMEOUT_NANOS,
-              () -> {
-                if (releaseCount == countAtAcquisition) {
-                  connection.close();
-                }
-              });
+      new StallCheck().schedule();
       return true;
     }
+    sharedBudget.refusalCount.incrementAndGet();
     if (!retryScheduled) {
       retryScheduled = true;
       connection
@@ -103,5 +108,38 @@ public final class ReplyMemory {
               });
     }
     return false;
+  }
+
+  /** Watches one use of the shared budget until it is released. */
+  private final class StallCheck implements Runnable {
+    private final long initialReleaseCount = releaseCount;
+    private long heldNanos;
+    private long stalledNanos;
+    private long lastUnsentBytes;
+    private long lastRefusalCount;
+
+    void schedule() {
+      lastUnsentBytes = connection.getUnsentBytes();
+      lastRefusalCount = sharedBudget.refusalCount.get();
+      connection.getScheduler().schedule(STALL_CHECK_NANOS, this);
+    }
+
+    @Override
+    public void run() {
+      if (releaseCount != initialReleaseCount) {
+        return;
+      }
+      boolean progressed = readCount > 0 || connection.getUnsentBytes() < lastUnsentBytes;
+      stalledNanos = progressed ? 0 : stalledNanos + STALL_CHECK_NANOS;
+      heldNanos += STALL_CHECK_NANOS;
+      boolean contended = sharedBudget.refusalCount.get() != lastRefusalCount;
+      if (stalledNanos >= HOLD_TIMEOUT_NANOS
+          || (contended
+              && (stalledNanos >= STALL_TIMEOUT_NANOS || heldNanos >= HOLD_TIMEOUT_NANOS))) {
+        connection.close();
+      } else {
+        schedule();
+      }
+    }
   }
 }

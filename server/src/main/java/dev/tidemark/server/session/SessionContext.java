@@ -11,7 +11,6 @@ import dev.tidemark.server.commit.PrimaryRouter;
 import dev.tidemark.server.state.ChangeTail;
 import dev.tidemark.server.state.ReplicatedState;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -28,7 +27,7 @@ public record SessionContext(
     Barriers barriers,
     PrimaryRouter router,
     BooleanSupplier draining,
-    Semaphore replyBudget,
+    ReplyMemory.SharedBudget replyBudget,
     AtomicInteger clientCount,
     ServerCounters counters) {
   Identity createIdentity() {
