@@ -147,6 +147,10 @@ final class Rebalancer {
 
   private void recordRoundTrip(String address, long roundTripNanos) {
     servers.recordRoundTrip(address, roundTripNanos, session.getNanos());
+    if (servers.needsSecondMeasurement()
+        && roundTripProbes.stream().allMatch(RoundTripProbe::hasEnded)) {
+      scheduleEarlyRound();
+    }
     probePreferredServer();
   }
 

@@ -25,7 +25,16 @@ final class ServerSelector {
 
   private static final long MAX_MEASUREMENT_AGE_NANOS = TimeUnit.MINUTES.toNanos(30);
 
-  private record Measurement(long roundTripNanos, long timeNanos) {}
+  /** The last two results; a single one may only show that the client or the server was busy. */
+  private record Measurement(long lastNanos, long previousNanos, long timeNanos) {
+    long getRoundTripNanos() {
+      return Math.min(lastNanos, previousNanos);
+    }
+
+    boolean isRepeated() {
+      return previousNanos != Long.MAX_VALUE;
+    }
+  }
 
   private final SessionOptions options;
   private final RandomGenerator random;
@@ -72,7 +81,7 @@ final class ServerSelector {
     List<String> candidates =
         listByPreference().stream()
             .takeWhile(candidate -> !candidate.equals(address))
-            .filter(candidate -> measurements.containsKey(candidate) && getFarNanos(candidate) == 0)
+            .filter(candidate -> measurements.containsKey(candidate) && !appearsFar(candidate))
             .toList();
     return candidates.isEmpty() ? null : candidates.get(random.nextInt(candidates.size()));
   }
@@ -94,15 +103,22 @@ final class ServerSelector {
               Measurement measurement = measurements.get(address);
               return hasAlternative()
                   && (measurement == null
-                      || getFarNanos(address) > 0
+                      || appearsFar(address)
                       || nowNanos - measurement.timeNanos() > MAX_MEASUREMENT_AGE_NANOS);
             })
         .toList();
   }
 
+  /** Returns whether a server appears far, but ranks as near until a second measurement. */
+  boolean needsSecondMeasurement() {
+    return addresses.stream().anyMatch(address -> appearsFar(address) && getFarNanos(address) == 0);
+  }
+
   void recordRoundTrip(String address, long roundTripNanos, long nowNanos) {
     if (addresses.contains(address)) {
-      measurements.put(address, new Measurement(roundTripNanos, nowNanos));
+      Measurement previous = measurements.get(address);
+      long previousNanos = previous == null ? Long.MAX_VALUE : previous.lastNanos();
+      measurements.put(address, new Measurement(roundTripNanos, previousNanos, nowNanos));
       List<String> ranking = listByPreference();
       untried.sort(Comparator.comparingInt(ranking::indexOf));
     }
@@ -158,13 +174,16 @@ final class ServerSelector {
   /** Returns the round trip to a far server, and 0 for a near or an unmeasured one. */
   private long getFarNanos(String address) {
     Measurement measurement = measurements.get(address);
-    if (measurement == null) {
-      return 0;
-    }
-    long minNanos =
-        measurements.values().stream().mapToLong(Measurement::roundTripNanos).min().orElseThrow();
-    return measurement.roundTripNanos() > minNanos + minNanos / 2 + NEAR_MARGIN_NANOS
-        ? measurement.roundTripNanos()
+    return measurement != null && measurement.isRepeated() && appearsFar(address)
+        ? measurement.getRoundTripNanos()
         : 0;
+  }
+
+  private boolean appearsFar(String address) {
+    Measurement measurement = measurements.get(address);
+    long minNanos =
+        measurements.values().stream().mapToLong(Measurement::getRoundTripNanos).min().orElse(0);
+    return measurement != null
+        && measurement.getRoundTripNanos() > minNanos + minNanos / 2 + NEAR_MARGIN_NANOS;
   }
 }

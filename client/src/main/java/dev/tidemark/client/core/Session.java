@@ -161,6 +161,7 @@ final class Session {
 
   /** Runs {@code task} on the scheduler. Tasks that arrive together share one flush. */
   void execute(Runnable task) {
+    scheduler.checkStackHeadroom();
     inbox.add(task);
     if (detached) {
       drainInbox();

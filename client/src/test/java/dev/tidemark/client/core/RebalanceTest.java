@@ -44,13 +44,25 @@ class RebalanceTest extends ScriptedSession {
     String farAddress = server.getRemoteAddress();
     roundTrips.put(farAddress, Duration.ofMillis(80));
 
-    ScriptedConnection probe = findProbe(Duration.ofSeconds(3));
+    ScriptedConnection probe = findProbe(Duration.ofSeconds(6));
     welcomeProbe(probe, IDENTITY);
     welcome(Verdict.RESUME, server.expect(Hello.class).message().position().tid());
     server.answerLastPing();
 
     assertThat(getStatistics().serverAddress()).isNotEqualTo(farAddress).isNotEmpty();
     assertThat(findProbe(INTERVAL.multipliedBy(5))).isNull();
+  }
+
+  @Test
+  void oneSlowMeasurementMovesNoClient() {
+    roundTrips.put(server.getRemoteAddress(), Duration.ofMillis(30));
+    while (connections.size() < 3
+        || !connections.subList(1, 3).stream().allMatch(ScriptedConnection::isClosed)) {
+      assertThat(findProbe(Duration.ofMillis(20))).isNull();
+    }
+    roundTrips.clear();
+
+    assertThat(findProbe(INTERVAL.multipliedBy(2))).isNull();
   }
 
   @Test

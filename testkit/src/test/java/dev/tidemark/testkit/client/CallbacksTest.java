@@ -10,6 +10,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.client.Change;
 import dev.tidemark.client.InvalidationListener;
+import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.testkit.EmbeddedServer;
@@ -17,6 +18,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -58,6 +60,30 @@ class CallbacksTest {
 
     runStore("later");
     assertThat(readLatestText(client, oid)).isEqualTo("later");
+  }
+
+  @Test
+  void aRecursionThatOverflowsItsStackInACacheMissLeavesTheClientUsable() throws Exception {
+    FutureTask<Void> recursion =
+        new FutureTask<>(
+            () -> {
+              try (ReadTransaction snapshot = client.beginRead()) {
+                snapshot.setCacheAdmission(false);
+                assertThatThrownBy(() -> loadRecursively(snapshot, oid + 1_000_000))
+                    .isInstanceOf(StackOverflowError.class);
+              }
+              return null;
+            });
+    Thread.ofPlatform().stackSize(256 << 10).start(recursion);
+    recursion.get();
+
+    runStore("later");
+    assertThat(readLatestText(client, oid)).isEqualTo("later");
+    assertThat(client.getStatistics().reconnectionCount()).isZero();
+  }
+
+  private static int loadRecursively(ReadTransaction snapshot, long absentOid) {
+    return snapshot.exists(absentOid) ? 0 : 1 + loadRecursively(snapshot, absentOid + 1);
   }
 
   @Test
