@@ -61,7 +61,9 @@ final class MemoryFile implements MemoryDisk.Node {
   }
 
   void syncFile() {
-    dirtySectors.stream().forEach(this::writeBack);
+    for (int sector = dirtySectors.nextSetBit(0); sector >= 0; sector = dirtySectors.nextSetBit(sector + 1)) {
+writeBack(sector);
+}
     dirtySectors.clear();
     durableSizeBytes = sizeBytes;
   }

@@ -48,7 +48,12 @@ final class Blocks {
         .slice(0, roundUp(bytes));
   }
 
-  static int roundUp(int bytes) {
+  /** Returns {@code buffer} if it holds {@code bytes}, and otherwise an empty one that does. */
+static ByteBuffer ensureCapacity(ByteBuffer buffer, int bytes) {
+return buffer.capacity() >= bytes ? buffer : allocateBuffer(Math.max(bytes, 2 * buffer.capacity()));
+}
+
+static int roundUp(int bytes) {
     return (bytes + BLOCK_BYTES - 1) & -BLOCK_BYTES;
   }
 

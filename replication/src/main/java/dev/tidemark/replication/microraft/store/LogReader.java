@@ -76,7 +76,7 @@ public final class LogReader implements AutoCloseable {
         || index <= current.batch().previousIndex()) {
       close();
       if (buffer == null) {
-        buffer = Blocks.allocateBuffer(BLOCK_BYTES + LogWriter.MAX_RECORD_BYTES);
+        buffer = Blocks.allocateBuffer(BLOCK_BYTES);
       }
       try {
         segmentCursor = new SegmentCursor(files.getDisk(), segment, buffer);
@@ -123,7 +123,8 @@ public final class LogReader implements AutoCloseable {
   public void close() throws IOException {
     current = null;
     if (cursor != null) {
-      cursor.close();
+      buffer = cursor.getBuffer();
+cursor.close();
       cursor = null;
     }
   }

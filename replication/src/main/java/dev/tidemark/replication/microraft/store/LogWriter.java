@@ -44,7 +44,7 @@ final class LogWriter implements AutoCloseable {
   private final DurableLog.Listener listener;
   private final LogEnvironment environment;
   private final Predicate<List<Member>> needsParity;
-  private final ByteBuffer buffer = Blocks.allocateBuffer(Blocks.BLOCK_BYTES + MAX_RECORD_BYTES);
+  
 
   /** Held for a whole step. Taken before this object's monitor. */
   private final ReentrantLock stepLock = new ReentrantLock();
@@ -57,7 +57,8 @@ final class LogWriter implements AutoCloseable {
   private boolean closed;
 
   // Guarded by stepLock while the queue is not empty, else owned by the Raft thread.
-  private @Nullable DiskFile file;
+  private ByteBuffer buffer = Blocks.allocateBuffer(2 * Blocks.BLOCK_BYTES);
+private @Nullable DiskFile file;
   private long offset;
   private int durableTerm;
   private long nextReportNanos;
@@ -247,7 +248,7 @@ final class LogWriter implements AutoCloseable {
     }
   }
 
-  /** Returns the first queued entry and as many more as fit in the buffer and the segment. */
+  /** Returns the first queued entry and as many more as fit in a record and the segment. */
   private List<Entry> peekEntries() {
     long segmentBytes =
         files.getSegmentBytes() - offset - files.getList().segments().getLast().getParityBytes();
@@ -278,7 +279,8 @@ final class LogWriter implements AutoCloseable {
       startSegment(durableIndex, durableTerm, durablePoint, false);
     }
     Segment segment = files.getList().segments().getLast();
-    DiskFile current = Objects.requireNonNull(file);
+    buffer = Blocks.ensureCapacity(buffer, (int) segment.getPaddedBytes(recordBytes));
+DiskFile current = Objects.requireNonNull(file);
     offset +=
         FullDisks.writeWhenSpace(
             segment.path(),

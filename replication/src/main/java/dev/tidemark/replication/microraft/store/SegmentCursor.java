@@ -21,9 +21,11 @@ final class SegmentCursor implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentCursor.class);
   private static final int READ_AHEAD_BYTES = 1 << 20;
 
-  private final Segment segment;
+  private static final int MAX_WRITE_BYTES = BLOCK_BYTES + LogWriter.MAX_RECORD_BYTES;
+
+private final Segment segment;
   private final DiskFile file;
-  private final ByteBuffer buffer;
+  private ByteBuffer buffer;
   private long bufferOffset;
 
   /** The end of the last intact record. */
@@ -43,7 +45,12 @@ final class SegmentCursor implements AutoCloseable {
     return segment;
   }
 
-  long getWriteCounter() {
+  /** Returns the buffer, which may have grown, for the next cursor. */
+ByteBuffer getBuffer() {
+return buffer;
+}
+
+long getWriteCounter() {
     return segment.getWriteCounter(nextOffset);
   }
 
@@ -72,7 +79,7 @@ final class SegmentCursor implements AutoCloseable {
     if (hasLaterRecord) {
       return false;
     }
-    int readableBytes = fillBuffer(nextOffset, buffer.capacity());
+    int readableBytes = fillBuffer(nextOffset, MAX_WRITE_BYTES);
     long recordBytes =
         Math.max(segment.findPaddedBytes(buffer, 0), segment.getParityBytes() + BLOCK_BYTES);
     return readableBytes >= Math.min(recordBytes, buffer.limit())
@@ -81,7 +88,7 @@ final class SegmentCursor implements AutoCloseable {
 
   /** Returns whether a sector of some write follows the last intact record. */
   boolean hasPartialBatch() throws IOException {
-    fillBuffer(nextOffset, buffer.capacity());
+    fillBuffer(nextOffset, MAX_WRITE_BYTES);
     return segment.findPaddedBytes(buffer, 0) > 0
         || StampedRecords.hasAnySector(buffer, segment.salt());
   }
@@ -97,7 +104,7 @@ final class SegmentCursor implements AutoCloseable {
     fillBuffer(offset, READ_AHEAD_BYTES);
     long paddedBytes = segment.findPaddedBytes(buffer, 0);
     if (paddedBytes > READ_AHEAD_BYTES) {
-      fillBuffer(offset, buffer.capacity());
+      fillBuffer(offset, MAX_WRITE_BYTES);
     }
     ByteBuf body = segment.findBody(buffer, 0);
     if (body == null && segment.hasParity()) {
@@ -133,7 +140,9 @@ final class SegmentCursor implements AutoCloseable {
   /** Returns the length of the prefix that was read without an error. */
   private int fillBuffer(long offset, int bytes) throws IOException {
     bufferOffset = offset;
-    return Blocks.readBlocks(file, offset, buffer, bytes);
+int neededBytes = Blocks.roundUp(Math.clamp(file.getSizeBytes() - offset, 1, bytes));
+buffer = Blocks.ensureCapacity(buffer, neededBytes);
+return Blocks.readBlocks(file, offset, buffer, neededBytes);
   }
 
   @Override
