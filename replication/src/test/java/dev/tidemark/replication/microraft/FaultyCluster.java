@@ -99,7 +99,11 @@ final class FaultyCluster implements AutoCloseable {
     delayedRequesterId = node == null ? -1 : node.getMember().id();
   }
 
-  List<Node> getNodes() {
+  void limitBandwidth(long bytesPerSecond) {
+proxies.values().forEach(proxy -> proxy.limitBandwidth(bytesPerSecond));
+}
+
+List<Node> getNodes() {
     return nodes;
   }
 

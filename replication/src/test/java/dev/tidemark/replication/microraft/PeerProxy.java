@@ -1,5 +1,6 @@
 package dev.tidemark.replication.microraft;
 
+import java.util.concurrent.TimeUnit;
 import dev.tidemark.protocol.transport.FreePorts;
 import java.io.IOException;
 import java.io.InputStream;
@@ -19,6 +20,7 @@ final class PeerProxy implements AutoCloseable {
   private final ServerSocket server = new ServerSocket();
   private final InetSocketAddress target;
   private final IntPredicate isSenderCutOff;
+private volatile long nanosPerByte;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
 
   PeerProxy(InetSocketAddress address, IntPredicate isSenderCutOff) throws IOException {
@@ -36,7 +38,12 @@ final class PeerProxy implements AutoCloseable {
     return target;
   }
 
-  private void acceptConnections() {
+  /** Limits each connection in each direction. */
+void limitBandwidth(long bytesPerSecond) {
+nanosPerByte = TimeUnit.SECONDS.toNanos(1) / bytesPerSecond;
+}
+
+private void acceptConnections() {
     try {
       while (true) {
         Socket source = server.accept();
@@ -74,7 +81,8 @@ final class PeerProxy implements AutoCloseable {
       byte[] buffer = new byte[64 << 10];
       int count;
       do {
-        count = input.read(buffer);
+        count = input.read(buffer, 0, nanosPerByte == 0 ? buffer.length : 4096);
+TimeUnit.NANOSECONDS.sleep(count * nanosPerByte);
         while (isSenderCutOff.test(senderId) && !server.isClosed()) {
           Thread.sleep(5);
         }

@@ -39,7 +39,10 @@ public final class PeerNetwork {
   /** A link that has to send this part of its packets again stalls often. */
   private static final double MAX_LOSS_FRACTION = 0.01;
 
-  private static final int PACKET_BYTES = 1400;
+  /** TCP also repeats packets that are merely late, as on a busy machine. */
+private static final int MIN_LOST_PACKET_COUNT = 3;
+
+private static final int PACKET_BYTES = 1400;
 
   /** Receives the events, on the Raft thread. */
   public interface Handler {
@@ -196,7 +199,7 @@ public final class PeerNetwork {
         return false;
       }
       long lostCount = channel.countRetransmissions() - retransmissionCount;
-      boolean lossy = lostCount > MAX_LOSS_FRACTION * sentPacketCount;
+      boolean lossy = lostCount >= MIN_LOST_PACKET_COUNT && lostCount > MAX_LOSS_FRACTION * sentPacketCount;
       retransmissionCount += lostCount;
       sentPacketCount = 0;
       return lossy;

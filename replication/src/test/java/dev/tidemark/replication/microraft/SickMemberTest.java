@@ -1,0 +1,113 @@
+package dev.tidemark.replication.microraft;
+
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import dev.tidemark.replication.microraft.store.CommitPoint;
+import java.util.concurrent.CompletableFuture;
+import dev.tidemark.replication.microraft.store.DurableLog;
+import java.time.Duration;
+import java.io.IOException;
+import java.util.List;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static dev.tidemark.replication.LogCluster.waitUntil;
+import dev.tidemark.replication.LogCluster.Node;
+
+/** Members that are alive but of little use. The simulation covers slow disks and lossy links. */
+class SickMemberTest {
+  private static final Duration ELECTION_TIMEOUT = Duration.ofMillis(500);
+
+  @TempDir Path directory;
+  private FaultyCluster cluster;
+  private Node leader;
+  private List<Node> followers;
+
+  @BeforeEach
+  void startCluster() {
+    cluster = new FaultyCluster(directory, 3, ELECTION_TIMEOUT);
+    cluster.commit();
+    cluster.waitUntilCaughtUp();
+    List<Node> nodes = cluster.getNodesByRole();
+    leader = nodes.getFirst();
+    followers = nodes.subList(1, 3);
+  }
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void entryThatTakesSeveralElectionTimeoutsToArriveDeposesNobody() {
+    long term = leader.getLedTerm();
+    cluster.limitBandwidth(200_000);
+    cluster.commit(1, 500_000);
+    assertThat(leader.getLedTerm()).isEqualTo(term);
+  }
+
+  @Test
+  void leaderThatAMajorityCannotUseHandsOverButTheRoleDoesNotRotate() {
+    cluster.getNodes().forEach(node -> node.setLeaderUsable(false));
+    waitUntil("a follower leads", () -> followers.stream().anyMatch(node -> node.getLedTerm() >= 0));
+    assertLeaderStays();
+  }
+
+  @Test
+  void leaderThatOnlyAMinorityCannotUseStays() {
+    followers.getFirst().setLeaderUsable(false);
+    assertLeaderStays();
+  }
+
+  @Test
+  void leaderWithoutDiskSpaceHandsOverToTheVoterThatHasSome() {
+    followers.getFirst().setDiskFull(true);
+    leader.setDiskFull(true);
+    waitUntil("the voter with space leads", () -> followers.getLast().getLedTerm() >= 0);
+    cluster.commit();
+  }
+
+  @Test
+  void followerIsDegradedWhileOnlyItsStateMachineLags() {
+    Node slow = followers.getFirst();
+    synchronized (slow) {
+      cluster.propose(16);
+      waitUntil("the follower is degraded", () -> slow.getLog().isDegraded());
+      assertThat(followers.getLast().getLog().isDegraded()).isFalse();
+    }
+  }
+
+  @Test
+  void electedServerThatNeedsACopyNeverActsAsThePrimary() {
+    
+    Node copying = followers.getFirst();
+    waitUntil("the start of the log is purged", () -> {
+      cluster.commit(4, 64 << 10);
+      copying.writeCheckpoint();
+      return getDurableLog(copying).getBaseIndex() > CommitPoint.FOUNDING_INDEX;
+    });
+    cluster.stop(copying);
+    copying.setCheckpoint(FaultyCluster.EMPTY_DISK.checkpoint());
+    CompletableFuture<Void> copyStart = new CompletableFuture<>();
+    copying.delayCopies(copyStart);
+    copying.start(false);
+
+    waitUntil("the copying server is elected", () -> cluster.waitForLeader().getLog().transferLeadership(copying.getMember().id()).handle((_, failure) -> failure == null).join());
+    cluster.commit();
+    assertThat(cluster.getFailures()).isEmpty();
+    copyStart.complete(null);
+    cluster.waitUntilCaughtUp();
+  }
+
+  private static DurableLog getDurableLog(Node node) {
+    return ((MicroRaftLog) node.getLog()).getDurableLog();
+  }
+
+  private void assertLeaderStays() {
+    Node current = cluster.waitForLeader();
+    long term = current.getLedTerm();
+    await().during(ELECTION_TIMEOUT.multipliedBy(7)).failFast(() -> current.getLedTerm() != term).until(() -> cluster.getFailures().isEmpty());
+  }
+}
