@@ -45,9 +45,9 @@ public final class LogCluster implements AutoCloseable {
     private volatile State checkpoint = new State(LogPosition.START, List.of());
     private volatile @Nullable ReplicatedLog log;
     private volatile long ledTerm = -1;
-private volatile boolean leaderUsable = true;
-private volatile boolean diskFull;
-private volatile CompletableFuture<Void> copyStart = CompletableFuture.completedFuture(null);
+    private volatile boolean leaderUsable = true;
+    private volatile boolean diskFull;
+    private volatile CompletableFuture<Void> copyStart = CompletableFuture.completedFuture(null);
     private volatile @Nullable Member leader;
 
     private Node(Member member) {
@@ -143,15 +143,16 @@ private volatile CompletableFuture<Void> copyStart = CompletableFuture.completed
     public void onLeaderChanged(long term, @Nullable Member newLeader) {
       leader = newLeader;
       ledTerm = newLeader != null && newLeader.id() == member.id() ? term : -1;
-if (ledTerm >= 0 && !copyStart.isDone()) {
-failures.add(new AssertionError(member + " is the primary while it needs a copy"));
-}
+      if (ledTerm >= 0 && !copyStart.isDone()) {
+        failures.add(new AssertionError(member + " is the primary while it needs a copy"));
+      }
     }
 
     @Override
     public CompletableFuture<LogPosition> installSnapshot(Member source, long minimumIndex) {
-      return copyStart.thenApplyAsync(_ -> {
-State copy = getNode(source.id()).getState();
+      return copyStart.thenApplyAsync(
+          _ -> {
+            State copy = getNode(source.id()).getState();
             if (copy.position().index() < minimumIndex) {
               throw new IllegalStateException(copy.position() + " is below " + minimumIndex);
             }
@@ -163,29 +164,30 @@ State copy = getNode(source.id()).getState();
     }
 
     /** Makes store copies wait for {@code start}. */
-public void delayCopies(CompletableFuture<Void> start) {
-copyStart = start;
-}
+    public void delayCopies(CompletableFuture<Void> start) {
+      copyStart = start;
+    }
 
-public void setLeaderUsable(boolean usable) {
-leaderUsable = usable;
-}
+    public void setLeaderUsable(boolean usable) {
+      leaderUsable = usable;
+    }
 
-public void setDiskFull(boolean full) {
-diskFull = full;
-}
+    public void setDiskFull(boolean full) {
+      diskFull = full;
+    }
 
-@Override
-public boolean canUseLeader() {
-return leaderUsable || ledTerm >= 0;
-}
+    @Override
+    public boolean canUseLeader() {
+      return leaderUsable || ledTerm >= 0;
+    }
 
-@Override
-public boolean hasDiskSpace() {
-return !diskFull;
-}
+    @Override
+    public boolean hasDiskSpace() {
+      return !diskFull;
+    }
 
-@Override public void onFailure(Throwable cause) {
+    @Override
+    public void onFailure(Throwable cause) {
       failures.add(cause);
     }
 

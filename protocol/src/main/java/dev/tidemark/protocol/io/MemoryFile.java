@@ -61,9 +61,11 @@ final class MemoryFile implements MemoryDisk.Node {
   }
 
   void syncFile() {
-    for (int sector = dirtySectors.nextSetBit(0); sector >= 0; sector = dirtySectors.nextSetBit(sector + 1)) {
-writeBack(sector);
-}
+    for (int sector = dirtySectors.nextSetBit(0);
+        sector >= 0;
+        sector = dirtySectors.nextSetBit(sector + 1)) {
+      writeBack(sector);
+    }
     dirtySectors.clear();
     durableSizeBytes = sizeBytes;
   }

@@ -100,10 +100,10 @@ final class FaultyCluster implements AutoCloseable {
   }
 
   void limitBandwidth(long bytesPerSecond) {
-proxies.values().forEach(proxy -> proxy.limitBandwidth(bytesPerSecond));
-}
+    proxies.values().forEach(proxy -> proxy.limitBandwidth(bytesPerSecond));
+  }
 
-List<Node> getNodes() {
+  List<Node> getNodes() {
     return nodes;
   }
 

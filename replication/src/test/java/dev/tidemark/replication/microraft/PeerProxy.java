@@ -1,6 +1,5 @@
 package dev.tidemark.replication.microraft;
 
-import java.util.concurrent.TimeUnit;
 import dev.tidemark.protocol.transport.FreePorts;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,6 +10,7 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 
 /** Forwards the connections to one server, and holds back those of a partitioned sender. */
@@ -20,7 +20,7 @@ final class PeerProxy implements AutoCloseable {
   private final ServerSocket server = new ServerSocket();
   private final InetSocketAddress target;
   private final IntPredicate isSenderCutOff;
-private volatile long nanosPerByte;
+  private volatile long nanosPerByte;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
 
   PeerProxy(InetSocketAddress address, IntPredicate isSenderCutOff) throws IOException {
@@ -39,11 +39,11 @@ private volatile long nanosPerByte;
   }
 
   /** Limits each connection in each direction. */
-void limitBandwidth(long bytesPerSecond) {
-nanosPerByte = TimeUnit.SECONDS.toNanos(1) / bytesPerSecond;
-}
+  void limitBandwidth(long bytesPerSecond) {
+    nanosPerByte = TimeUnit.SECONDS.toNanos(1) / bytesPerSecond;
+  }
 
-private void acceptConnections() {
+  private void acceptConnections() {
     try {
       while (true) {
         Socket source = server.accept();
@@ -82,7 +82,7 @@ private void acceptConnections() {
       int count;
       do {
         count = input.read(buffer, 0, nanosPerByte == 0 ? buffer.length : 4096);
-TimeUnit.NANOSECONDS.sleep(count * nanosPerByte);
+        TimeUnit.NANOSECONDS.sleep(count * nanosPerByte);
         while (isSenderCutOff.test(senderId) && !server.isClosed()) {
           Thread.sleep(5);
         }

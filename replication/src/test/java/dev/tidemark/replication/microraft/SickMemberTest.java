@@ -1,20 +1,21 @@
 package dev.tidemark.replication.microraft;
 
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import dev.tidemark.replication.microraft.store.CommitPoint;
-import java.util.concurrent.CompletableFuture;
-import dev.tidemark.replication.microraft.store.DurableLog;
-import java.time.Duration;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
+import static dev.tidemark.replication.LogCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
-import static dev.tidemark.replication.LogCluster.waitUntil;
+
 import dev.tidemark.replication.LogCluster.Node;
+import dev.tidemark.replication.microraft.store.CommitPoint;
+import dev.tidemark.replication.microraft.store.DurableLog;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Members that are alive but of little use. The simulation covers slow disks and lossy links. */
 class SickMemberTest {
@@ -51,7 +52,8 @@ class SickMemberTest {
   @Test
   void leaderThatAMajorityCannotUseHandsOverButTheRoleDoesNotRotate() {
     cluster.getNodes().forEach(node -> node.setLeaderUsable(false));
-    waitUntil("a follower leads", () -> followers.stream().anyMatch(node -> node.getLedTerm() >= 0));
+    waitUntil(
+        "a follower leads", () -> followers.stream().anyMatch(node -> node.getLedTerm() >= 0));
     assertLeaderStays();
   }
 
@@ -81,20 +83,30 @@ class SickMemberTest {
 
   @Test
   void electedServerThatNeedsACopyNeverActsAsThePrimary() {
-    
+
     Node copying = followers.getFirst();
-    waitUntil("the start of the log is purged", () -> {
-      cluster.commit(4, 64 << 10);
-      copying.writeCheckpoint();
-      return getDurableLog(copying).getBaseIndex() > CommitPoint.FOUNDING_INDEX;
-    });
+    waitUntil(
+        "the start of the log is purged",
+        () -> {
+          cluster.commit(4, 64 << 10);
+          copying.writeCheckpoint();
+          return getDurableLog(copying).getBaseIndex() > CommitPoint.FOUNDING_INDEX;
+        });
     cluster.stop(copying);
     copying.setCheckpoint(FaultyCluster.EMPTY_DISK.checkpoint());
     CompletableFuture<Void> copyStart = new CompletableFuture<>();
     copying.delayCopies(copyStart);
     copying.start(false);
 
-    waitUntil("the copying server is elected", () -> cluster.waitForLeader().getLog().transferLeadership(copying.getMember().id()).handle((_, failure) -> failure == null).join());
+    waitUntil(
+        "the copying server is elected",
+        () ->
+            cluster
+                .waitForLeader()
+                .getLog()
+                .transferLeadership(copying.getMember().id())
+                .handle((_, failure) -> failure == null)
+                .join());
     cluster.commit();
     assertThat(cluster.getFailures()).isEmpty();
     copyStart.complete(null);
@@ -108,6 +120,9 @@ class SickMemberTest {
   private void assertLeaderStays() {
     Node current = cluster.waitForLeader();
     long term = current.getLedTerm();
-    await().during(ELECTION_TIMEOUT.multipliedBy(7)).failFast(() -> current.getLedTerm() != term).until(() -> cluster.getFailures().isEmpty());
+    await()
+        .during(ELECTION_TIMEOUT.multipliedBy(7))
+        .failFast(() -> current.getLedTerm() != term)
+        .until(() -> cluster.getFailures().isEmpty());
   }
 }

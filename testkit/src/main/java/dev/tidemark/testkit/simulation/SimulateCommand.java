@@ -143,7 +143,7 @@ public final class SimulateCommand implements Callable<Integer> {
     AssertionError violation = result.violation();
     if (violation != null) {
       violations.add(result.describeViolation());
-errors.println("Seed " + result.seed() + " has a violation");
+      errors.println("Seed " + result.seed() + " has a violation");
       if (trace && violation.getCause() != null) {
         violation.getCause().printStackTrace(errors);
       }

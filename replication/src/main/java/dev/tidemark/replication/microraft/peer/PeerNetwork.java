@@ -40,9 +40,9 @@ public final class PeerNetwork {
   private static final double MAX_LOSS_FRACTION = 0.01;
 
   /** TCP also repeats packets that are merely late, as on a busy machine. */
-private static final int MIN_LOST_PACKET_COUNT = 3;
+  private static final int MIN_LOST_PACKET_COUNT = 3;
 
-private static final int PACKET_BYTES = 1400;
+  private static final int PACKET_BYTES = 1400;
 
   /** Receives the events, on the Raft thread. */
   public interface Handler {
@@ -199,7 +199,8 @@ private static final int PACKET_BYTES = 1400;
         return false;
       }
       long lostCount = channel.countRetransmissions() - retransmissionCount;
-      boolean lossy = lostCount >= MIN_LOST_PACKET_COUNT && lostCount > MAX_LOSS_FRACTION * sentPacketCount;
+      boolean lossy =
+          lostCount >= MIN_LOST_PACKET_COUNT && lostCount > MAX_LOSS_FRACTION * sentPacketCount;
       retransmissionCount += lostCount;
       sentPacketCount = 0;
       return lossy;

@@ -49,11 +49,13 @@ final class Blocks {
   }
 
   /** Returns {@code buffer} if it holds {@code bytes}, and otherwise an empty one that does. */
-static ByteBuffer ensureCapacity(ByteBuffer buffer, int bytes) {
-return buffer.capacity() >= bytes ? buffer : allocateBuffer(Math.max(bytes, 2 * buffer.capacity()));
-}
+  static ByteBuffer ensureCapacity(ByteBuffer buffer, int bytes) {
+    return buffer.capacity() >= bytes
+        ? buffer
+        : allocateBuffer(Math.max(bytes, 2 * buffer.capacity()));
+  }
 
-static int roundUp(int bytes) {
+  static int roundUp(int bytes) {
     return (bytes + BLOCK_BYTES - 1) & -BLOCK_BYTES;
   }
 

@@ -124,7 +124,7 @@ public final class LogReader implements AutoCloseable {
     current = null;
     if (cursor != null) {
       buffer = cursor.getBuffer();
-cursor.close();
+      cursor.close();
       cursor = null;
     }
   }

@@ -44,7 +44,6 @@ final class LogWriter implements AutoCloseable {
   private final DurableLog.Listener listener;
   private final LogEnvironment environment;
   private final Predicate<List<Member>> needsParity;
-  
 
   /** Held for a whole step. Taken before this object's monitor. */
   private final ReentrantLock stepLock = new ReentrantLock();
@@ -58,7 +57,7 @@ final class LogWriter implements AutoCloseable {
 
   // Guarded by stepLock while the queue is not empty, else owned by the Raft thread.
   private ByteBuffer buffer = Blocks.allocateBuffer(2 * Blocks.BLOCK_BYTES);
-private @Nullable DiskFile file;
+  private @Nullable DiskFile file;
   private long offset;
   private int durableTerm;
   private long nextReportNanos;
@@ -280,7 +279,7 @@ private @Nullable DiskFile file;
     }
     Segment segment = files.getList().segments().getLast();
     buffer = Blocks.ensureCapacity(buffer, (int) segment.getPaddedBytes(recordBytes));
-DiskFile current = Objects.requireNonNull(file);
+    DiskFile current = Objects.requireNonNull(file);
     offset +=
         FullDisks.writeWhenSpace(
             segment.path(),

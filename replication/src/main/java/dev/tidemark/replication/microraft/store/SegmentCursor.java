@@ -23,7 +23,7 @@ final class SegmentCursor implements AutoCloseable {
 
   private static final int MAX_WRITE_BYTES = BLOCK_BYTES + LogWriter.MAX_RECORD_BYTES;
 
-private final Segment segment;
+  private final Segment segment;
   private final DiskFile file;
   private ByteBuffer buffer;
   private long bufferOffset;
@@ -46,11 +46,11 @@ private final Segment segment;
   }
 
   /** Returns the buffer, which may have grown, for the next cursor. */
-ByteBuffer getBuffer() {
-return buffer;
-}
+  ByteBuffer getBuffer() {
+    return buffer;
+  }
 
-long getWriteCounter() {
+  long getWriteCounter() {
     return segment.getWriteCounter(nextOffset);
   }
 
@@ -140,9 +140,9 @@ long getWriteCounter() {
   /** Returns the length of the prefix that was read without an error. */
   private int fillBuffer(long offset, int bytes) throws IOException {
     bufferOffset = offset;
-int neededBytes = Blocks.roundUp(Math.clamp(file.getSizeBytes() - offset, 1, bytes));
-buffer = Blocks.ensureCapacity(buffer, neededBytes);
-return Blocks.readBlocks(file, offset, buffer, neededBytes);
+    int neededBytes = Blocks.roundUp(Math.clamp(file.getSizeBytes() - offset, 1, bytes));
+    buffer = Blocks.ensureCapacity(buffer, neededBytes);
+    return Blocks.readBlocks(file, offset, buffer, neededBytes);
   }
 
   @Override

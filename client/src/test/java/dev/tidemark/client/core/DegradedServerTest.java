@@ -1,0 +1,41 @@
+package dev.tidemark.client.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.protocol.HistoryPosition;
+import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.Message.Hello;
+import dev.tidemark.protocol.Message.Verdict;
+import dev.tidemark.protocol.Message.Welcome;
+import java.time.Duration;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class DegradedServerTest extends ScriptedSession {
+  @Test
+  void clientLeavesADegradedServerButNotForAnotherDegradedOne() {
+    ScriptedConnection degraded = server;
+    degraded.push(new Message.Degraded());
+    scheduler.advance(Duration.ofMillis(100));
+    ScriptedConnection firstProbe = server;
+    firstProbe.expect(Hello.class);
+    firstProbe.push(new Message.Degraded());
+    scheduler.advance(Duration.ofMillis(100));
+    assertThat(firstProbe.isClosed()).isTrue();
+    assertThat(degraded.isClosed()).isFalse();
+
+    String address = server.getRemoteAddress();
+    server.expect(Hello.class);
+    server.push(
+        new Welcome(
+            Verdict.RESET,
+            new HistoryPosition(IDENTITY.cluster().databaseId(), UUID.randomUUID(), 1),
+            IDENTITY,
+            0));
+
+    assertThat(degraded.isClosed()).isTrue();
+    assertThat(server.getRemoteAddress())
+        .isEqualTo(address)
+        .isNotEqualTo(degraded.getRemoteAddress());
+  }
+}
