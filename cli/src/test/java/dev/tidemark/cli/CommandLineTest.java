@@ -169,8 +169,8 @@ class CommandLineTest {
   @Test
   void theClassPathHasTheClientAndNoServerLibrary() {
     assertThat(runCommand("classpath").output())
-        .contains("netty-handler", "jackson-dataformat-cbor")
-        .doesNotContain("tidemark-storage", "raft", "picocli");
+        .contains("tidemark-tree", "jackson-dataformat-cbor")
+        .doesNotContain("tidemark-storage", "raft", "picocli", "netty");
   }
 
   @Test
