@@ -1,5 +1,6 @@
 package dev.tidemark.server;
 
+import java.util.stream.LongStream;
 import static dev.tidemark.server.ScriptedServer.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -47,6 +48,17 @@ class HoldLimitTest {
     server.scheduler.runFor(Duration.ofMillis(2));
     assertThat(other.getReply(waiter)).isInstanceOf(Saved.class);
     assertThat(holder.call(new RenewReservation(7))).isInstanceOf(Refused.class);
+  }
+
+  @Test
+  void largeReservationOutlastsTheDecodingOfItsVote() {
+    holder.call(new Reserve(7, LongStream.range(1, 250_001).toArray()));
+    long waiter = other.submit(other.createCommit(write(1, Write.BLIND)));
+    server.scheduler.runFor(PERIOD.plusMillis(499));
+    assertThat(other.getReply(waiter)).isNull();
+
+    server.scheduler.runFor(Duration.ofMillis(2));
+    assertThat(other.getReply(waiter)).isInstanceOf(Saved.class);
   }
 
   @Test

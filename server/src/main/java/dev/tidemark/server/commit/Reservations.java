@@ -33,6 +33,12 @@ final class Reservations {
    */
   private static final int MAX_AWAITED_EXPIRIES = 2;
 
+  /**
+   * Added to a period for each lock. The holder's own vote stalls its renewals while a server
+   * decodes it, which takes over a second for the largest.
+   */
+  private static final long GRACE_NANOS_PER_LOCK = 2_000;
+
   private static final Refused ENDED =
       new Refused(ErrorCode.VOTE_EXPIRED, "The reservation has expired or was consumed");
 
@@ -81,12 +87,17 @@ final class Reservations {
 
     void grant(long requiredTid) {
       long nowNanos = scheduler.getNanos();
-      expiryNanos = nowNanos + periodNanos;
-      maxExpiryNanos = nowNanos + Math.max(periodNanos, Limits.MAX_RESERVATION_DURATION.toNanos());
+      expiryNanos = nowNanos + getTimeoutNanos();
+      maxExpiryNanos = nowNanos + Math.max(getTimeoutNanos(), Limits.MAX_RESERVATION_DURATION.toNanos());
       scheduleExpiry(request.reservationId(), periodNanos);
       answer(
           new Reserved(
               TimeUnit.NANOSECONDS.toMillis(periodNanos), listChangedOids(request), requiredTid));
+    }
+
+    long getTimeoutNanos() {
+      return periodNanos
+          + GRACE_NANOS_PER_LOCK * (lockSet.exclusiveIds().length + lockSet.sharedIds().length);
     }
 
     void answer(PrimaryReply answer) {
@@ -154,7 +165,7 @@ final class Reservations {
     }
     long nowNanos = scheduler.getNanos();
     reservation.expiryNanos =
-        nowNanos + Math.min(periodNanos, reservation.maxExpiryNanos - nowNanos);
+        nowNanos + Math.min(reservation.getTimeoutNanos(), reservation.maxExpiryNanos - nowNanos);
     reply.accept(new Done(0));
   }
 
