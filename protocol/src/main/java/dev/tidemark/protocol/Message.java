@@ -296,6 +296,7 @@ public sealed interface Message {
       long nonce,
       long oldestSnapshotTid,
       long availableBytes,
+      long heapBytes,
       long wallMicros,
       long clusterMicros)
       implements PrimaryRequest {}

@@ -254,6 +254,7 @@ public final class ServerCore {
             nonce,
             findMinimum(SessionGroup::getPinnedTid),
             voter ? commitContext.getAvailableBytes() : Long.MAX_VALUE,
+            commitContext.settings().heapBytes(),
             commitContext.clock().getWallMicros(),
             commitContext.clock().getClusterMicros()));
   }

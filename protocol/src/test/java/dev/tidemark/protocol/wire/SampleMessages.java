@@ -121,7 +121,7 @@ public final class SampleMessages {
         new Reserved(1, oids, 2),
         new RenewReservation(1),
         new AllocateOids(1, 2),
-        new Barrier(1, 2, 3, 4, 5, 6),
+        new Barrier(1, 2, 3, 4, 5, 6, 7),
         new BarrierProposed(7),
         new Voted(2000),
         new Saved(1),

@@ -170,6 +170,8 @@ final class CommitCoordinator implements PrimaryEndpoint {
 
   private void logBarrier(Barrier barrier) {
     long nowNanos = scheduler.getNanos();
+    memory.recordHeap(
+        barrier.memberId(), barrier.heapBytes(), context.environment().log().getMembers());
     horizonPolicy.pin(barrier.oldestSnapshotTid(), nowNanos);
     diskBudget.recordReport(barrier.memberId(), barrier.availableBytes(), nowNanos);
     context
