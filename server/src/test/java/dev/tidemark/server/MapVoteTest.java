@@ -131,6 +131,20 @@ class MapVoteTest {
             Conflict.class, conflict -> assertThat(conflict.cacheFault()).isFalse());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 99})
+  void entryThatACursorReadIsCheckedToo(int cachedCount) {
+    createMap();
+    TreeEntry cached = TreeEntry.ofCounter(toKey(3), cachedCount);
+    Vote vote =
+        createVote(
+            changes -> {
+              changes.overlayCursor(() -> cached, createRange(3, 4), false).readNext();
+              changes.put(TreeEntry.ofCounter(cached.key(), cachedCount + 1));
+            });
+    assertThat(client.call(vote)).isInstanceOf(cachedCount == 0 ? Saved.class : Conflict.class);
+  }
+
   @Test
   void interruptedHandoverContinuesInTheNextTermAndMissesNoPlainWrite() {
     Vote beforePlainWrite = createVote(changes -> putKeys(changes, 5, 6));

@@ -25,12 +25,16 @@ public final class MapChanges {
   /** The read of one key. {@code entry} is the stored one. */
   private record StoredRead(byte[] key, @Nullable TreeEntry entry) {}
 
+  /** Bounds the memory of a long scan. Later entries go without the check for a faulty cache. */
+  private static final int MAX_SCANNED_READS = 1 << 18;
+
   private final int maxNodeBytes;
   private final boolean uncached;
   private final NavigableMap<byte[], Operation> operations = new TreeMap<>(Arrays::compareUnsigned);
   private final List<KeyInterval> checks = new ArrayList<>();
   private final List<StoredRead> storedReads = new ArrayList<>();
   private final List<Consumer<List<KeyInterval>>> cursors = new ArrayList<>();
+  private final List<KeyRead> scannedReads = new ArrayList<>();
   private Action action = Action.UPDATE;
   private long sizeBytes;
 
@@ -167,6 +171,12 @@ public final class MapChanges {
           intervals.add(KeyInterval.ofKey(read.key()));
         }
       }
+      for (KeyRead read : operations.isEmpty() ? List.<KeyRead>of() : scannedReads) {
+        Operation operation = operations.get(read.key());
+        if (operation != null && operation.kind() != Kind.ADD) {
+          reads.putIfAbsent(read.key(), read);
+        }
+      }
       if (serializable) {
         cursors.forEach(cursor -> cursor.accept(intervals));
       }
@@ -242,9 +252,7 @@ public final class MapChanges {
     public @Nullable TreeEntry readNext() {
       while (!finished) {
         TreeEntry stored =
-            !showsStoredEntries()
-                ? null
-                : nextStored != null ? nextStored : storedEntries.readNext();
+            !showsStoredEntries() ? null : nextStored != null ? nextStored : readStoredEntry();
         Operation operation = findNextOperation();
         if (operation == null && stored == null) {
           finished = true;
@@ -267,6 +275,14 @@ public final class MapChanges {
         }
       }
       return null;
+    }
+
+    private @Nullable TreeEntry readStoredEntry() {
+      TreeEntry stored = storedEntries.readNext();
+      if (stored != null && scannedReads.size() < MAX_SCANNED_READS) {
+        scannedReads.add(new KeyRead(stored.key(), TreeEntry.computeChecksum(stored)));
+      }
+      return stored;
     }
 
     /** Adds the part of the interval on which the entries read so far depend. */

@@ -137,7 +137,13 @@ final class MessageDecoder {
       case ALLOCATE_OIDS -> new AllocateOids(in.getInt(), in.getLong());
       case BARRIER ->
           new Barrier(
-              in.getInt(), in.getLong(), in.getLong(), in.getLong(), in.getLong(), in.getLong(), in.getLong());
+              in.getInt(),
+              in.getLong(),
+              in.getLong(),
+              in.getLong(),
+              in.getLong(),
+              in.getLong(),
+              in.getLong());
       case BARRIER_PROPOSED -> new BarrierProposed(in.getLong());
       case VOTED -> new Voted(in.getLong());
       case SAVED -> new Saved(in.getLong());

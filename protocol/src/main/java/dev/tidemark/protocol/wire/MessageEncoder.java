@@ -168,7 +168,8 @@ final class MessageEncoder {
               .putInt(m.memberId())
               .putLong(m.nonce())
               .putLong(m.oldestSnapshotTid())
-              .putLong(m.availableBytes()).putLong(m.heapBytes())
+              .putLong(m.availableBytes())
+              .putLong(m.heapBytes())
               .putLong(m.wallMicros())
               .putLong(m.clusterMicros());
       case BarrierProposed m ->

@@ -88,7 +88,8 @@ final class Reservations {
     void grant(long requiredTid) {
       long nowNanos = scheduler.getNanos();
       expiryNanos = nowNanos + getTimeoutNanos();
-      maxExpiryNanos = nowNanos + Math.max(getTimeoutNanos(), Limits.MAX_RESERVATION_DURATION.toNanos());
+      maxExpiryNanos =
+          nowNanos + Math.max(getTimeoutNanos(), Limits.MAX_RESERVATION_DURATION.toNanos());
       scheduleExpiry(request.reservationId(), periodNanos);
       answer(
           new Reserved(
