@@ -1,5 +1,6 @@
 package dev.tidemark.replication.microraft;
 
+import java.util.concurrent.TimeUnit;
 import dev.tidemark.replication.LogListener;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.peer.PeerMessage.Health;
@@ -27,7 +28,10 @@ final class Handover {
 
   private static final int SLOW_WRITE_FACTOR = 8;
 
-  /** A link is bad if it delays a message by this part of the election timeout. */
+  /** A state machine is slow if it lags by this part of the election timeout, and others by a third of that. */
+private static final double MAX_APPLY_DELAY_TIMEOUTS = 0.6;
+
+/** A link is bad if it delays a message by this part of the election timeout. */
   private static final double MAX_LINK_DELAY_TIMEOUTS = 0.4;
 
   /** Ten seconds, with the default election timeout. */
@@ -38,7 +42,7 @@ final class Handover {
 
   private static final Comparator<Health> BEST_FIRST =
       Comparator.comparing(Health::lacksDiskSpace)
-          .thenComparing(Health::suspect)
+          .thenComparing(Health::degraded).thenComparing(Health::suspect)
           .thenComparingInt(Health::writeMicros);
 
   private final RaftContext context;
@@ -54,6 +58,8 @@ final class Handover {
   private final Symptom unusable = new Symptom();
   private final Symptom badLinks = new Symptom();
   private final Symptom slowDisk = new Symptom();
+private final Symptom slowApply = new Symptom();
+private final ApplyTimer applyTimer = new ApplyTimer();
 
   /** The checks for which this server remains degraded. */
   private final AtomicInteger degradedCheckCount = new AtomicInteger();
@@ -85,7 +91,12 @@ final class Handover {
     }
   }
 
-  /** Runs once per election timeout, on every server. */
+  /** Runs after every event. */
+void recordProgress() {
+applyTimer.recordProgress(context.getConsensus().getCommitIndex(), applier.getAppliedIndex(), context.getNanos());
+}
+
+/** Runs once per election timeout, on every server. */
   void checkHealth(@Nullable Leadership leadership) {
     suspectCheckCount = Math.max(0, suspectCheckCount - 1);
     excusedCheckCount = Math.max(0, excusedCheckCount - 1);
@@ -97,9 +108,9 @@ final class Handover {
             !listener.hasDiskSpace(),
             leader != null && context.getNetwork().checkPacketLoss(leader.id(), true),
             suspectCheckCount > 0,
-            context.getLog().getRecentWriteMicros());
+            context.getLog().getRecentWriteMicros(), applyTimer.takeMaxDelayMicros(), isDegraded());
     if (leadership == null) {
-      List.of(unusable, badLinks, slowDisk).forEach(Symptom::clearHistory);
+      List.of(unusable, badLinks, slowDisk, slowApply).forEach(Symptom::clearHistory);
     } else if (!leadership.isTransferring()) {
       checkLeader(leadership);
     }
@@ -137,7 +148,10 @@ final class Handover {
       handOverOnTrial(leadership, responsive, "its links to a majority are slow or lossy");
     } else if (slowDisk.isConfirmed()) {
       handOver(leadership, current, this::hasFasterDisk, "its disk is too slow");
-    } else if (health.lacksDiskSpace()) {
+    } else if (slowApply.isConfirmed()) {
+// The role itself may be what slows a busy server.
+handOverOnTrial(leadership, current.stream().filter(this::appliesFaster).toList(), "it applies entries too slowly");
+} else if (health.lacksDiskSpace()) {
       handOver(
           leadership,
           current,
@@ -159,12 +173,14 @@ final class Handover {
     badLinks.recordCheck(isMajority(responsive.stream().filter(delayed::contains).count()));
     slowDisk.recordCheck(current.stream().anyMatch(this::hasFasterDisk));
 
-    Predicate<FollowerStream> isSlow =
+    slowApply.recordCheck(current.stream().anyMatch(this::appliesFaster));
+
+Predicate<FollowerStream> isSlow =
         member ->
             delayed.contains(member)
                 || Math.min(member.getAppliedIndex(), member.getAcknowledgedIndex())
                     < lastCommitIndex
-                || isMuchSlower(member.getHealth(), health);
+                || writesMuchSlower(member.getHealth(), health) || appliesMuchSlower(member.getHealth(), health);
     boolean hasFastMajority =
         applier.getAppliedIndex() >= lastCommitIndex
             && isMajority(1 + responsive.stream().filter(isSlow.negate()).count());
@@ -184,7 +200,16 @@ final class Handover {
     return late || lossy || member.getHealth().losesPackets();
   }
 
-  private static boolean isMuchSlower(Health first, Health second) {
+  private boolean appliesFaster(FollowerStream voter) {
+return appliesMuchSlower(health, voter.getHealth());
+}
+
+private boolean appliesMuchSlower(Health first, Health second) {
+double maxMicros = MAX_APPLY_DELAY_TIMEOUTS * TimeUnit.NANOSECONDS.toMicros(context.getElectionTimeoutNanos());
+return first.applyMicros() > maxMicros && second.applyMicros() < maxMicros / 3;
+}
+
+private static boolean writesMuchSlower(Health first, Health second) {
     return first.writeMicros() >= SLOW_WRITE_MICROS
         && first.writeMicros() / SLOW_WRITE_FACTOR > second.writeMicros();
   }
@@ -196,7 +221,7 @@ final class Handover {
   private boolean hasFasterDisk(FollowerStream voter) {
     return hasWorkingDisk(voter)
         && !voter.getHealth().lacksDiskSpace()
-        && isMuchSlower(health, voter.getHealth());
+        && writesMuchSlower(health, voter.getHealth());
   }
 
   private boolean hasWorkingDisk(FollowerStream voter) {

@@ -278,7 +278,8 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
     }
     reportLeader();
     applier.applyThrough(log.getApplicableIndex());
-    long consumedIndex = applier.getAppliedIndex();
+    handover.recordProgress();
+long consumedIndex = applier.getAppliedIndex();
     if (leading != null) {
       leading.reportChange(members);
       leading.sendUpdates();
