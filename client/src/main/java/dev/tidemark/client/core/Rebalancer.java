@@ -86,7 +86,7 @@ final class Rebalancer {
       if (probe != null && probe.failover) {
         cancelAttempt();
       }
-    } else if ((probe == null || probe.failed)
+    } else if ((probe == null || probe.failed || !(probe.failover || probe.welcomed))
         && (isDegraded(link) || session.getNanos() - nextFailoverNanos >= 0)) {
       startAttempt(servers.findAlternative(link.address, failoverAttemptCount++), true);
     }

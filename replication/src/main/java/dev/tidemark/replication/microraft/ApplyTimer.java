@@ -2,7 +2,6 @@ package dev.tidemark.replication.microraft;
 
 import java.util.concurrent.TimeUnit;
 
-
 /** Times one entry at a time from its commit until it is applied. It belongs to the Raft thread. */
 final class ApplyTimer {
   private long timedIndex;

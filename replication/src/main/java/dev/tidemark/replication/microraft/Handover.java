@@ -1,12 +1,12 @@
 package dev.tidemark.replication.microraft;
 
-import java.util.concurrent.TimeUnit;
 import dev.tidemark.replication.LogListener;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.peer.PeerMessage.Health;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -28,10 +28,13 @@ final class Handover {
 
   private static final int SLOW_WRITE_FACTOR = 8;
 
-  /** A state machine is slow if it lags by this part of the election timeout, and others by a third of that. */
-private static final double MAX_APPLY_DELAY_TIMEOUTS = 0.6;
+  /**
+   * A state machine is slow if it lags by this part of the election timeout, and others by a third
+   * of that.
+   */
+  private static final double MAX_APPLY_DELAY_TIMEOUTS = 0.6;
 
-/** A link is bad if it delays a message by this part of the election timeout. */
+  /** A link is bad if it delays a message by this part of the election timeout. */
   private static final double MAX_LINK_DELAY_TIMEOUTS = 0.4;
 
   /** Ten seconds, with the default election timeout. */
@@ -42,7 +45,8 @@ private static final double MAX_APPLY_DELAY_TIMEOUTS = 0.6;
 
   private static final Comparator<Health> BEST_FIRST =
       Comparator.comparing(Health::lacksDiskSpace)
-          .thenComparing(Health::degraded).thenComparing(Health::suspect)
+          .thenComparing(Health::degraded)
+          .thenComparing(Health::suspect)
           .thenComparingInt(Health::writeMicros);
 
   private final RaftContext context;
@@ -58,8 +62,8 @@ private static final double MAX_APPLY_DELAY_TIMEOUTS = 0.6;
   private final Symptom unusable = new Symptom();
   private final Symptom badLinks = new Symptom();
   private final Symptom slowDisk = new Symptom();
-private final Symptom slowApply = new Symptom();
-private final ApplyTimer applyTimer = new ApplyTimer();
+  private final Symptom slowApply = new Symptom();
+  private final ApplyTimer applyTimer = new ApplyTimer();
 
   /** The checks for which this server remains degraded. */
   private final AtomicInteger degradedCheckCount = new AtomicInteger();
@@ -92,11 +96,12 @@ private final ApplyTimer applyTimer = new ApplyTimer();
   }
 
   /** Runs after every event. */
-void recordProgress() {
-applyTimer.recordProgress(context.getConsensus().getCommitIndex(), applier.getAppliedIndex(), context.getNanos());
-}
+  void recordProgress() {
+    applyTimer.recordProgress(
+        context.getConsensus().getCommitIndex(), applier.getAppliedIndex(), context.getNanos());
+  }
 
-/** Runs once per election timeout, on every server. */
+  /** Runs once per election timeout, on every server. */
   void checkHealth(@Nullable Leadership leadership) {
     suspectCheckCount = Math.max(0, suspectCheckCount - 1);
     excusedCheckCount = Math.max(0, excusedCheckCount - 1);
@@ -108,7 +113,9 @@ applyTimer.recordProgress(context.getConsensus().getCommitIndex(), applier.getAp
             !listener.hasDiskSpace(),
             leader != null && context.getNetwork().checkPacketLoss(leader.id(), true),
             suspectCheckCount > 0,
-            context.getLog().getRecentWriteMicros(), applyTimer.takeMaxDelayMicros(), isDegraded());
+            context.getLog().getRecentWriteMicros(),
+            applyTimer.takeMaxDelayMicros(),
+            isDegraded());
     if (leadership == null) {
       List.of(unusable, badLinks, slowDisk, slowApply).forEach(Symptom::clearHistory);
     } else if (!leadership.isTransferring()) {
@@ -149,9 +156,12 @@ applyTimer.recordProgress(context.getConsensus().getCommitIndex(), applier.getAp
     } else if (slowDisk.isConfirmed()) {
       handOver(leadership, current, this::hasFasterDisk, "its disk is too slow");
     } else if (slowApply.isConfirmed()) {
-// The role itself may be what slows a busy server.
-handOverOnTrial(leadership, current.stream().filter(this::appliesFaster).toList(), "it applies entries too slowly");
-} else if (health.lacksDiskSpace()) {
+      // The role itself may be what slows a busy server.
+      handOverOnTrial(
+          leadership,
+          current.stream().filter(this::appliesFaster).toList(),
+          "it applies entries too slowly");
+    } else if (health.lacksDiskSpace()) {
       handOver(
           leadership,
           current,
@@ -175,12 +185,13 @@ handOverOnTrial(leadership, current.stream().filter(this::appliesFaster).toList(
 
     slowApply.recordCheck(current.stream().anyMatch(this::appliesFaster));
 
-Predicate<FollowerStream> isSlow =
+    Predicate<FollowerStream> isSlow =
         member ->
             delayed.contains(member)
                 || Math.min(member.getAppliedIndex(), member.getAcknowledgedIndex())
                     < lastCommitIndex
-                || writesMuchSlower(member.getHealth(), health) || appliesMuchSlower(member.getHealth(), health);
+                || writesMuchSlower(member.getHealth(), health)
+                || appliesMuchSlower(member.getHealth(), health);
     boolean hasFastMajority =
         applier.getAppliedIndex() >= lastCommitIndex
             && isMajority(1 + responsive.stream().filter(isSlow.negate()).count());
@@ -201,15 +212,16 @@ Predicate<FollowerStream> isSlow =
   }
 
   private boolean appliesFaster(FollowerStream voter) {
-return appliesMuchSlower(health, voter.getHealth());
-}
+    return appliesMuchSlower(health, voter.getHealth());
+  }
 
-private boolean appliesMuchSlower(Health first, Health second) {
-double maxMicros = MAX_APPLY_DELAY_TIMEOUTS * TimeUnit.NANOSECONDS.toMicros(context.getElectionTimeoutNanos());
-return first.applyMicros() > maxMicros && second.applyMicros() < maxMicros / 3;
-}
+  private boolean appliesMuchSlower(Health first, Health second) {
+    double maxMicros =
+        MAX_APPLY_DELAY_TIMEOUTS * TimeUnit.NANOSECONDS.toMicros(context.getElectionTimeoutNanos());
+    return first.applyMicros() > maxMicros && second.applyMicros() < maxMicros / 3;
+  }
 
-private static boolean writesMuchSlower(Health first, Health second) {
+  private static boolean writesMuchSlower(Health first, Health second) {
     return first.writeMicros() >= SLOW_WRITE_MICROS
         && first.writeMicros() / SLOW_WRITE_FACTOR > second.writeMicros();
   }

@@ -279,7 +279,7 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
     reportLeader();
     applier.applyThrough(log.getApplicableIndex());
     handover.recordProgress();
-long consumedIndex = applier.getAppliedIndex();
+    long consumedIndex = applier.getAppliedIndex();
     if (leading != null) {
       leading.reportChange(members);
       leading.sendUpdates();

@@ -125,7 +125,7 @@ final class PeerCodec {
             .writeBoolean(health.losesPackets())
             .writeBoolean(health.suspect())
             .writeInt(health.writeMicros());
-frame.writeInt(health.applyMicros()).writeBoolean(health.degraded());
+        frame.writeInt(health.applyMicros()).writeBoolean(health.degraded());
       }
       case VoteRequest request -> {
         frame.writeByte(VOTE_REQUEST).writeInt(request.term());
@@ -172,7 +172,10 @@ frame.writeInt(health.applyMicros()).writeBoolean(health.degraded());
                   frame.readBoolean(),
                   frame.readBoolean(),
                   frame.readBoolean(),
-                  frame.readBoolean(), frame.readInt(), frame.readInt(), frame.readBoolean()));
+                  frame.readBoolean(),
+                  frame.readInt(),
+                  frame.readInt(),
+                  frame.readBoolean()));
       case VOTE_REQUEST ->
           new VoteRequest(
               term,

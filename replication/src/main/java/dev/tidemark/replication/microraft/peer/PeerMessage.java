@@ -26,15 +26,17 @@ public sealed interface PeerMessage {
    * @param losesPackets whether its replies to the leader often had to be sent again
    * @param suspect whether it has recently handed over because the others could not reach it well
    * @param writeMicros the duration of the fastest of its last few log writes
- * @param applyMicros its longest recent delay between learning of a commit and applying it
- * @param degraded whether it has lately been much slower than a majority
+   * @param applyMicros its longest recent delay between learning of a commit and applying it
+   * @param degraded whether it has lately been much slower than a majority
    */
   record Health(
       boolean cannotUsePrimary,
       boolean lacksDiskSpace,
       boolean losesPackets,
       boolean suspect,
-      int writeMicros, int applyMicros, boolean degraded) {
+      int writeMicros,
+      int applyMicros,
+      boolean degraded) {
     public static final Health GOOD = new Health(false, false, false, false, 0, 0, false);
   }
 
