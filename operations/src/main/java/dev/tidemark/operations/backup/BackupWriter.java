@@ -139,15 +139,16 @@ final class BackupWriter {
   }
 
   private BackupManifest addIncrements(BackupManifest manifest) throws IOException {
-    try (ReadTransaction end = cluster.pinLatest();
-        ReadTransaction _ = cluster.beginScan(manifest.position().tid())) {
+    try (ReadTransaction end = cluster.pinLatest()) {
       long lastTid = end.getSnapshotTid();
       cluster.locate(manifest.position(), lastTid); // Refuses another history.
-      BackupManifest updated = manifest;
-      do {
-        updated = addIncrement(updated, lastTid);
-      } while (updated.position().tid() < lastTid);
-      return updated;
+      try (ReadTransaction _ = cluster.beginScan(manifest.position().tid())) {
+        BackupManifest updated = manifest;
+        do {
+          updated = addIncrement(updated, lastTid);
+        } while (updated.position().tid() < lastTid);
+        return updated;
+      }
     }
   }
 
