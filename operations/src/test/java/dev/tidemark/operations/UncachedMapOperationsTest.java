@@ -10,15 +10,18 @@ import dev.tidemark.client.NodeCache;
 import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
+import dev.tidemark.operations.archive.Archive;
 import dev.tidemark.operations.backup.BackupCommand;
 import dev.tidemark.operations.backup.RestoreCommand;
 import dev.tidemark.operations.inspect.VerifyCommand;
 import dev.tidemark.operations.transfer.ExportCommand;
+import dev.tidemark.operations.transfer.ExportManifest;
 import dev.tidemark.operations.transfer.ImportCommand;
 import dev.tidemark.testkit.EmbeddedServer;
 import dev.tidemark.tree.EntryCursor;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.TreeEntry;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -88,11 +91,39 @@ class UncachedMapOperationsTest {
 
   @Test
   void importedMapIsReadAndThenHandedOver() {
-    Path export = directory.resolve("export");
-    runCommand(new ExportCommand(), "--servers", server.getAddress(), "--output", export)
+    runExport();
+    importAndCheckExport();
+  }
+
+  @Test
+  void resumedExportHasTheNodesThatChangedMeanwhile() throws IOException {
+    runExport();
+    try (Archive archive = Archive.openForWriting(getExport())) {
+      // An interrupted run leaves OIDs that no part covers.
+      ExportManifest complete = ExportManifest.readFrom(archive);
+      archive.writeManifest(
+          new ExportManifest(
+              complete.format(), complete.position(), complete.nextOid() + 1, complete.parts()));
+    }
+    toggleKeys(client, 20);
+    toggleKeys(client, 600);
+
+    runExport();
+    importAndCheckExport();
+  }
+
+  private Path getExport() {
+    return directory.resolve("export");
+  }
+
+  private void runExport() {
+    runCommand(new ExportCommand(), "--servers", server.getAddress(), "--output", getExport())
         .assertSuccess();
+  }
+
+  private void importAndCheckExport() {
     try (EmbeddedServer copy = EmbeddedServer.start()) {
-      runCommand(new ImportCommand(), "--servers", copy.getAddress(), "--input", export)
+      runCommand(new ImportCommand(), "--servers", copy.getAddress(), "--input", getExport())
           .assertSuccess();
       checkCopy(copy, List.copyOf(keys));
     }

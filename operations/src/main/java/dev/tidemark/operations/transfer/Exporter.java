@@ -1,9 +1,7 @@
 package dev.tidemark.operations.transfer;
 
-import dev.tidemark.client.Change;
 import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.ReadTransaction;
-import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.operations.Cluster;
 import dev.tidemark.operations.Parallel;
 import dev.tidemark.operations.Progress;
@@ -12,6 +10,9 @@ import dev.tidemark.operations.archive.ArchiveFile;
 import dev.tidemark.operations.archive.ArchivedObject;
 import dev.tidemark.operations.transfer.ExportManifest.Part;
 import dev.tidemark.protocol.ImportMarker;
+import dev.tidemark.protocol.transport.ControlClient;
+import dev.tidemark.server.admin.CommitListing;
+import dev.tidemark.server.admin.CommitListing.Page;
 import dev.tidemark.server.admin.HistoryCommands.Location;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
@@ -124,12 +125,23 @@ final class Exporter {
   /** Returns whether the change log still tells what changed since {@code parts} were written. */
   private boolean collectChanges(List<Part> parts, long tid) {
     long oldestTid = parts.stream().mapToLong(Part::snapshotTid).min().orElse(tid);
-    try (Stream<Change> changes = cluster.getClient().changesSince(oldestTid)) {
-      changes.takeWhile(change -> change.tid() <= tid).forEach(c -> changedOids.add(c.oids()));
-      return true;
-    } catch (SnapshotTooOldException _) {
-      return false;
+    return cluster.callAnyServer(server -> collectChangedOids(server, oldestTid, tid));
+  }
+
+  /** Reads commit records, because {@code changesSince} omits the nodes of uncached maps (M8). */
+  private boolean collectChangedOids(ControlClient server, long afterTid, long lastTid) {
+    for (long listedTid = afterTid; listedTid < lastTid; ) {
+      Page page = CommitListing.fetchPage(server, listedTid, lastTid, Integer.MAX_VALUE);
+      if (page.floorTid() > listedTid) {
+        return false;
+      }
+      for (CommitListing.Commit commit : page.commits()) {
+        changedOids.add(commit.oids());
+        changedOids.add(commit.uncachedNodeOids());
+      }
+      listedTid = page.commits().isEmpty() ? lastTid : page.commits().getLast().tid();
     }
+    return true;
   }
 
   private void recordPart(ExportManifest manifest, int index, Part part) throws IOException {

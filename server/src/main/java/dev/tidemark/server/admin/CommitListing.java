@@ -22,7 +22,12 @@ public final class CommitListing {
   /** Asks for the first retained commits in {@code (afterTid, maxTid]}. */
   record Request(long afterTid, long maxTid, int maxCount) {}
 
-  /** One commit. {@code time} is its TID if it is from before version 0.2. */
+  /**
+   * One commit.
+   *
+   * @param time its TID if it is from before version 0.2
+   * @param uncachedNodeOids the changed nodes of uncached maps, which {@code oids} omits (M8)
+   */
   public record Commit(
       long tid,
       CommitTime time,
@@ -30,6 +35,7 @@ public final class CommitListing {
       String label,
       byte[] metadata,
       long[] oids,
+      long[] uncachedNodeOids,
       long[] addedReferences) {}
 
   /**
@@ -92,6 +98,7 @@ public final class CommitListing {
         record.getLabel(),
         record.getMetadata(),
         oids.build().toArray(),
+        record.getUncachedNodes(),
         record.getAddedReferences());
   }
 }
