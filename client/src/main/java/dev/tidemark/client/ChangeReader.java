@@ -25,8 +25,9 @@ final class ChangeReader {
   /** Returns the commits in {@code (afterTid, end]}, and reads each batch when it is needed. */
   static Stream<Change> streamChanges(ClientCore core, long afterTid, SnapshotPoint end) {
     ChangeReader reader = new ChangeReader(core, afterTid, end);
-    return Stream.generate(reader::readBatch)
-        .takeWhile(Optional::isPresent)
+    // Unlike Stream.generate, it is ordered, so a parallel stream keeps every commit in TID order.
+    return Stream.iterate(
+            Optional.of(List.<Change>of()), Optional::isPresent, _ -> reader.readBatch())
         .flatMap(batch -> batch.orElseThrow().stream())
         .filter(change -> change.tid() <= end.tid());
   }

@@ -14,7 +14,6 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -128,8 +127,7 @@ public final class IndexQuery<T, K, V> {
    * Returns the entries lazily, without loading members. It is valid while the snapshot is open.
    */
   public Stream<IndexEntry<T, K>> streamEntries() {
-    return Stream.generate(openCursor(0)::readNext)
-        .takeWhile(Objects::nonNull)
+    return EntryStreams.streamCursor(openCursor(0))
         .limit(limit)
         .map(entry -> new IndexEntry<>(index, entry));
   }

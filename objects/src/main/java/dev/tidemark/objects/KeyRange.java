@@ -6,12 +6,8 @@ import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.TreeEntry;
 import java.util.Arrays;
 import java.util.Optional;
-import java.util.Spliterator;
-import java.util.Spliterators;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -127,26 +123,7 @@ public final class KeyRange<K, E> {
 
   private Stream<TreeEntry> streamEntries() {
     EntryCursor cursor = snapshot.openMap(map.handle).openCursor(interval, descending, hint);
-    Stream<TreeEntry> entries =
-        StreamSupport.stream(
-            new Spliterators.AbstractSpliterator<TreeEntry>(Long.MAX_VALUE, Spliterator.ORDERED) {
-              @Override
-              public boolean tryAdvance(Consumer<? super TreeEntry> action) {
-                TreeEntry entry = cursor.readNext();
-                if (entry != null) {
-                  action.accept(entry);
-                }
-                return entry != null;
-              }
-
-              // A snapshot belongs to one thread, so the stream never runs in parallel.
-
-              @Override
-              public @Nullable Spliterator<TreeEntry> trySplit() {
-                return null;
-              }
-            },
-            false);
+    Stream<TreeEntry> entries = EntryStreams.streamCursor(cursor);
     return hint.entryCount() == 0 ? entries : entries.limit(hint.entryCount());
   }
 

@@ -62,6 +62,18 @@ class IndexedCollectionTest {
   }
 
   @Test
+  void parallelStreamKeepsTheOrderOfEntries() {
+    insertPosts(500);
+    database.read(
+        snapshot -> {
+          var query = posts.select(snapshot, BY_SLUG);
+          assertThat(query.streamEntries().parallel().map(IndexEntry::getKey).toList())
+              .hasSize(500)
+              .isSorted();
+        });
+  }
+
+  @Test
   void queriesSelectByKeyRangePrefixAndIntersection() {
     insertPosts(30);
     database.read(
