@@ -2,6 +2,7 @@ package dev.tidemark.objects;
 
 import dev.tidemark.tree.TreeEntry;
 import java.lang.reflect.Type;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,9 @@ sealed interface EntryValueCodec {
   /** Returns whether a stored value may have fields that its replacement must keep. */
   boolean needsPreviousEntry();
 
+  /** Names the values' kind in a stored handle. No compatible change of their type alters it. */
+  String getValueKind();
+
   /** The length of the entry's reference list tells a set's entry from one with a reference. */
   record WithoutBytes(boolean isReference, int keyReferenceCount) implements EntryValueCodec {
     @Override
@@ -42,6 +46,11 @@ sealed interface EntryValueCodec {
     @Override
     public boolean needsPreviousEntry() {
       return false;
+    }
+
+    @Override
+    public String getValueKind() {
+      return isReference ? "reference" : "none";
     }
 
     @Override
@@ -74,6 +83,23 @@ sealed interface EntryValueCodec {
     @Override
     public boolean needsPreviousEntry() {
       return !(codec instanceof ScalarCodec);
+    }
+
+    @Override
+    public String getValueKind() {
+      // A double also accepts INTEGER, which precedes FLOAT.
+      Cbor.Kind kind =
+          Arrays.stream(Cbor.Kind.values()).filter(codec::acceptsKind).findFirst().orElseThrow();
+      return switch (kind) {
+        case NULL -> "none";
+        case BOOLEAN -> "boolean";
+        case INTEGER, FLOAT -> "number";
+        case TEXT -> "text";
+        case BYTES -> "bytes";
+        case REFERENCE -> "reference";
+        case ARRAY -> "collection";
+        case MAP -> "record";
+      };
     }
 
     @Override

@@ -33,9 +33,22 @@ import org.jspecify.annotations.Nullable;
 public final class PersistentSortedMap<K, V> {
   final MapHandle handle;
   final KeyCodec keyCodec;
+
+  /** Null unless this handle was read from a record. */
+  final @Nullable ValueKinds valueKinds;
+
   private final EntryValueCodec valueCodec;
 
   PersistentSortedMap(MapHandle handle, KeyCodec keyCodec, EntryValueCodec valueCodec) {
+    this(handle, keyCodec, valueCodec, null);
+  }
+
+  PersistentSortedMap(
+      MapHandle handle,
+      KeyCodec keyCodec,
+      EntryValueCodec valueCodec,
+      @Nullable ValueKinds valueKinds) {
+    this.valueKinds = valueKinds;
     this.handle = handle;
     this.keyCodec = keyCodec;
     this.valueCodec = valueCodec.withKeyCodec(keyCodec);
@@ -113,7 +126,7 @@ public final class PersistentSortedMap<K, V> {
   public Optional<V> put(ObjectTransaction transaction, K key, V value) {
     return transaction.runOrDoom(
         () -> {
-          MapWriter map = transaction.openMap(handle);
+          MapWriter map = openForWriting(transaction);
           Encoded encodedKey = keyCodec.encode(key);
           TreeEntry previous = map.findEntry(encodedKey.data());
           map.put(createEntry(encodedKey, value, previous));
@@ -148,8 +161,12 @@ public final class PersistentSortedMap<K, V> {
   /** Removes all {@code keys}, and loads nothing. */
   public PersistentSortedMap<K, V> removeAll(
       ObjectTransaction transaction, Collection<? extends K> keys) {
-    MapWriter map = transaction.openMap(handle);
-    runOrDoom(transaction, () -> keys.forEach(key -> map.remove(encodeKey(key))));
+    runOrDoom(
+        transaction,
+        () -> {
+          MapWriter map = openForWriting(transaction);
+          keys.forEach(key -> map.remove(encodeKey(key)));
+        });
     return this;
   }
 
@@ -165,7 +182,7 @@ public final class PersistentSortedMap<K, V> {
    */
   public PersistentSortedMap<K, V> buildFromSorted(
       ObjectTransaction transaction, Stream<? extends Map.Entry<K, V>> entries) {
-    runOrDoom(transaction, () -> fillMap(transaction.openMap(handle), entries.iterator()));
+    runOrDoom(transaction, () -> fillMap(openForWriting(transaction), entries.iterator()));
     return this;
   }
 
@@ -238,17 +255,28 @@ public final class PersistentSortedMap<K, V> {
     runOrDoom(
         transaction,
         () -> {
-          MapWriter map = transaction.openMap(handle);
-          boolean needsPrevious = valueCodec.needsPreviousEntry();
+          MapWriter map = openForWriting(transaction);
+          boolean isKindUnknown = valueKinds != null && valueKinds.stored() == null;
+          boolean needsPrevious = isKindUnknown || valueCodec.needsPreviousEntry();
           if (needsPrevious) {
             preload(transaction, keys);
           }
           for (K key : keys) {
             Encoded encodedKey = keyCodec.encode(key);
             TreeEntry previous = needsPrevious ? map.findEntry(encodedKey.data()) : null;
+            if (isKindUnknown) {
+              var _ = decodeOptionalValue(previous); // Throws if it has another type.
+            }
             map.put(createEntry(encodedKey, values.apply(key), previous));
           }
         });
+  }
+
+  private MapWriter openForWriting(ObjectTransaction transaction) {
+    if (valueKinds != null) {
+      valueKinds.checkWritable();
+    }
+    return transaction.openMap(handle);
   }
 
   private void fillMap(MapWriter map, Iterator<? extends Map.Entry<K, V>> entries) {

@@ -7,8 +7,9 @@ import tools.jackson.core.JsonToken;
 
 /**
  * Stores a {@link PersistentSortedMap} or {@link PersistentSortedSet} in a record's field, as
- * {@code {"root": ref, "maxNodeBytes": int, "key": layout, "keyType": description}}. Version 0.1
- * stored no description, so such a handle gets one when its record is next written.
+ * {@code {"root": ref, "maxNodeBytes": int, "key": layout, "keyType": description, "value": kind}}.
+ * Version 0.1 stored neither of the last two. Such a handle gets a description when its record is
+ * next written, but never a kind, because only its entries tell which kinds it holds.
  */
 final class TreeHandleCodec implements ValueCodec {
   private final KeyCodec keyCodec;
@@ -38,6 +39,10 @@ final class TreeHandleCodec implements ValueCodec {
     encoder.generator.writeStringProperty("key", keyCodec.layout());
     encoder.generator.writeName("keyType");
     writeKeyType(encoder, keyCodec);
+    String valueKind = map.valueKinds == null ? valueCodec.getValueKind() : map.valueKinds.stored();
+    if (valueKind != null) {
+      encoder.generator.writeStringProperty("value", valueKind);
+    }
     encoder.generator.writeEndObject();
   }
 
@@ -55,14 +60,20 @@ final class TreeHandleCodec implements ValueCodec {
           "the stored keys are (%s), but %s is (%s); build a new collection to change the key type"
               .formatted(layout, keyCodec.type().getName(), keyCodec.layout()));
     }
+    String storedKind = null;
     if ("keyType".equals(decoder.parser.nextName())) {
       checkKeyType(decoder, keyCodec);
-      decoder.parser.nextToken();
+      if ("value".equals(decoder.parser.nextName())) {
+        decoder.parser.nextToken();
+        storedKind = decoder.readString();
+        decoder.parser.nextToken();
+      }
     }
     decoder.expectToken(JsonToken.END_OBJECT);
-    return isSet
-        ? new PersistentSortedSet<>(new PersistentSortedMap<>(handle, keyCodec, valueCodec))
-        : new PersistentSortedMap<>(handle, keyCodec, valueCodec);
+    PersistentSortedMap<Object, Boolean> map =
+        new PersistentSortedMap<>(
+            handle, keyCodec, valueCodec, new ValueKinds(storedKind, valueCodec.getValueKind()));
+    return isSet ? new PersistentSortedSet<>(map) : map;
   }
 
   /**

@@ -202,9 +202,8 @@ class SchemaMismatchTest {
     assertThatThrownBy(() -> mapCode.read(tx -> tx.get(map).links().get(tx, key)))
         .hasMessageContaining("not a reference");
     setCode.run(tx -> tx.get(set).links().remove(tx, key));
-    mapCode.run(tx -> tx.get(map).links().put(tx, key, key));
-    assertThatThrownBy(() -> setCode.run(tx -> tx.get(set).links().add(tx, key)))
-        .hasMessageContaining("entry has a value");
+    assertThatThrownBy(() -> mapCode.run(tx -> tx.get(map).links().put(tx, key, key)))
+        .hasMessageContaining("stored value kind is \"none\"");
   }
 
   @Test

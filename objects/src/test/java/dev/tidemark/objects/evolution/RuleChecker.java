@@ -88,7 +88,10 @@ final class RuleChecker {
         assertThat(ValueOracle.isExactRead(written, actual))
             .as("read %s from %s", actual, context)
             .isTrue();
-        checkRewrites(location, writer, reader, creation.get(), written, context);
+        // Any Optional reads an empty one, but a map refuses writes of another kind of value.
+        if (mustBeReadable || location == Location.OBJECT || !written.equals(Optional.empty())) {
+          checkRewrites(location, writer, reader, creation.get(), written, context);
+        }
       }
     }
   }
