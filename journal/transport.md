@@ -25,6 +25,11 @@ include code that the JIT had not yet compiled on the starved cores, so its stea
 this. But a restarted server meets all its clients while cold, and the JDK's engine allocates nine times as
 much. BoringSSL became a runtime dependency on Linux x86-64; elsewhere Netty uses the JDK's engine.
 
+The client port has since returned to the JDK's engine, so that clients need no Netty ([caller-reads.md](caller-reads.md)).
+That guess about the JIT was right. At a load average of 30, in two alternating runs each, a load cost the server 31.5 and
+27.9 µs with the JDK's engine and 26.4 and 27.9 with BoringSSL, against 15 to 20 without TLS. The JDK's still allocates five
+times as much, 2,750 bytes a load. A cold start with many TLS clients was not compared again.
+
 Certificates reload through delegating key and trust managers, which serve the client port, the replication
 port and the JDK's HTTP server alike. A key manager's alias names one generation of the files, because a
 handshake asks for the chain and the key in separate calls.

@@ -64,6 +64,8 @@ class CallbacksTest {
 
   @Test
   void aRecursionThatOverflowsItsStackInACacheMissLeavesTheClientUsable() throws Exception {
+    // An overflow while the JDK initializes its stack trace classes would break the test report.
+    var _ = new Exception().getStackTrace();
     FutureTask<Void> recursion =
         new FutureTask<>(
             () -> {
