@@ -77,7 +77,41 @@ Moving work onto application threads had consequences that the prototype did not
 
 ## Results
 
-RESULTS
+### One client
+
+`experiments/client-costs/run`, with 2 KB objects. Two runs of each version ran at once on separate sets of 8 CPUs, on a host
+with a load average of 20 to 27. The counts are reliable, and the times only indicative.
+
+| A miss | Version | p50, µs | p99, µs | Client CPU, µs | Sleeps |
+|---|---|---|---|---|---|
+| Platform thread | 4bc15b7 | 90, 115 | 480, 717 | 121, 145 | 1.3, 1.7 |
+| | New | 60, 69 | 248, 223 | 65, 73 | 0.06, 0.07 |
+| Virtual thread | 4bc15b7 | 95, 211 | 505, 672 | 151, 192 | 1.3, 2.0 |
+| | New | 93, 80 | 162, 165 | 90, 81 | 0.01, 0.02 |
+| Virtual, beside 8 CPU-bound processes | 4bc15b7 | 110, 82 | 6,802, 3,312 | 101, 78 | 2.8, 2.2 |
+| | New | 73, 78 | 3,363, 3,716 | 53, 70 | 1.0, 1.0 |
+
+Beside the CPU-bound processes the client stops polling, blocks once per miss, and uses less CPU than before. A miss allocates
+about 4,000 bytes and a hit 272 in both versions. A commit allocates 10,000 bytes instead of 8,800, and sleeps 1.6 times instead
+of 3.2 on a platform thread, or 2.3 instead of 2.6 on a virtual one.
+
+### The fleet
+
+`tidemark bench --objects 500000 --cache-size 7MiB --scale 2,4,6 --keep-going --warm-up 14s --duration 7s`, on a quiet machine
+with 32 cores, with G1 and the servers still on Netty. One run each, so small differences mean nothing. Render p50 / p99 in ms:
+
+| Polling callers | Blocked carriers | Loops | 2x | 4x | 6x | Client cores at 2x |
+|---|---|---|---|---|---|---|
+| Netty client, with 0.7 to 2.2 cores of steal time | | 16 | 1.3 / 8.5 | 2.1 / 20 | 11 / 125 | 9.6 |
+| 0 | 0 | 8 | 1.2 / 7.9 | 2.1 / 31 | 7.2 / 106 | 7.1 |
+| 16 | 0 | 8 | 0.6 / 5.3 | 1.8 / 22 | 5.9 / 116 | 5.7 |
+| 16 | 0 | 4 | 0.7 / 14 | 24 / 219 | 94 / 976 | 5.8 |
+| 8 | 8 | 8 | 0.8 / 5.4 | 1.6 / 15 | 5.2 / 75 | 5.8 |
+| 0 | 16 | 8 | 0.9 / 5.1 | 1.2 / 9.9 | 2.9 / 31 | 5.4 |
+
+Two guesses were wrong. Few loops seemed enough once callers read, but slow replies make callers park, which loads the loops,
+which slows the replies. So there is a loop for each CPU. And polling was expected to beat blocking, but it does so only while
+CPUs are idle. So half of the carriers may block, and a quarter poll.
 
 ## Where the client's CPU time goes
 
