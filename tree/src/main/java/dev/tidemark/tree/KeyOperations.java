@@ -2,7 +2,7 @@ package dev.tidemark.tree;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.io.ByteArrayOutputStream;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collection;
@@ -120,6 +120,31 @@ public record KeyOperations(byte[] data, int[] offsets) {
     return TreeEntry.getKeyLength(data, offsets[index] + 1);
   }
 
+  /** Returns the first eight bytes of the key, or as many as it has. */
+  public long getKeyPrefix(int index) {
+    int start = getKeyOffset(index);
+    long prefix = 0;
+    for (int offset = start; offset < start + Math.min(Long.BYTES, getKeyLength(index)); offset++) {
+      prefix = prefix << Byte.SIZE | Byte.toUnsignedLong(data[offset]);
+    }
+    return prefix;
+  }
+
+  /** Returns the operations at the ascending {@code indexes}. */
+  public KeyOperations selectOperations(IntList indexes) {
+    if (indexes.size() == getCount()) {
+      return this;
+    }
+    int[] selectedOffsets = new int[indexes.size() + 1];
+    for (int position = 0; position < indexes.size(); position++) {
+      int index = indexes.getInt(position);
+      selectedOffsets[position + 1] = selectedOffsets[position] + getSizeBytes(index, index + 1);
+    }
+    ByteBuffer output = ByteBuffer.allocate(selectedOffsets[indexes.size()]);
+    indexes.forEach((int index) -> output.put(data, offsets[index], getSizeBytes(index, index + 1)));
+    return new KeyOperations(output.array(), selectedOffsets);
+  }
+
   public TreeEntry getEntry(int index) {
     return TreeEntry.read(data, offsets[index] + 1);
   }
@@ -140,11 +165,6 @@ public record KeyOperations(byte[] data, int[] offsets) {
       index++;
     }
     return index;
-  }
-
-  /** Appends the encoded operations in {@code [start, end)} to {@code output}. */
-  void copyOperations(int start, int end, ByteArrayOutputStream output) {
-    output.write(data, offsets[start], getSizeBytes(start, end));
   }
 
   /** Returns whether one of the operations in {@code [start, end)} is a {@link Kind#REMOVE}. */

@@ -7,6 +7,11 @@ public interface NodeStore extends NodeSource {
 
   void setNode(long oid, TreeNode node);
 
+  /** Returns each operation's leaf, in a tree with an inner root that the commit has not changed. */
+  default long[] findLeafOids(long rootOid, TreeNode root, KeyOperations operations) {
+    return LeafRouter.findLeafOids(this, rootOid, root, operations);
+  }
+
   /**
    * Applies the operations in {@code [start, end)} to a leaf below the root and returns true, or
    * does nothing. It may apply them only if it can tell, without reading the leaf, that its size is

@@ -1,9 +1,10 @@
 package dev.tidemark.tree;
 
-import java.io.ByteArrayOutputStream;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,8 +58,8 @@ public final class TreeUpdate {
 
   /** Updates the leaves that neither split nor merge, and returns the operations of the others. */
   private KeyOperations updateLeavesInPlace(long rootOid, TreeNode root) {
-    long[] leafOids = LeafRouter.findLeafOids(store, rootOid, root, operations);
-    ByteArrayOutputStream remainder = new ByteArrayOutputStream(0);
+    long[] leafOids = store.findLeafOids(rootOid, root, operations);
+    IntArrayList remainder = new IntArrayList();
     int prefetchedCount = 0;
     for (int start = 0, end = 0; start < leafOids.length; start = end) {
       if (start >= prefetchedCount) {
@@ -69,10 +70,10 @@ public final class TreeUpdate {
         end++;
       }
       if (!updateLeafInPlace(leafOids[start], start, end)) {
-        operations.copyOperations(start, end, remainder);
+        IntStream.range(start, end).forEach(remainder::add);
       }
     }
-    return KeyOperations.wrapBytes(remainder.toByteArray());
+    return operations.selectOperations(remainder);
   }
 
   private boolean updateLeafInPlace(long oid, int start, int end) {

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MapEvaluator implements CommitEvaluator {
   private final NodeCachingStore store;
+  private final LeafHints leafHints = new LeafHints();
 
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the prefetching loads.
   private int touchedSum;
@@ -121,6 +122,15 @@ public final class MapEvaluator implements CommitEvaluator {
         }
       }
       return result;
+    }
+
+    @Override
+    public long[] findLeafOids(long rootOid, TreeNode root, KeyOperations operations) {
+      // A tree of two levels has one inner node, which stays in the CPU's cache.
+      return root.level() == 1
+          ? NodeStore.super.findLeafOids(rootOid, root, operations)
+          : leafHints.findLeafOids(
+              table, rootOid, operations, misses -> NodeStore.super.findLeafOids(rootOid, root, misses));
     }
 
     @Override

@@ -152,7 +152,7 @@ class MapEvaluatorTest {
     }
     int removePercent = log.size() / 300 % 2 == 0 ? 10 : 90;
     for (int count = 1 + random.nextInt(random.nextInt(20) == 0 ? 200 : 8); count > 0; count--) {
-      // Long keys share more than the eight bytes that inner nodes index.
+      // Long keys share the prefixes for which the evaluator keeps hints.
       int number = random.nextInt(1200);
       byte[] key =
           (number % 3 == 0 ? number % 7 + "-common-part-" + number : "" + number).getBytes(UTF_8);
