@@ -47,6 +47,7 @@ and splitting one every 120 keys add about 0.2 µs. So one thread can reach abou
 | When a leaf merges | Whenever it shrinks below a quarter; only after a removal | After a removal. Otherwise each put into the small right half of a split would have to read it. A leaf whose values only shrink stays small |
 | How a base outlives its patches | Count every patch as live; walk the chain when it ends; a second index entry | The second entry, with the base's address and the first patch's segment. It changes only when a chain starts or ends, checkpoints cover it, and ending a chain reads nothing, so damage cannot corrupt the accounting |
 | Where patches go | The stream of whole records; their own | Their own, deleted oldest first. They never need compaction, and are dense in the page cache. The price is that one unreadable chain keeps all later patches until it is repaired |
+| In what order leaves change | One recursive pass; first those that neither split nor merge | In-place leaves first. Their order does not matter, so their loads can run in stages: one loop for each step of many searches |
 | How a reader fills the cache | Under the apply thread's lock; through a queue to that thread; optimistically | It takes a stamp before its load, and inserts only if no commit was evaluated since. No event loop waits, and an idle server still fills its cache |
 | Snapshots just before a leaf was rebuilt | The store; the replaced entry | The replaced entry, within 64 MiB. The most frequent word rebuilds its last leaf every 16 ms at scale 28, which is younger than many snapshots, and the store would need 65 reads |
 
@@ -55,7 +56,41 @@ equalled the patches themselves. They now write each changed entry once.
 
 ## Measurements
 
-@@MEASUREMENTS@@
+`ApplyBenchmark DIRECTORY 100000 8 4000` times the apply thread from the log's bytes to the store and the change log, and
+finally counts the stored entries. An entry has 29 bytes. These are three runs each on a 32-core virtual machine with G1 and
+transparent huge pages. The first row ran alone with 15,000 articles and two rounds, alternated with the others, which ran five
+at a time and shared the L3 cache. Their first run had 1.6 cores of steal time.
+
+| Each row adds to the one above | µs per key | Bytes written per key | Bytes allocated per key |
+|---|---|---|---|
+| Whole nodes, no cache | 16.8, 16.8, 15.8 | 3,642 | 37,200 |
+| Patches and the node cache | 2.92, 3.18, 2.59 | 209 to 213 | 1,915 |
+| Loads in stages; patches of inner nodes; no skip pointers in patches | 2.92, 1.80, 1.89 | 163 | 1,595 |
+| Nodes built in one copy | 2.58, 2.06, 1.78 | 163 | 1,120 to 1,250 |
+| The same without huge pages | 1.73, 1.98, 1.96 | | |
+| The same with ZGC | Timed out, 1.94, 1.67 | | |
+
+Patches and the cache were not measured apart: without the cache each key would read a chain. In the third row, the stages
+account for the time and the inner nodes for the bytes; merged chains were also first compressed there. Building nodes in one copy
+saved a quarter of the garbage and no measurable time. Huge pages, which we expected to matter, did not.
+
+Finding leaves was then still 37% of the time. `LeafHints` remembers the last leaf of each key prefix, and checks its range
+instead of searching. In two pairs of simultaneous runs with 40,000 articles on a loaded machine, a key took 2.10 and 2.23 µs with
+hints and 2.79 and 3.04 without: **a quarter less**. The initial load, with many keys for each leaf, became 13% slower.
+
+**The aim of well under 1 µs is missed.** Scaling the quiet figure by that ratio gives about 1.4 µs, so one thread would saturate
+near scale 17. The roofline assumed that loads always overlap, but 87% of the commits have about six keys. Before the hints,
+rebuilding and encoding leaves took 20% of the time, and the store 15%. In a running server on a loaded machine, where other threads
+evict the CPU's caches between commits, a profile at scale 2 showed about 3 µs a key.
+
+## What is left
+
+| Step | Estimated gain | Why it was not built |
+|---|---|---|
+| Parallel apply: divide a commit's leaves among four threads | A third of the wall time. Two thirds of the work divides, and a wake-up costs a tenth of a publication | The whole system ends well below scale 17. In-place updates are already a phase of their own, which allocates no OID and whose leaves are independent |
+| Compress whole nodes at apply | 163 to about 120 bytes a key | It adds about 0.25 µs a key |
+| Sorted runs behind uncached maps | By the models, 163 to 55 bytes a key with merges, and a fifth of the CPU, most of it off the apply thread | Neither limit is reached. Three servers on one disk write 20 MB/s per unit of scale for the index, so the disk's 350 MB/s would bind near 12, counting articles. Runs would move that to about 22 |
+| Load a commit's missing leaves in parallel | Matters once the written leaves exceed the cache | Not measured. Today the apply thread reads them one at a time |
 
 ## Plain objects
 

@@ -141,7 +141,8 @@ public record KeyOperations(byte[] data, int[] offsets) {
       selectedOffsets[position + 1] = selectedOffsets[position] + getSizeBytes(index, index + 1);
     }
     ByteBuffer output = ByteBuffer.allocate(selectedOffsets[indexes.size()]);
-    indexes.forEach((int index) -> output.put(data, offsets[index], getSizeBytes(index, index + 1)));
+    indexes.forEach(
+        (int index) -> output.put(data, offsets[index], getSizeBytes(index, index + 1)));
     return new KeyOperations(output.array(), selectedOffsets);
   }
 

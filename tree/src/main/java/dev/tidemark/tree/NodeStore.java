@@ -7,7 +7,9 @@ public interface NodeStore extends NodeSource {
 
   void setNode(long oid, TreeNode node);
 
-  /** Returns each operation's leaf, in a tree with an inner root that the commit has not changed. */
+  /**
+   * Returns each operation's leaf, in a tree with an inner root that the commit has not changed.
+   */
   default long[] findLeafOids(long rootOid, TreeNode root, KeyOperations operations) {
     return LeafRouter.findLeafOids(this, rootOid, root, operations);
   }

@@ -213,14 +213,18 @@ public record TreeNode(
     return next;
   }
 
-  /** Returns 0 if the range contains the key of an operation, -1 if that is below it, and else 1. */
+  /**
+   * Returns 0 if the range contains the key of an operation, -1 if that is below it, and else 1.
+   */
   public int locateKey(KeyOperations operations, int operation) {
     byte[] keys = operations.data();
     int offset = operations.offsets()[operation] + 1;
     if (TreeEntry.compareKey(keys, offset, lowKey, 0, lowKey.length) < 0) {
       return -1;
     }
-    return highKey == null || TreeEntry.compareKey(keys, offset, highKey, 0, highKey.length) < 0 ? 0 : 1;
+    return highKey == null || TreeEntry.compareKey(keys, offset, highKey, 0, highKey.length) < 0
+        ? 0
+        : 1;
   }
 
   static int toChildIndex(int searchResult) {

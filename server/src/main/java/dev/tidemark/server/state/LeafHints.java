@@ -8,10 +8,10 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Remembers the rightmost leaf that was written for each eight-byte prefix of a key. An index mostly
- * appends to the entries of one prefix, such as a word, and then needs no search from the root. A
- * hint counts only if the cached leaf's range contains the key, so it never changes a result.
- * Confined to the apply thread.
+ * Remembers the rightmost leaf that was written for each eight-byte prefix of a key. An index
+ * mostly appends to the entries of one prefix, such as a word, and then needs no search from the
+ * root. A hint counts only if the cached leaf's range contains the key, so it never changes a
+ * result. Confined to the apply thread.
  */
 final class LeafHints {
   private static final int SLOT_BITS = 18;
@@ -34,7 +34,8 @@ final class LeafHints {
     int count = operations.getCount();
     long[] hashes = new long[count];
     for (int index = 0; index < count; index++) {
-      hashes[index] = HashCommon.murmurHash3(operations.getKeyPrefix(index) + HashCommon.mix(rootOid));
+      hashes[index] =
+          HashCommon.murmurHash3(operations.getKeyPrefix(index) + HashCommon.mix(rootOid));
     }
     long[] oids = new long[count];
     for (int index = 0; index < count; index++) {

@@ -130,7 +130,10 @@ public final class MapEvaluator implements CommitEvaluator {
       return root.level() == 1
           ? NodeStore.super.findLeafOids(rootOid, root, operations)
           : leafHints.findLeafOids(
-              table, rootOid, operations, misses -> NodeStore.super.findLeafOids(rootOid, root, misses));
+              table,
+              rootOid,
+              operations,
+              misses -> NodeStore.super.findLeafOids(rootOid, root, misses));
     }
 
     @Override
