@@ -55,14 +55,14 @@ class BlockingReadTransaction implements ReadTransaction {
       if (pinned != null) {
         ByteBuffer envelope = requireExisting(oid, pinned.getEnvelope());
         return readPinned(
-            pinned.getStartTid(), noteReferences(Compression.expand(envelope)), reader);
+            pinned.getStartTid(), noteEnvelope(oid, Compression.expand(envelope)), reader);
       }
     }
     Version version = fetchAfterMiss(oid);
     ByteBuffer envelope =
         ByteBuffer.wrap(Compression.expand(requireExisting(oid, version.envelope())));
     return reader.read(
-        version.startTid(), Envelope.viewData(noteReferences(envelope).asReadOnlyBuffer()));
+        version.startTid(), Envelope.viewData(noteEnvelope(oid, envelope).asReadOnlyBuffer()));
   }
 
   @Override
@@ -82,7 +82,7 @@ class BlockingReadTransaction implements ReadTransaction {
       getReadAhead().handleMiss(oid);
     }
     ObjectVersion version = toObjectVersion(fetch(oid)[0]);
-    expectReads(version.referencedOids());
+    noteReferences(oid, version.referencedOids());
     return version;
   }
 
@@ -134,10 +134,15 @@ class BlockingReadTransaction implements ReadTransaction {
   }
 
   @Override
-  public void expectReads(long[] oids) {
-    if (oids.length >= ReadAhead.MIN_SEQUENCE_LENGTH) {
-      getReadAhead().addSequence(oids.length, oids[0] + 31 * oids[oids.length - 1], () -> oids);
+  public void noteReferences(long oid, long[] referencedOids) {
+    if (referencedOids.length >= getMinNotedReferences()) {
+      getReadAhead().addObject(oid, referencedOids);
     }
+  }
+
+  /** A transaction that has met neither a miss nor a list pays nothing. */
+  private int getMinNotedReferences() {
+    return readAhead == null ? ReadAhead.MIN_SEQUENCE_LENGTH : 1;
   }
 
   @Override
@@ -199,9 +204,9 @@ class BlockingReadTransaction implements ReadTransaction {
   }
 
   /** Returns the expanded {@code envelope}, after noting its references. */
-  private ByteBuffer noteReferences(ByteBuffer envelope) {
-    if (Envelope.hasReferences(envelope, ReadAhead.MIN_SEQUENCE_LENGTH)) {
-      expectReads(Envelope.getReferencedOids(envelope.duplicate()));
+  private ByteBuffer noteEnvelope(long oid, ByteBuffer envelope) {
+    if (Envelope.hasReferences(envelope, getMinNotedReferences())) {
+      noteReferences(oid, Envelope.getReferencedOids(envelope.duplicate()));
     }
     return envelope;
   }

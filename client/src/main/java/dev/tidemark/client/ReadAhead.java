@@ -2,17 +2,20 @@ package dev.tidemark.client;
 
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Version;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Detects that a transaction misses the objects of one sequence in order, and then fetches the next
+ * Detects that a transaction reads the elements of one sequence in order, and then fetches the next
  * ones with each miss. A sequence is the references of an object or a leaf that it has read, or the
- * OIDs themselves. The number fetched grows with the run, so a wrong guess costs little.
+ * OIDs themselves. A miss on an object that an element refers to counts for that element, and makes
+ * the fetches follow references. Their size grows with the run, so a wrong guess costs little.
  */
 final class ReadAhead {
   /** A shorter list gains nothing, since its first two misses only show the pattern. */
@@ -23,11 +26,15 @@ final class ReadAhead {
     /** Returns whether reading {@code oid} needs no round trip. */
     boolean isLocal(long oid);
 
-    /** Fetches the missing ones of {@code oids} with at most one round trip. */
+    /** Like {@link ReadTransaction#preload}, and returns what it fetched. */
     List<Version> fetchObjects(long[] oids, int referenceDepth);
   }
 
+  private record Parent(long oid, long[] referencedOids) {}
+
+  private static final long NONE = -1;
   private static final int MAX_SEQUENCES = 16;
+  private static final int MAX_PARENTS = 8;
   private static final int MAX_SKIPPED_MISSES = 2;
   private static final int BACKOFF_MISSES = 16;
   private static final int FIRST_WINDOW = 8;
@@ -45,11 +52,30 @@ final class ReadAhead {
 
   private final Source source;
   private final List<ListRun> lists = new ArrayList<>();
-  private final Run consecutiveOids = new OidRun();
-  private long missCount;
+  private final OidRun consecutiveOids = new OidRun();
+
+  /** The latest objects with references that the transaction read, the newest first. */
+  private final Deque<Parent> parents = new ArrayDeque<>(MAX_PARENTS);
+
+  /** A run that reached the end of its list. The next list may continue it, as leaves do. */
+  private @Nullable Run completedRun;
 
   ReadAhead(Source source) {
     this.source = source;
+  }
+
+  /** Notes that the transaction has read {@code oid}. */
+  void addObject(long oid, long[] referencedOids) {
+    int length = referencedOids.length;
+    if (length >= MIN_SEQUENCE_LENGTH) {
+      addSequence(length, oid, () -> referencedOids);
+    }
+    if (length > 0 && length <= MAX_SEARCHED_OIDS) {
+      if (parents.size() == MAX_PARENTS) {
+        parents.removeLast();
+      }
+      parents.addFirst(new Parent(oid, referencedOids));
+    }
   }
 
   /**
@@ -67,93 +93,117 @@ final class ReadAhead {
       // The elements of a long list bring their own short ones, which must not displace it.
       lists.remove(
           lists.subList(0, MAX_SEQUENCES / 2).stream()
-              .min(Comparator.comparingLong(list -> list.length))
+              .min(Comparator.comparingInt(list -> list.length))
               .orElseThrow());
     }
     lists.add(new ListRun(length, fingerprint, oids));
   }
 
-  /** Reports that {@code oid} is about to be loaded, and may fetch it with its successors. */
-  void handleMiss(long oid) {
-    missCount++;
-    for (int index = lists.size() - 1; index >= 0; index--) {
-      if (lists.get(index).handleMiss(oid)) {
-        return;
+  /** Reports that {@code missedOid} is about to be loaded, and may fetch it with what follows. */
+  void handleMiss(long missedOid) {
+    long oidRunElement = missedOid;
+    int oidRunDepth = 0;
+    long element = missedOid;
+    for (int depth = 0; depth <= MAX_REFERENCE_DEPTH && element != NONE; depth++) {
+      for (ListRun list : lists.reversed()) {
+        long index = list.findIndex(element);
+        if (index != NONE && list.handleMiss(missedOid, index, depth)) {
+          return;
+        }
+      }
+      if (consecutiveOids.isNear(element) && !consecutiveOids.isNear(oidRunElement)) {
+        oidRunElement = element;
+        oidRunDepth = depth;
+      }
+      element = findParent(element);
+    }
+    consecutiveOids.handleMiss(missedOid, oidRunElement, oidRunDepth);
+  }
+
+  private long findParent(long oid) {
+    for (Parent parent : parents) {
+      for (long referencedOid : parent.referencedOids()) {
+        if (referencedOid == oid) {
+          return parent.oid();
+        }
       }
     }
-    consecutiveOids.handleMiss(oid);
+    return NONE;
   }
 
   private static long selectValid(long oid) {
-    return oid >= 0 && oid <= Limits.MAX_OID ? oid : Run.NONE;
+    return oid >= 0 && oid <= Limits.MAX_OID ? oid : NONE;
   }
 
   /** The misses in one sequence. */
   private abstract class Run {
-    static final long NONE = -1;
-
     long lastIndex = NONE;
-    private long lastMissNumber;
     int step = 1;
-    private int orderedMissCount;
-    private int window = FIRST_WINDOW;
+    int orderedMissCount;
+    int window = FIRST_WINDOW;
+    int referenceDepth;
     private int fetchedCount;
-    private int referenceDepth;
 
     /** Returns {@link #NONE} outside the sequence. */
     abstract long getOid(long index);
 
-    abstract long findIndex(long oid);
+    /** Returns whether the misses so far justify a fetch. */
+    abstract boolean isEstablished();
 
-    /** Returns how many misses must each follow another before this fetches ahead. */
-    abstract int getRequiredMissCount();
-
-    /** Returns whether it fetched {@code oid}. */
-    final boolean handleMiss(long oid) {
-      long index = findIndex(oid);
-      if (index == NONE) {
-        return false;
-      }
-      if (followsLastMiss(index)) {
-        orderedMissCount++;
-      } else {
-        orderedMissCount = Math.min(orderedMissCount, 0);
-        window = FIRST_WINDOW;
-        fetchedCount = 0;
-        referenceDepth = 0;
-      }
-      long otherMissCount = missCount - lastMissNumber - 1;
-      lastIndex = index;
-      lastMissNumber = missCount;
-      if (orderedMissCount < getRequiredMissCount()) {
-        return false;
-      }
-      // About one further miss per element means that the loop follows their references.
-      if (2 * otherMissCount > fetchedCount && fetchedCount > 0) {
-        referenceDepth = Math.min(referenceDepth + 1, MAX_REFERENCE_DEPTH);
-      }
-      return fetchWindow(oid);
+    /** Returns whether {@code index} is at most a few elements beyond the last fetch. */
+    final boolean isNear(long index) {
+      return lastIndex != NONE
+          && Math.abs(index - lastIndex) <= fetchedCount + MAX_SKIPPED_MISSES + 1;
     }
 
-    private boolean followsLastMiss(long index) {
-      if (lastIndex == NONE
-          || index == lastIndex
-          || Math.abs(index - lastIndex) > getMaxDistance(fetchedCount)) {
+    /**
+     * Returns whether it fetched ahead.
+     *
+     * @param depth the number of references from the element at {@code index} to {@code missedOid}
+     */
+    boolean handleMiss(long missedOid, long index, int depth) {
+      if (index == lastIndex && depth <= referenceDepth) {
         return false;
       }
+      if (index != lastIndex && lastIndex != NONE) {
+        if (followsLastMiss(index, depth)) {
+          orderedMissCount++;
+        } else {
+          orderedMissCount = Math.min(orderedMissCount, 0);
+          window = FIRST_WINDOW;
+          fetchedCount = 0;
+          referenceDepth = 0;
+        }
+      }
+      lastIndex = index;
+      referenceDepth = Math.max(referenceDepth, depth);
+      if (!isEstablished()) {
+        return false;
+      }
+      fetchWindow(missedOid);
+      return true;
+    }
+
+    private boolean followsLastMiss(long index, int depth) {
       step = Long.signum(index - lastIndex);
+      // Only a list's own cached elements show that a longer distance was read too.
+      if (!isNear(index)
+          && (depth > 0
+              || this instanceof OidRun
+              || Math.abs(index - lastIndex) > MAX_SEARCHED_OIDS)) {
+        return false;
+      }
       int skippedCount = 0;
       for (long between = lastIndex + step; between != index; between += step) {
-        if (!source.isLocal(getOid(between)) && ++skippedCount > MAX_SKIPPED_MISSES) {
+        long oid = getOid(between);
+        if ((oid == NONE || !source.isLocal(oid)) && ++skippedCount > MAX_SKIPPED_MISSES) {
           return false;
         }
       }
       return true;
     }
 
-    abstract int getMaxDistance(int previousWindow);
-
-    private boolean fetchWindow(long oid) {
+    private void fetchWindow(long missedOid) {
       long[] oids = new long[window];
       int count = 0;
       for (long index = lastIndex; count < window && getOid(index) != NONE; index += step) {
@@ -165,14 +215,15 @@ final class ReadAhead {
         replyBytes += envelope == null ? 0 : envelope.length;
       }
       fetchedCount = count;
-      if (source.isLocal(oid)) {
-        long fittingCount = count * TARGET_REPLY_BYTES / replyBytes;
-        window = Math.clamp(Math.min(fittingCount, (long) WINDOW_GROWTH * window), 2, MAX_WINDOW);
-      } else {
+      completedRun = getOid(lastIndex + (long) step * count) == NONE ? this : null;
+      long fittingCount = count * TARGET_REPLY_BYTES / replyBytes;
+      window = Math.clamp(Math.min(fittingCount, (long) WINDOW_GROWTH * window), 2, MAX_WINDOW);
+      if (!source.isLocal(missedOid) && replyBytes < TARGET_REPLY_BYTES) {
         // The object is too large for a fetch, which then only added a round trip.
         orderedMissCount = -BACKOFF_MISSES;
+        window = FIRST_WINDOW;
+        completedRun = null;
       }
-      return true;
     }
   }
 
@@ -195,34 +246,43 @@ final class ReadAhead {
     }
 
     @Override
+    boolean isEstablished() {
+      return orderedMissCount > 0;
+    }
+
+    @Override
+    boolean handleMiss(long missedOid, long index, int depth) {
+      Run previous = completedRun;
+      if (lastIndex == NONE
+          && previous != null
+          && (previous.step > 0 ? index : getOids().length - 1 - index) <= MAX_SKIPPED_MISSES) {
+        orderedMissCount = 1;
+        step = previous.step;
+        window = previous.window;
+        referenceDepth = previous.referenceDepth;
+      }
+      return super.handleMiss(missedOid, index, depth);
+    }
+
     long findIndex(long oid) {
       long[] list = getOids();
       int searchedCount = Math.min(list.length, MAX_SEARCHED_OIDS);
-      int start = (int) Math.max(0, lastIndex);
-      for (int distance = 0; distance < searchedCount; distance++) {
-        int index = Math.floorMod(start + step * distance, list.length);
+      int index = (int) Math.max(0, lastIndex);
+      for (int count = 0; count < searchedCount; count++) {
         if (list[index] == oid) {
           return index;
         }
+        index += step;
+        index = index < 0 ? list.length - 1 : index == list.length ? 0 : index;
       }
       if (list.length > searchedCount && longSearchCount++ < MAX_LONG_SEARCHES) {
-        for (int index = 0; index < list.length; index++) {
+        for (index = 0; index < list.length; index++) {
           if (list[index] == oid) {
             return index;
           }
         }
       }
       return NONE;
-    }
-
-    @Override
-    int getRequiredMissCount() {
-      return 1;
-    }
-
-    @Override
-    int getMaxDistance(int previousWindow) {
-      return MAX_SEARCHED_OIDS;
     }
 
     private long[] getOids() {
@@ -241,18 +301,8 @@ final class ReadAhead {
     }
 
     @Override
-    long findIndex(long oid) {
-      return oid;
-    }
-
-    @Override
-    int getRequiredMissCount() {
-      return 3;
-    }
-
-    @Override
-    int getMaxDistance(int previousWindow) {
-      return previousWindow + MAX_SKIPPED_MISSES + 1;
+    boolean isEstablished() {
+      return orderedMissCount > 2;
     }
   }
 }

@@ -68,11 +68,10 @@ public interface ReadTransaction extends AutoCloseable {
   void preload(int referenceDepth, long... oids);
 
   /**
-   * Notes that {@code oids} may be read one by one, in this order or its reverse. If their misses
-   * then show that, each miss also fetches the next ones. The references of every object that this
-   * transaction reads are noted already. The caller does not modify {@code oids} afterwards.
+   * Reports the references of an object that the caller took from a cache of its own, so that
+   * misses on them fetch ahead as after a read of its bytes. Nobody modifies the array afterwards.
    */
-  void expectReads(long[] oids);
+  void noteReferences(long oid, long[] referencedOids);
 
   /** Gives access to a map of byte keys. {@code cache} may be {@link NodeCache#NONE}. */
   MapReader openMap(MapHandle handle, NodeCache cache);

@@ -72,6 +72,9 @@ final class StoredEntries {
         }
         node = fetchNode(oid, level, query, referenceDepth);
       }
+      if (node.level() > level) {
+        throw new TidemarkException("Node " + oid + " is not below its parent");
+      }
       if (node.isLeaf()) {
         recordLeafRead(missed);
         TreeEntry entry = node.findEntry(key);

@@ -183,7 +183,7 @@ public sealed class ObjectSnapshot implements AutoCloseable permits ObjectTransa
     if (entry == null) {
       return null;
     }
-    transaction.expectReads(entry.referencedOids());
+    transaction.noteReferences(oid, entry.referencedOids());
     return entry.decoded();
   }
 

@@ -101,10 +101,48 @@ class RoundTripTest {
   }
 
   @Test
+  void loopOverCachedElementsFetchesTheirReferencesAhead() {
+    List<Ref<Article>> shuffled = new ArrayList<>(articles);
+    Collections.shuffle(shuffled, new Random(1));
+    Ref<Issue> issue = writer.run(tx -> tx.create(new Issue(shuffled)));
+    ObjectDatabase reader = openDatabase();
+    reader.read(snapshot -> snapshot.getAll(articles));
+
+    assertThat(
+            countRequests(
+                reader, snapshot -> readAuthors(snapshot, snapshot.get(issue).articles())))
+        .isLessThan(15);
+  }
+
+  @Test
+  void loopOverManyShortListsCostsAboutTwoRequestsForEach() {
+    List<Ref<Issue>> issues =
+        writer.run(
+            tx ->
+                IntStream.range(0, 100)
+                    .mapToObj(
+                        issue ->
+                            IntStream.range(0, 20)
+                                .mapToObj(n -> articles.get((issue * 20 + n) * 37 % COUNT))
+                                .toList())
+                    .map(list -> tx.create(new Issue(list)))
+                    .toList());
+
+    assertThat(
+            countRequests(
+                openDatabase(),
+                snapshot ->
+                    issues.forEach(issue -> readAuthors(snapshot, snapshot.get(issue).articles()))))
+        .isLessThan(210);
+  }
+
+  @Test
   void loopOverObjectsThatWereCreatedTogetherFetchesAhead() {
     assertThat(
             countRequests(openDatabase(), snapshot -> articles.reversed().forEach(snapshot::get)))
         .isLessThan(25);
+    assertThat(countRequests(openDatabase(), snapshot -> readAuthors(snapshot, articles)))
+        .isLessThan(30);
   }
 
   @Test

@@ -179,9 +179,10 @@ class UncachedMapTest {
     assertThat(reader.<Long>read(tx -> tx.findCachedStartTid(rootOid))).isZero();
   }
 
-  @Test
-  void queryOfAnObjectThatIsNoMapNamesIt() {
-    long plainOid = writer.run(tx -> tx.create(new byte[3]));
+  @ParameterizedTest
+  @ValueSource(ints = {3, 2 << 20})
+  void queryOfAnObjectThatIsNoMapNamesIt(int sizeBytes) {
+    long plainOid = writer.run(tx -> tx.create(new byte[sizeBytes]));
 
     assertThatThrownBy(() -> findEntry(new MapHandle(plainOid, NODE_BYTES, true), 1))
         .isInstanceOf(TidemarkException.class)

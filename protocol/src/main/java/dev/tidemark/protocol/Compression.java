@@ -74,6 +74,20 @@ public final class Compression {
     }
   }
 
+  /**
+   * Returns the references of an intact envelope, to read ahead. Version 0.1 saved malformed lists,
+   * which only a read of that object reports.
+   */
+  public static long[] findValidReferences(byte[] envelope) {
+    try {
+      return Arrays.stream(Envelope.getReferencedOids(expand(envelope)))
+          .filter(oid -> oid >= 0 && oid <= Limits.MAX_OID)
+          .toArray();
+    } catch (IllegalArgumentException | BufferUnderflowException _) {
+      return AddedReferences.NONE;
+    }
+  }
+
   /** Returns at least the length of {@link #expand(byte[])}'s result, without expanding. */
   public static int getExpandedBytes(byte[] envelope) {
     return Envelope.getFormat(envelope[Integer.BYTES]) != Envelope.FORMAT_LZ4

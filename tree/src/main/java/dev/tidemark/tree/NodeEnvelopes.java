@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts between the nodes of maps and their stored versions. */
 public final class NodeEnvelopes {
+  /** Far above any valid node. It bounds the memory of reading an object that is no node. */
+  public static final int MAX_ENVELOPE_BYTES = 16 * NodeLimits.MAX_NODE_BYTES;
+
   private NodeEnvelopes() {}
 
   /** Encodes the node {@code oid} of a map that the servers own. */
@@ -34,6 +37,9 @@ public final class NodeEnvelopes {
   public static TreeNode decodeNode(long oid, byte @Nullable [] envelope) {
     if (envelope == null) {
       throw new MalformedTreeException("node " + oid + " is absent");
+    }
+    if (Compression.getExpandedBytes(envelope) > MAX_ENVELOPE_BYTES) {
+      throw new MalformedTreeException("object " + oid + " is too large for a node");
     }
     try {
       return NodeCodec.decode(Envelope.viewData(ByteBuffer.wrap(Compression.expand(envelope))));

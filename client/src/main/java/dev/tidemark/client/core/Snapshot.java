@@ -4,6 +4,7 @@ import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.cache.ObjectCache;
 import dev.tidemark.client.cache.PinnedVersion;
+import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message.Fetch;
 import dev.tidemark.protocol.Message.Fetched;
@@ -11,6 +12,8 @@ import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.tree.MapQuery;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
@@ -177,17 +180,42 @@ public sealed class Snapshot permits WritableSnapshot {
   /** See {@code ReadTransaction.preload}. Returns the versions that it fetched. */
   public final CompletableFuture<List<Version>> preload(int referenceDepth, long... oids) {
     checkOpen();
-    LongArrayList missingOids = new LongArrayList(0);
-    for (int index = 0; index < oids.length && missingOids.size() < MAX_PRELOADED_OIDS; index++) {
-      if (!isLocal(checkOid(oids[index]))) {
-        missingOids.add(oids[index]);
+    LongSet missingOids = new LongLinkedOpenHashSet(0);
+    int missingDepth = 0;
+    long[] levelOids = oids;
+    // The references of an object that is here already are followed here.
+    for (int depth = referenceDepth; depth >= 0; depth--) {
+      LongArrayList referencedOids = new LongArrayList(0);
+      for (int index = 0;
+          index < levelOids.length && missingOids.size() < MAX_PRELOADED_OIDS;
+          index++) {
+        long oid = checkOid(levelOids[index]);
+        if (!isLocal(oid)) {
+          missingOids.add(oid);
+          missingDepth = Math.max(missingDepth, depth);
+        } else if (depth > 0 && referencedOids.size() < MAX_PRELOADED_OIDS) {
+          addLocalReferences(oid, referencedOids);
+        }
       }
+      levelOids = referencedOids.toLongArray();
     }
     // A single object gains nothing over its load, which other transactions can share.
-    return missingOids.size() < (referenceDepth == 0 ? 2 : 1)
+    return missingOids.size() < (missingDepth == 0 ? 2 : 1)
         ? CompletableFuture.completedFuture(List.of())
-        : fetch(new Fetch(point.tid(), missingOids.toLongArray(), null, 0, referenceDepth))
+        : fetch(new Fetch(point.tid(), missingOids.toLongArray(), null, 0, missingDepth))
             .thenApply(Fetched::versions);
+  }
+
+  private void addLocalReferences(long oid, LongArrayList referencedOids) {
+    Version version = findOwnWrite(oid) == null ? findLocalVersion(oid, true) : null;
+    byte[] envelope = version == null ? null : version.envelope();
+    if (envelope != null) {
+      for (long referencedOid : Compression.findValidReferences(envelope)) {
+        if (referencedOids.size() < MAX_PRELOADED_OIDS) {
+          referencedOids.add(referencedOid);
+        }
+      }
+    }
   }
 
   /**

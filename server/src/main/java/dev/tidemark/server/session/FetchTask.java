@@ -16,6 +16,7 @@ import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.tree.MalformedTreeException;
 import dev.tidemark.tree.MapQuery;
 import dev.tidemark.tree.NodeCodec;
+import dev.tidemark.tree.NodeEnvelopes;
 import dev.tidemark.tree.NodeSource;
 import dev.tidemark.tree.TreeNode;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -116,6 +117,9 @@ final class FetchTask implements ReadTask {
             if (oid < 0 || oid > Limits.MAX_OID) {
               throw new MalformedTreeException("a child has the OID " + oid);
             }
+            if (reply.source.isBlocking() && isTooLargeForNode(oid)) {
+              throw new MalformedTreeException("object " + oid + " is too large for a node");
+            }
             TreeNode node = nodes.getNode(oid);
             if (node.level() <= request.maxNodeLevel()) {
               reply.addVersion(oid);
@@ -125,6 +129,16 @@ final class FetchTask implements ReadTask {
           request.oids()[0]);
     } catch (MalformedTreeException | BufferUnderflowException | IllegalArgumentException _) {
       return null;
+    }
+  }
+
+  private boolean isTooLargeForNode(long oid) {
+    try {
+      long sizeBytes = context.environment().store().estimateLoadBytes(oid, request.snapshotTid());
+      // The estimate for a damaged record is the limit, and only its load repairs it.
+      return sizeBytes > NodeEnvelopes.MAX_ENVELOPE_BYTES && sizeBytes != Limits.MAX_OBJECT_BYTES;
+    } catch (DamagedRecordException | UncheckedIOException _) {
+      return false; // The load repairs or reports it.
     }
   }
 
@@ -145,7 +159,8 @@ final class FetchTask implements ReadTask {
       for (int index = 0; index < oids.length && !isFull(); index++) {
         byte[] envelope = addVersion(oids[index]);
         if (envelope != null && referenceDepth > 0 && referencedOids.size() < MAX_READ_OBJECTS) {
-          referencedOids.addElements(referencedOids.size(), readReferences(envelope));
+          referencedOids.addElements(
+              referencedOids.size(), Compression.findValidReferences(envelope));
         }
       }
       if (!referencedOids.isEmpty()) {
@@ -180,15 +195,6 @@ final class FetchTask implements ReadTask {
 
     private boolean isFull() {
       return sizeBytes >= MAX_VERSION_BYTES || readOids.size() >= MAX_READ_OBJECTS;
-    }
-
-    /** Version 0.1 saved malformed envelopes; the client reports one if it reads it. */
-    private static long[] readReferences(byte[] envelope) {
-      try {
-        return Envelope.getReferencedOids(Compression.expand(envelope));
-      } catch (IllegalArgumentException | BufferUnderflowException _) {
-        return AddedReferences.NONE;
-      }
     }
   }
 }
