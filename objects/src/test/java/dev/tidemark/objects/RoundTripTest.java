@@ -166,6 +166,46 @@ class RoundTripTest {
   }
 
   @Test
+  void serverSendsWhatOtherClientsLoadedAfterTheSameMiss() {
+    Consumer<ObjectSnapshot> render =
+        snapshot ->
+            List.of(900, 20, 1500, 333, 1200)
+                .forEach(n -> assertThat(snapshot.get(articles.get(n)).number()).isEqualTo(n));
+    for (int client = 0; client < 3; client++) {
+      assertThat(countRequests(openDatabase(), render)).isEqualTo(5);
+    }
+    ObjectDatabase reader = openDatabase();
+    assertThat(countRequests(reader, render)).isEqualTo(1);
+
+    writer.run(tx -> tx.update(articles.get(333), old -> new Article(-1, "", old.author())));
+    TestDatabase.catchUp(reader);
+    assertThat(reader.<Integer>read(snapshot -> snapshot.get(articles.get(333)).number()))
+        .isEqualTo(-1);
+  }
+
+  @Test
+  void serverForgetsASuccessorThatIsNoLongerLoaded() {
+    for (int client = 0; client < 3; client++) {
+      countRequests(
+          openDatabase(), snapshot -> List.of(900, 20).forEach(n -> snapshot.get(articles.get(n))));
+    }
+    ObjectDatabase reader = openDatabase();
+    for (int round = 0; round < 40; round++) {
+      writer.run(
+          tx ->
+              tx.update(articles.get(900), old -> new Article(0, old.body() + "+", old.author())));
+      TestDatabase.catchUp(reader);
+      Ref<Article> other = articles.get(100 + 7 * round);
+      countRequests(reader, snapshot -> List.of(articles.get(900), other).forEach(snapshot::get));
+    }
+    ObjectDatabase last = openDatabase();
+    long entryCount = countCacheEntries(last);
+    countRequests(last, snapshot -> snapshot.get(articles.get(900)));
+
+    assertThat(countCacheEntries(last) - entryCount).isEqualTo(1);
+  }
+
+  @Test
   void scatteredReadsFetchNothingElse() {
     Ref<Issue> issue = writer.run(tx -> tx.create(new Issue(articles)));
     ObjectDatabase reader = openDatabase();

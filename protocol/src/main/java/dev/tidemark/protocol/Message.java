@@ -142,7 +142,8 @@ public sealed interface Message {
   }
 
   /**
-   * Answers {@link Fetch}.
+   * Answers {@link Fetch}. It may also precede the reply to a {@link Load}, with the objects that
+   * the server expects to be loaded next.
    *
    * @param publishedTid the server's last published TID before it read any of {@code versions} (I7)
    * @param versions at the request's snapshot. The server may omit any, to bound the reply

@@ -17,6 +17,7 @@ import dev.tidemark.server.session.ClientStatus;
 import dev.tidemark.server.session.ReplyMemory;
 import dev.tidemark.server.session.SessionContext;
 import dev.tidemark.server.session.SessionGroup;
+import dev.tidemark.server.session.SuccessorTable;
 import dev.tidemark.server.state.Command;
 import dev.tidemark.server.state.Entry;
 import dev.tidemark.server.state.MapEvaluator;
@@ -109,6 +110,7 @@ public final class ServerCore {
             router,
             () -> draining,
             ReplyMemory.createSharedBudget(),
+            new SuccessorTable(),
             new AtomicInteger(),
             counters);
   }

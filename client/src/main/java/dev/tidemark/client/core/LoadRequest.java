@@ -4,6 +4,7 @@ import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.Message.Fetched;
 import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.Message.Loaded;
 import dev.tidemark.protocol.Message.Refused;
@@ -88,6 +89,12 @@ final class LoadRequest implements Link.ReplyHandler {
         acceptVersion(version);
       }
       return answeredCount == fills.size();
+    }
+    if (reply instanceof Fetched predicted) {
+      if (owner.isAdmittedToCache()) {
+        UnnamedVersions.install(session, link, predicted.publishedTid(), predicted.versions());
+      }
+      return false;
     }
     if (!(reply instanceof Refused refused)) {
       throw new ProtocolViolation(reply);

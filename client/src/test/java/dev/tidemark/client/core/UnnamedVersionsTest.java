@@ -107,6 +107,20 @@ class UnnamedVersionsTest extends ScriptedSession {
   }
 
   @Test
+  void predictedVersionOfALoadFollowsTheSameRule() {
+    Snapshot old = begin();
+    CompletableFuture<Version[]> load = old.load(X);
+    Request<Load> request = server.expect(Load.class);
+    invalidate(20, Y);
+    server.reply(request, new Fetched(START_TID, List.of(createVersion(Y)), null));
+    replyOpen(request, X, 5);
+
+    assertLoaded(load, X, 5);
+    expectHit(old, Y, 5);
+    expectMiss(begin(), Y, 20);
+  }
+
+  @Test
   void transactionThatBypassesTheCacheStillReadsWhatItFetched() {
     Snapshot scan = begin();
     scan.setCacheAdmission(false);

@@ -63,6 +63,7 @@ final class ClientSession extends Session {
 
   private final SessionGroup group;
   private final Hello hello;
+  private final LoadPredictor predictor;
   private final long helloRound;
   private final Deque<PendingPing> pings = new ArrayDeque<>();
   private @Nullable InvalidationCursor cursor;
@@ -77,6 +78,7 @@ final class ClientSession extends Session {
     super(connection, context, group.jobs, MAX_OPEN_REQUESTS);
     this.group = group;
     this.hello = hello;
+    this.predictor = new LoadPredictor(context);
     this.helloRound = context.barriers().request(true);
     this.lastPingNanos = getNanos();
     this.lastStreamNanos = lastPingNanos;
@@ -136,9 +138,18 @@ final class ClientSession extends Session {
     Refused refusal =
         ImportGuard.findRefusal(load, context.environment().store(), context.state().get());
     if (refusal == null) {
+      sendPrediction(requestId, load, sentTid);
       loads.add(requestId, load, sentTid);
     } else {
       connection.send(requestId, refusal);
+    }
+  }
+
+  private void sendPrediction(long requestId, Load load, long sentTid) {
+    boolean valid = LoadQueue.findError(load.snapshotTid(), load.oids(), sentTid) == null;
+    Message prediction = valid && connection.isWritable() ? predictor.predictVersions(load) : null;
+    if (prediction != null) {
+      connection.send(requestId, prediction);
     }
   }
 

@@ -28,6 +28,7 @@ public record SessionContext(
     PrimaryRouter router,
     BooleanSupplier draining,
     ReplyMemory.SharedBudget replyBudget,
+    SuccessorTable successors,
     AtomicInteger clientCount,
     ServerCounters counters) {
   Identity createIdentity() {

@@ -7,8 +7,10 @@ import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.AuditResult;
 import dev.tidemark.protocol.Message.ChangeSummary;
 import dev.tidemark.protocol.Message.Conflict;
+import dev.tidemark.protocol.Message.Fetched;
 import dev.tidemark.protocol.Message.Hello;
 import dev.tidemark.protocol.Message.Invalidations;
+import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.Message.Ping;
 import dev.tidemark.protocol.Message.Pong;
 import dev.tidemark.protocol.Message.QueryOutcome;
@@ -121,6 +123,8 @@ final class ClientMonitor implements Connector, SessionObserver {
     /** False for the connection with which a client probes its preferred server. */
     private boolean pinged;
 
+    private long lastLoadId;
+
     Tap(ConnectionHandler handler, TrueHistory serverHistory, String address) {
       this.address = address;
       toStrayServer = address.equals(StrayServer.ADDRESS);
@@ -150,6 +154,7 @@ final class ClientMonitor implements Connector, SessionObserver {
     @Override
     public void onMessage(long requestId, Message message) {
       switch (message) {
+        case Fetched _ when requestId == lastLoadId -> simulator.count(Coverage.PREDICTED_LOAD);
         case Welcome _ when toStrayServer -> {}
         case Welcome _ when !pinged -> simulator.count(Coverage.REBALANCE);
         case Welcome welcome -> {
@@ -220,6 +225,9 @@ final class ClientMonitor implements Connector, SessionObserver {
     @Override
     public void send(long requestId, Message message) {
       tap.onSend(message);
+      if (message instanceof Load) {
+        tap.lastLoadId = requestId;
+      }
       connection.send(requestId, message);
     }
 
