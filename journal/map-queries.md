@@ -18,7 +18,7 @@ The rules are I7, M6 and M8 in `docs/consistency.md`.
 | Whether a fetch must return what it names | Yes, with pending fills; or no | No. The server omits what is large, damaged or beyond its limit, and the ordinary load then runs. So there is one bounded reply, and a damaged neighbour fails no read |
 | Where fetched versions wait | Only in the cache; or also in the transaction | Also in the transaction, up to 1 MiB. The cache may decline them, and scans bypass it |
 | How a server knows an uncached map | The root's stored kind; or the kind of the write, which the vote compares with the root's | The write's. At a replay the root may already be deleted, and an imported map has no kind until its handover |
-| The list of changed nodes | A second change log; or a field of the commit's record | The field. It takes the bytes that the invalidation had, and only backups read it |
+| The list of changed nodes | A second change log; or a field of the commit's record | The field. It takes the bytes that the invalidation had, and backups read it. We missed that a resumed export also follows invalidations; it now reloads these nodes |
 
 ## Wrong guesses
 
@@ -30,7 +30,7 @@ a second transaction may have joined that load.
 
 **"Cached or uncached" is not the user's to know.** The last leaf of a section changes 77 times a second at 28x, while a client
 reads it 4 times; at 1x in a quiet hour it would always hit. We first considered the leaf's age, which slows the warm-up of every
-freshly built map. `LeafBudget` lets each hit pay for four transfers of leaves, about the ratio of a round trip's CPU time to
+freshly built map. `LeafBudget` lets each hit pay for four transfers of leaves, our estimate of the ratio of a round trip's CPU time to
 a leaf's. Without credit a miss asks for entries only. Leaves that have not changed since the client first used the map are free.
 
 ## Planted bugs
@@ -45,6 +45,12 @@ a leaf's. Without credit a miss asks for entries only. Leaves that have not chan
 | M8: the record omits the changed nodes | The restore in `UncachedMapOperationsTest` |
 
 The simulation runs a fetch as one step, so it cannot show a server that reads the published TID after the objects.
+
+## Measurements
+
+`RoundTripTest` and `UncachedMapTest` count requests: one for a cold lookup with two levels of references, one for a limited
+range with its values, and one for each query of an uncached map. A commit that rewrites 100 keys all over an uncached map invalidates one OID.
+What `LeafBudget` and uncached maps each gain in time was not measured.
 
 ## Not built
 
