@@ -108,3 +108,49 @@ switched on and off every 300 ms within one run.
 | Pinned threads, as for the score | The rest; not measured by itself |
 
 The prefetch is the one that showed nothing above, where saturated cores hid it.
+
+## Long batches
+
+A reservation held 4,096 objects for 500 ms. A batch of 20,000 objects failed after 30 s, and a transaction of 700 ms
+stalled an editor for 10 s and lost anyway. Grants are now renewed, for up to 20 s: waiting transactions give up after 30.
+
+| Question | Chosen, and why |
+|---|---|
+| How keys are named | As a map write without values, so the vote's parser and locks serve unchanged |
+| Checked objects | Shared. Every write to an indexed collection checks its definitions, so one exclusive reservation would stop them all |
+| Keys that differ in each attempt | After a reserved attempt conflicts in a map, the next reserves the whole map. The union of all attempts' keys would never catch up with a queue |
+| The memory of keys | A grant pins it, up to a tenth of the heap. Trusting the reservation instead would not cover keys that contain a new OID |
+| ZODB | The conflict of a vote reserves its objects in the agent, and lists those that changed before the grant. Merging only the first conflict's objects would lose to the editors that its end released |
+
+Two faults appeared on the way. A vote that had waited for another object since before the reservation had the lower
+ticket, and passed the holder; the holder's vote now precedes every waiter. And a batch of a million objects needed three
+attempts. The likely cause is that a server reads no renewal while it decodes the holder's own vote; with 2 µs more for
+each lock it needed two.
+
+One run each, on a loaded machine, with editors of random members of the batch:
+
+| Batch | Attempts | Longest edit |
+|---|---|---|
+| 20,000 small objects, one server | 2 | not recorded |
+| 20,000 objects of 12 KB, three servers | 2 | 3.8 s |
+| 1 million objects | 2 | 6.2 s |
+| 1 million keys | 2 | 3.1 s |
+
+A client sends at most 128 requests that wait for locks. If that many of its threads wait for one batch, its other
+commits wait too.
+
+## One contended object
+
+The holder of a grant first loaded the object, while every other writer waited. A conflict and a grant now bring the
+bytes. The client's own server reads them as it sends the reply. Had the primary read them, other commits would nearly
+always have overtaken them on the way, and the client would have had to prove that none touched the object (I7).
+
+That leaves two round trips for a client of the primary (grant and vote; replication), and three through a standby.
+
+At 3 ms that allows 111 to 167 updates a second before the log's sync and the CPU time. The rate has not been measured on a
+quiet machine, nor against the version without the bytes. On a machine with more runnable threads than cores,
+`tidemark bench contention --round-trip 3ms` gave 48 a second, with 0.06 cache misses for each update.
+
+With `--round-trip 40ms`, where only round trips count, 12 clients take 2.9 for each update, and 3 clients 3.5. With so
+few the queue runs empty, and the next writer needs a round trip to ask for a free lock. A vote that turns into a
+reservation when it conflicts would save that, and was not built.

@@ -48,7 +48,17 @@ class ServerConfigTest {
   @Test
   void theDefaultsAreThoseOfTheCore() throws IOException {
     assertThat(readConfig(MINIMAL, Map.of()).createServerSettings())
+        .usingRecursiveComparison()
+        .ignoringFields("heapBytes")
         .isEqualTo(ServerSettings.DEFAULTS);
+  }
+
+  @Test
+  void heapThatIsTooSmallIsRefusedWithItsRemedy() throws IOException {
+    ServerConfig config = readConfig(MINIMAL, Map.of());
+    config.checkHeap(240 << 20);
+    assertThatThrownBy(() -> config.checkHeap(128 << 20))
+        .hasMessageContainingAll("128MiB", "-Xmx256m");
   }
 
   @Test

@@ -1,0 +1,46 @@
+# Validating keys
+
+## Problem
+
+The first validation of map operations was correct in the simulation, but had no tests of its own, and did all its work
+on the commit thread. The `publishing` target needs 1.2 million keys a second there.
+
+## What a second reading found
+
+It was read against M0 to M3 and compared with a plain model of sets of keys (`RecentKeysTest`, `RangeLocksTest`).
+Neither found a missed conflict between honest clients.
+
+| Finding | Change |
+|---|---|
+| A put after a cursor named no checksum, so a faulty cache could lose an update in a scan with `putAll` | A transaction keeps the checksums of the first 262,144 entries that it scans in each map |
+| Range locks were a second stage after key locks. A reservation of a range would deadlock with a writer that holds its key and waits for the range | One table grants both at once |
+| Comparing ranges with a write always walked the ranges: a million checks against each recent commit | It walks the shorter list. Servers now refuse checks that overlap or descend |
+| The limit on changed leaves was for each map, and ignored the heap | One limit for the commit, by the heap |
+| Every vote that had read a key went to a load thread and back, under its locks | See below |
+
+Still unchecked against a faulty cache: scans beyond that bound, intersections, and keys that a scan found absent.
+
+## Read checksums without locks
+
+The first plan was to compare them on the commit thread when the nodes are in memory. That is a tree search for each key
+on the one serial thread. But no lock is needed: if the entry matches at any TID from the snapshot on, and the vote then
+passes, nobody wrote the key in between. So the event loop compares, and only a mismatch or a node on disk takes the old path.
+
+## Cost
+
+CPU time in ns on one thread (`experiments/key-validation`): votes of 250 keys, or of two plain objects, 16 in flight.
+Each range covers nine rounds in three alternated runs, on a machine with a load average of 35, so they rank the designs
+and no more. The store's index and the proposal are not included.
+
+| | Receiving thread, before | after | Commit thread, before | after |
+|---|---|---|---|---|
+| A key | 44-64 | 65-125 | 286-384 | 132-231 |
+| A plain vote | 167-532 | 259-599 | 265-507 | 248-351 |
+
+Three changes were made together, and not measured apart. The vote is expanded and decoded once instead of three times,
+on the receiving thread, and not at all on a standby. A lock that one request names allocates nothing and is not looked
+up again before the grant. The table no longer shrinks after each release.
+
+At 170 ns, 1.2 million keys take a fifth of a core. What remains is four hash table operations for each key: lock,
+compare, record, unlock. Merging the lock table with the newest generation would halve them; it was not tried, because
+apply is ten times as expensive.
