@@ -354,3 +354,51 @@ fault. The emptied standby had copied 5.0 of 6.2 GB, at about 45 MB/s, when the 
 the checker never ran. We suspected a regression, and ran d914049 and bd2dea6 once each with the same command and limits.
 Their standbys served after 101 and 91 s, with no violation. So the copy had not become slower, but it has little
 margin under that wait when the servers lack CPU time.
+
+## Before release 0.2.0
+
+Map operations, patches, uncached maps, declared indexes and a new client transport came after the fixes for lost
+commits and wrong answers. These checks cover where they meet. A language model wrote them, independently of the code:
+it had written none of the product. It read the docs and parts of the source, and then ran throwaway programs that use
+only the public API and commands, against server processes on one loaded machine. Each scenario ran once or twice.
+
+One workload writes five sorted collections (one bulk-built, one with dangling references), four counters, six objects
+of 2 to 27 KB that change by a few bytes, and a collection with a unique index and two uncached ones. It records the
+expected state at each TID. A check reads everything from each server with an empty cache, and once through a cache
+that lives across all restores; it also runs `checkStructure`, `checkIndexes`, word queries and a scan. In most
+scenarios the workload then continues on the result.
+
+| Promise | Scenario | Result |
+|---|---|---|
+| A saved commit survives a crash; `beginAt` is exact | `SIGKILL` of a standalone server and of three voters | Held |
+| `restore --to` gives that state, or refuses | Targets before and after the base, in increments, in a gap (1 s of retention), and in backups taken during writes | Held. Gaps were refused |
+| A restored cluster can be backed up and restored | Two generations; a restore of an imported database | Held |
+| A backup does not continue across a restore | The old directory against the restored cluster | Refused, with a message about `findEquivalentTid`. Now it names the cause |
+| Data of 0.1 opens whole | One and three servers killed after writes by 4bc15b7, with its cache, export, and a backup continued after the upgrade | Held |
+| Documented programs of 0.1 work | Its README and guide | Held, except the example publisher, as the changelog says |
+| Store copy, `member convert` and `member recover` keep the data | With patched leaves and deltas | Held |
+| Damage is never served | 40 to 150 changed bytes in each segment of one of three servers, which then applied, led and supplied backups | Held. One server stopped once at a full chain of patches, and repaired it at its next start |
+| Damage loses nothing else | One changed byte in a leaf of a standalone server, then `putAll` | **Broken**, see below |
+| An export is one snapshot | Export and import | Held, but **broken** for a resumed export |
+| An outcome is true; no commit applies twice; snapshots are consistent | 18 platform and virtual threads, 12 of them interrupted at random, with TLS, index builds and a `SIGKILL` of each server: 23,922 calls of `run` | Held: the 18,787 saved ones were exactly those stored |
+| Keys, ranges, counters and references conflict as M1 to M3 say | About 45 pairs of racing transactions and misuses of handles | Held |
+| A value reads back equal, or its write is refused | Bulk writes through a handle of another type | **Broken** |
+| A query lists its entries in order | `streamEntries().parallel()` | **Broken** |
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A resumed export exited with 0 and held an invalid tree | It reloaded the objects that invalidations name, and those omit the nodes of uncached maps | It reads the commit records |
+| `addAll` through a component declared as a set erased a map's values; `putAll` of scalars replaced records | Only the decoding of the replaced entry detected a wrong type, and bulk writes no longer load it | The handle stores the kind of its values. A handle of 0.1 has none, so its bulk puts load and check |
+| One damaged leaf made a standalone server's data unreachable for good | The commit was logged before any server read the leaf. Every replay then failed, also that of `member recover` | `member recover` ends the replay there |
+| A parallel stream of index entries threw, and had no order | `Stream.generate` is unordered and splits | One ordered stream for maps and indexes |
+
+Checking each entry instead of storing the kind would have cost the bulk writes their loads. Refusing the handle when it
+is read would have made the whole record unreadable, although reads already check each entry.
+
+Still open:
+
+- The standalone server still stops at such a commit, and needs `member recover`. Refusing the vote instead needs a read
+  of every written leaf before the log, which was not measured.
+- `backup` verifies only current records. With a damaged superseded one it exits with 0, and `restore --to` a TID before
+  the base then refuses.
+- ZODB, power loss, membership changes and restores to a time were not part of these checks.
