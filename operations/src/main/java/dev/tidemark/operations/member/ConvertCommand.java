@@ -46,7 +46,7 @@ final class ConvertCommand extends OfflineCommand {
     checkNewMembers(config.getSelf());
     try (OfflineLog log = directory.openOfflineLog(config)) {
       checkSource(config, directory, log);
-      return new SuccessorCluster(targetDirectory, cluster)
+      return new SuccessorCluster(targetDirectory, cluster, /* dataLossAccepted= */ false)
           .createFrom(getConfigFile(), config, directory, log);
     }
   }

@@ -23,7 +23,7 @@ import picocli.CommandLine.Option;
 @SuppressWarnings("NullAway.Init")
 final class RecoverCommand extends OfflineCommand {
   private static final String RISK =
-      "Saved commits that this server had not received, or that follow damage in its log, are lost."
+      "Saved commits that this server had not received, or that follow damage in its log or a write of a damaged map node, are lost."
           + " If the other servers ever start again with their data, they form a second cluster.";
 
   @Mixin private DataLossOption dataLoss;
@@ -55,7 +55,7 @@ final class RecoverCommand extends OfflineCommand {
           .formatted(config.getSelf().id(), formerFiles);
     }
     try (OfflineLog log = directory.openOfflineLog(config)) {
-      return new SuccessorCluster(targetDirectory, cluster)
+      return new SuccessorCluster(targetDirectory, cluster, /* dataLossAccepted= */ true)
           .createFrom(getConfigFile(), config, directory, log);
     }
   }

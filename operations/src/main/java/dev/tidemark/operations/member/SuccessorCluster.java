@@ -19,7 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** A new cluster directory that is made from a stopped server's files, and retires that server. */
-record SuccessorCluster(Path path, NewClusterOptions options) {
+record SuccessorCluster(Path path, NewClusterOptions options, boolean dataLossAccepted) {
   private static final String STAGING_DIRECTORY = ".converting";
 
   /** Creates the cluster with the settings of {@code configFile}, and returns what to do next. */
@@ -36,7 +36,7 @@ record SuccessorCluster(Path path, NewClusterOptions options) {
       }
       long lastTid;
       try {
-        lastTid = SuccessorState.build(config, source, log, staging);
+        lastTid = SuccessorState.build(config, source, log, staging, dataLossAccepted);
         DurableFiles.moveAtomically(staging.path(), layout.getRestoredState().path());
         options.initialize(layout, config.get(Settings.DATABASE_ID));
       } finally {

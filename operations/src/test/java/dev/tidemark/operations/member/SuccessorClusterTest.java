@@ -7,6 +7,10 @@ import static dev.tidemark.server.command.ExitCode.USAGE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.client.CommitOutcomeUnknownException;
+import dev.tidemark.client.MapHandle;
+import dev.tidemark.client.MapWriter;
+import dev.tidemark.client.NodeCache;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.protocol.io.FileTrees;
@@ -16,6 +20,7 @@ import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.node.DataDirectory;
 import dev.tidemark.testkit.LocalCluster;
+import dev.tidemark.tree.TreeEntry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -124,6 +129,53 @@ class SuccessorClusterTest {
       }
       checkObject(source.start().getServers(), oid);
     }
+  }
+
+  @Test
+  void recoversStandaloneServerWhoseLogWritesADamagedLeaf() throws IOException {
+    try (LocalCluster source = startSource(1)) {
+      MapHandle handle;
+      try (TidemarkClient client = CheckedLoad.connect(source.getServers())) {
+        handle = client.run(tx -> tx.createMap(256));
+        client.run(tx -> putKeys(tx, handle, IntStream.range(1000, 1200)));
+      }
+      source.stop();
+      for (Path file : FileTrees.listFiles(source.getDataDirectory(0).resolve("state/objects"))) {
+        if (file.toString().endsWith(".segment")) {
+          String content = Files.readString(file, StandardCharsets.ISO_8859_1);
+          Files.writeString(
+              file, content.replace("key-1100", "damaged!"), StandardCharsets.ISO_8859_1);
+        }
+      }
+      long oid = createObject(source.start().getServers());
+      try (TidemarkClient client =
+          TidemarkClient.builder()
+              .servers(source.getServers())
+              .inMemoryCache()
+              .commitTimeout(Duration.ofSeconds(2))
+              .connect()) {
+        assertThatThrownBy(() -> putKeys(client.begin(), handle, IntStream.of(1100)).commit())
+            .isInstanceOf(CommitOutcomeUnknownException.class);
+      }
+      assertThatThrownBy(source::start).hasMessageContaining("damaged");
+      assertThat(runConvert(ExitCode.CORRUPTION, source, findAddresses(3))).contains("damaged");
+
+      Path configFile = source.getDirectory().getConfigFile(0);
+      runMember(SUCCESS, "recover", "--config", configFile, "--accept-data-loss");
+
+      checkObject(source.start().getServers(), oid);
+      try (TidemarkClient client = CheckedLoad.connect(source.getServers());
+          Transaction transaction = client.begin()) {
+        transaction.openMap(handle, NodeCache.NONE).clear();
+        putKeys(transaction, handle, IntStream.of(1100)).commit();
+      }
+    }
+  }
+
+  private static Transaction putKeys(Transaction transaction, MapHandle handle, IntStream keys) {
+    MapWriter map = transaction.openMap(handle, NodeCache.NONE);
+    keys.forEach(key -> map.put(TreeEntry.ofKey(("key-" + key).getBytes(StandardCharsets.UTF_8))));
+    return transaction;
   }
 
   @Test

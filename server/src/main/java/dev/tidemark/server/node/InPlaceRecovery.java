@@ -34,7 +34,7 @@ public final class InPlaceRecovery {
       StateDirectory unfinished = new StateDirectory(recovered.resolve("unfinished-state"));
       try {
         try (OfflineLog log = directory.openOfflineLog(config)) {
-          SuccessorState.build(config, directory, log, unfinished);
+          SuccessorState.build(config, directory, log, unfinished, /* dataLossAccepted= */ true);
         }
         directory.retire("'tidemark member recover' was interrupted; run it again");
         DurableFiles.moveAtomically(unfinished.path(), finished.path());

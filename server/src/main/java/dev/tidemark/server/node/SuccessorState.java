@@ -15,6 +15,7 @@ import dev.tidemark.server.state.NodeCachingStore;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.server.state.StateMachine;
 import dev.tidemark.storage.ChangeLog;
+import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.FileChangeLog;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.segment.SegmentObjectStore;
@@ -23,12 +24,15 @@ import java.nio.file.Files;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Builds the first state of a new cluster from a stopped server's files. It replays the log into a
  * copy of the store, so the source keeps everything, also what the new cluster does not use.
  */
 public final class SuccessorState {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SuccessorState.class);
   private static final int OID_PAGE_COUNT = 65_536;
 
   private SuccessorState() {}
@@ -36,9 +40,16 @@ public final class SuccessorState {
   /**
    * Fills {@code target} with every commit in the store of {@code source} or the intact part of its
    * {@code log}, and returns the last TID of the old history in it.
+   *
+   * @param dataLossAccepted whether the replay ends, rather than fails, at a commit that changes a
+   *     damaged node of a map
    */
   public static long build(
-      ServerConfig config, DataDirectory source, OfflineLog log, StateDirectory target)
+      ServerConfig config,
+      DataDirectory source,
+      OfflineLog log,
+      StateDirectory target,
+      boolean dataLossAccepted)
       throws IOException {
     ReplicatedState checkpoint = source.getState().readCheckpoint(config.get(Settings.DATABASE_ID));
     FileTrees.deleteTree(target.path());
@@ -49,7 +60,7 @@ public final class SuccessorState {
     ReplicatedState state;
     DataEnd end;
     try (ObjectStore store = SegmentObjectStore.open(target.getObjectsDirectory())) {
-      state = replayLog(config, checkpoint, log, store, target);
+      state = replayLog(config, checkpoint, log, store, target, dataLossAccepted);
       store.sync();
       // The store may hold commits whose entries the log has lost, with OIDs that those issued.
       long lastTid = Math.max(state.getLastTid(), store.getLastTid());
@@ -84,7 +95,8 @@ public final class SuccessorState {
       ReplicatedState checkpoint,
       OfflineLog log,
       ObjectStore store,
-      StateDirectory target)
+      StateDirectory target,
+      boolean dataLossAccepted)
       throws IOException {
     // A new cluster starts a new change log, so this one only serves the replay.
     try (ChangeLog changeLog =
@@ -98,7 +110,17 @@ public final class SuccessorState {
               config.createServerSettings().changeTailBytes(),
               new ServerCounters(),
               (_, _) -> {});
-      log.replayCommands(machine::apply);
+      try {
+        log.replayCommands(machine::apply);
+      } catch (DamagedRecordException damage) {
+        if (!dataLossAccepted) {
+          throw damage;
+        }
+        LOGGER.warn(
+            "The commits after TID {} are dropped, because the replay needs a damaged node of a map: {}. Replace that map before it is written again",
+            Math.max(machine.getState().getLastTid(), store.getLastTid()),
+            damage.getMessage());
+      }
       return machine.getState();
     } finally {
       FileTrees.deleteTree(target.getChangesDirectory());
