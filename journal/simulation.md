@@ -15,7 +15,8 @@ describes the result.
   invalidation batch, so I2 and I4 would be untestable. Calls to the store, change log and cache may
   therefore run other threads' events in a nested loop. This needs no real threads.
 - **An abstract log instead of real Raft.** It is cheaper, and it takes liberties that the contract
-  allows but the library rarely takes. It proves nothing about the library.
+  allows but the library rarely takes. It proves nothing about the library, and it has
+  since been [replaced by the real log](simulated-replication.md).
 - **Messages are not encoded**, for speed.
 
 A run has about 8,000 events. Eight threads on a shared machine made 1,100 runs a second.

@@ -25,6 +25,7 @@ final class FaultScheduler {
       SimulatedOperator operator,
       List<SimulatedClient> clients) {
     this.operator = operator;
+    operator.setVoterChangeListener(this::interruptChange);
     this.simulator = simulator;
     this.random = simulator.random;
     this.cluster = cluster;
@@ -140,6 +141,14 @@ final class FaultScheduler {
     return server.hasFormerMachine() && random.isHit(0.7)
         ? DataLoss.OTHER_MACHINE
         : random.isHit(0.3) ? DataLoss.ROLLBACK : random.choose(List.of(DataLoss.values()));
+  }
+
+  /** A change takes milliseconds, which an outage at a random time would rarely hit. */
+  private void interruptChange() {
+    if (random.isHit(0.2)) {
+      scheduleBeforeHealing(
+          random.nextLong(SeededRandom.toNanos(80)), () -> startOutage(cluster.chooseServer()));
+    }
   }
 
   /** One outage at a time, so that the others can commit and change their membership during it. */

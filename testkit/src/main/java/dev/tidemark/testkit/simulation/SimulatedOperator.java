@@ -23,6 +23,7 @@ final class SimulatedOperator {
   private int minVoterCount;
 
   private boolean finished;
+  private Runnable voterChangeListener = () -> {};
 
   SimulatedOperator(Simulator simulator, SimulatedCluster cluster) {
     this.simulator = simulator;
@@ -46,6 +47,11 @@ final class SimulatedOperator {
     return finished;
   }
 
+  /** Runs {@code listener} whenever a change of the voters is requested. */
+  void setVoterChangeListener(Runnable listener) {
+    voterChangeListener = listener;
+  }
+
   void scheduleNextChange() {
     if (!finished) {
       simulator.schedule(
@@ -64,6 +70,9 @@ final class SimulatedOperator {
         () ->
             "the operator asks %s for %s"
                 .formatted(leader.process.name, Traces.describeValue(target)));
+    if (changesVoters) {
+      voterChangeListener.run();
+    }
     int formerMinVoterCount = minVoterCount;
     minVoterCount = Math.min(minVoterCount, listVoters(target).size());
     CompletableFuture<Void> result = leader.log.changeMembers(target).copy();

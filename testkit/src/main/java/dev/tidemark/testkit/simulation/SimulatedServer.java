@@ -183,7 +183,8 @@ final class SimulatedServer {
       moveToOtherMachine();
     } else if (loss == DataLoss.ROLLBACK && !images.isEmpty()) {
       simulator.count(Coverage.DISK_ROLLBACK);
-      disk.restoreImage(simulator.random.choose(images));
+      disk.restoreImage(
+          simulator.random.isHit(0.5) ? images.getLast() : simulator.random.choose(images));
     } else {
       disk.setState(StoredState.createEmpty(cluster.getDatabaseId()));
       if (loss != DataLoss.STORE_LOSS) {
