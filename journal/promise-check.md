@@ -3,8 +3,8 @@
 ## Problem
 
 `torture`, the benchmark and the simulation were written with the product, and could share its wrong
-assumptions. This check was written from the customer's requirements, the README and `docs/`, by
-someone who had written none of the product and had not read those checkers. It uses only the public
+assumptions. This check was written from the product's requirements, the README and `docs/`, by
+a model that had written none of the product and had not read those checkers. It uses only the public
 client API. The code is `dev.tidemark.benchmark.promises`, and `docs/torture.md` lists its steps.
 
 Runs 1 to 9 had only its own 32 clients. Runs 10 to 17 add the publisher's 400 clients
@@ -192,7 +192,7 @@ slices of 4 clients delays large fleets: with 4,000 clients the visibility p99 o
 ## After the changes to the log and the backup
 
 Commits `be8ad38` to `248186b` added the disk fence, sector stamps, epochs within a term, per-object reservation
-queues and the backup's sequential scan. Someone who wrote none of them read each one and repeated the check.
+queues and the backup's sequential scan. A model that wrote none of them read each one and repeated the check.
 `docs/performance.md` has the faults and the times.
 
 | Run | Commit | Layout | Scale | Loads and commits of the 400 | Commits of the 32 | Crossed replies | Result |
