@@ -2,7 +2,7 @@
 
 ## Files that another program deletes
 
-A cleanup job deleted the segments of a running standalone server. Writes and syncs through the open descriptors
+A test deleted, as a cleanup job might, the segments of a running standalone server. Writes and syncs through the open descriptors
 succeeded, checkpoints passed the commits, and the next start had none of them. The server logged nothing.
 The log, the change log and the identity had the same fault.
 

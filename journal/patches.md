@@ -102,7 +102,7 @@ every server then depends on reading the base at apply. A delta that the store m
   times as many objects through the apply thread.
 - **Only if the base is in the page cache.** The apply thread never waits for the disk.
 - **Only if the object was written in the last ten minutes.** A chain is merged after that time, so one with a single delta
-  costs more than the whole version would have. At Vandel's real size nearly every write is such a first one, and is stored whole.
+  costs more than the whole version would have. With 300 million objects nearly every write is such a first one, and is stored whole.
 - **Each delta is relative to the base.** A chain of deltas on deltas would write about a third less, by calculation, but a
   load would read and copy the object once for each. This way it reads two records.
 
