@@ -51,3 +51,8 @@ None lost a commit.
 | About 1 in 1,000 to 6,000 | Outages with a sick minority | [Sick members](sick-members.md) |
 
 One false alarm: a disk image included pages that a failed sync had dropped.
+
+## Runs on the final code
+
+36,331 runs had no violation: 20,019 from seed 1,000,000, on the same replication code shortly before commit c003d86, and
+16,312 from five ranges above seed 2,000,000 at that commit. The runs that found the bugs above are not counted.
