@@ -42,6 +42,9 @@ final class ClientProcessFault implements FaultRunner.Injection {
             "--duration=30s",
             "--cache-directory=" + work.resolve("process-caches"),
             "--record-directory=" + work.resolve("record")));
+    if (cluster.getClientCertificates() != null) {
+      command.add("--certificates=" + cluster.getClientCertificates());
+    }
     command.addAll(loadArguments);
     Path logFile = work.resolve("client-process.log");
     ProcessBuilder builder =

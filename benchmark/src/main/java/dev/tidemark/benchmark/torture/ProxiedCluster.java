@@ -4,6 +4,7 @@ import dev.tidemark.benchmark.command.ClusterOptions;
 import dev.tidemark.benchmark.command.WorkDirectory;
 import dev.tidemark.benchmark.torture.ProxyNetwork.Direction;
 import dev.tidemark.protocol.transport.Addresses;
+import dev.tidemark.protocol.transport.Role;
 import dev.tidemark.replication.microraft.MicroRaftLog;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.testkit.LocalCluster;
@@ -23,6 +24,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A local cluster in which every pair of nodes has proxies of its own. Thread-safe.
@@ -78,6 +80,11 @@ public final class ProxiedCluster implements AutoCloseable {
 
   public LocalCluster getServers() {
     return servers;
+  }
+
+  /** Returns the clients' TLS files, or null without TLS. */
+  public @Nullable Path getClientCertificates() {
+    return servers.getCertificates(Role.WRITE);
   }
 
   /** Returns the addresses at which one client reaches the servers. Turn its discovery off. */

@@ -121,7 +121,10 @@ public final class PublishingTortureCommand implements Callable<Integer> {
         ProxiedCluster cluster = new ProxiedCluster(work, clusterOptions, seed);
         ExamplePublisherDriver clients =
             new ExamplePublisherDriver(
-                TortureLoad.createDriver(cluster::getProxiedAddresses, work.resolve("caches")),
+                TortureLoad.createDriver(
+                    cluster::getProxiedAddresses,
+                    cluster.getClientCertificates(),
+                    work.resolve("caches")),
                 clientCount);
         PublishingWorkload workload =
             new PublishingWorkload(clients, new Corpus(articleCount, seed), log)) {

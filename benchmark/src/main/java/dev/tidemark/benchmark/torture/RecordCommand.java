@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -37,6 +38,12 @@ public final class RecordCommand implements Callable<Integer> {
       paramLabel = "HOST:PORT,...",
       description = "All servers.")
   private String servers;
+
+  @Option(
+      names = "--certificates",
+      paramLabel = "DIRECTORY",
+      description = "The TLS files for --servers. Default: no TLS.")
+  private @Nullable Path certificates;
 
   @Option(
       names = "--record-directory",
@@ -75,7 +82,7 @@ public final class RecordCommand implements Callable<Integer> {
     Options.require(
         name.matches("[\\w-]{1,40}"), "--name must be 1 to 40 letters, digits, '_' or '-'");
     Consumer<String> log = Options.createLog(spec);
-    Driver driver = TortureLoad.createDriver(_ -> servers, cacheDirectory);
+    Driver driver = TortureLoad.createDriver(_ -> servers, certificates, cacheDirectory);
     Measurement measurement;
     try (HistoryRecorder recorder = new HistoryRecorder(recordDirectory, true)) {
       if (populateOnly) {

@@ -128,7 +128,9 @@ public final class TortureCommand implements Callable<Integer> {
 
   private TortureReport runTorture(WorkDirectory work, ProxiedCluster cluster, Consumer<String> log)
       throws IOException, InterruptedException, ExecutionException {
-    Driver driver = TortureLoad.createDriver(cluster::getProxiedAddresses, work.resolve("caches"));
+    Driver driver =
+        TortureLoad.createDriver(
+            cluster::getProxiedAddresses, cluster.getClientCertificates(), work.resolve("caches"));
     Dataset dataset;
     FaultRunner.Result faults;
     Measurement measurement;

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The load under faults, with its options as a picocli mixin. */
@@ -78,21 +79,28 @@ final class TortureLoad {
    * Returns a driver whose clients checkpoint and audit their caches often. Half of them give up
    * early, so that unknown outcomes and refusals reach the application.
    */
-  static Driver createDriver(Function<String, String> serversByClient, Path cacheDirectory) {
+  static Driver createDriver(
+      Function<String, String> serversByClient, @Nullable Path certificates, Path cacheDirectory) {
     Driver driver =
         new TidemarkDriver(
-            name -> createBuilder(name, serversByClient.apply(name)), cacheDirectory, List::of);
+            name -> createBuilder(name, serversByClient.apply(name), certificates),
+            cacheDirectory,
+            List::of);
     return (name, cacheBytes) ->
         Retries.repeatWhileUnavailable(() -> driver.connect(name, cacheBytes));
   }
 
-  static TidemarkClientBuilder createBuilder(String name, String servers) {
+  private static TidemarkClientBuilder createBuilder(
+      String name, String servers, @Nullable Path certificates) {
     var builder =
         TidemarkClient.builder()
             .servers(servers)
             .discoverServers(false)
             .cacheCheckpointInterval(Duration.ofSeconds(2))
             .cacheAuditInterval(Duration.ofSeconds(1));
+    if (certificates != null) {
+      builder.certificates(certificates);
+    }
     boolean shortTimeouts = !name.matches("(loader|read-back).*") && name.matches(".*[02468]");
     return shortTimeouts
         ? builder
