@@ -372,6 +372,7 @@ scenarios the workload then continues on the result.
 |---|---|---|
 | A saved commit survives a crash; `beginAt` is exact | `SIGKILL` of a standalone server and of three voters | Held |
 | `restore --to` gives that state, or refuses | Targets before and after the base, in increments, in a gap (1 s of retention), and in backups taken during writes | Held. Gaps were refused |
+| `restore --to` a time; a running ZODB process follows a restore | BTrees, with times before and after the base; also both kinds of export and import | Held |
 | A restored cluster can be backed up and restored | Two generations; a restore of an imported database | Held |
 | A backup does not continue across a restore | The old directory against the restored cluster | Refused, with a message about `findEquivalentTid`. Now it names the cause |
 | Data of 0.1 opens whole | One and three servers killed after writes by 4bc15b7, with its cache, export, and a backup continued after the upgrade | Held |
@@ -401,4 +402,4 @@ Still open:
   of every written leaf before the log, which was not measured.
 - `backup` verifies only current records. With a damaged superseded one it exits with 0, and `restore --to` a TID before
   the base then refuses.
-- ZODB, power loss, membership changes and restores to a time were not part of these checks.
+- Power loss, network faults, membership changes and wrong clocks were not part of these checks.
