@@ -42,20 +42,20 @@ reclamation ran.
 
 | Promise | Source | Rule or check |
 |---|---|---|
-| A saved commit survives crashes, power loss, and a lost or rolled-back minority | Customer, P1 | `P1`: each server's final state equals the acknowledged history |
-| One snapshot at one TID, also across reconnections and reopened caches | Customer, P2 | `P2`: bytes, start TID and end TID of every read; balances add up |
-| A snapshot includes own commits and received invalidations; `beginAtLeast` | Customer, P3 | `P3` |
-| The later writer gets a conflict | Customer, P4 | `P4`: no commit between a writer's snapshot and its TID wrote its objects |
+| A saved commit survives crashes, power loss, and a lost or rolled-back minority | Requirements, P1 | `P1`: each server's final state equals the acknowledged history |
+| One snapshot at one TID, also across reconnections and reopened caches | Requirements, P2 | `P2`: bytes, start TID and end TID of every read; balances add up |
+| A snapshot includes own commits and received invalidations; `beginAtLeast` | Requirements, P3 | `P3` |
+| The later writer gets a conflict | Requirements, P4 | `P4`: no commit between a writer's snapshot and its TID wrote its objects |
 | A conflict follows the winner's invalidation | I6 | `P4`: each conflict names an object that changed at or below the watermark |
-| A disconnected client refuses reads, hits and open transactions included | Customer, P5 | `P5`: no read later than 3 s into an outage, or with a watermark 3 s old |
+| A disconnected client refuses reads, hits and open transactions included | Requirements, P5 | `P5`: no read later than 3 s into an outage, or with a watermark 3 s old |
 | A snapshot lags by at most the lease; `beginLatest` not at all | P6 | `P6` |
 | The true outcome is learned, by another process too; no commit applies twice; other exceptions saved nothing | P7, `client.md` | `P7`: all answers for an attempt agree. The change log holds exactly the saved commits |
-| TIDs are unique and increase in commit order | Customer | `TIDS_INCREASE` |
-| Invalidations arrive complete and in order; `changesSince` | Customer, `client.md` | `INVALIDATIONS_MATCH_COMMITS` |
+| TIDs are unique and increase in commit order | Requirements | `TIDS_INCREASE` |
+| Invalidations arrive complete and in order; `changesSince` | Requirements, `client.md` | `INVALIDATIONS_MATCH_COMMITS` |
 | `checkCurrent` and `SERIALIZABLE` prevent write skew | `consistency.md` | `CHECKED_OBJECTS_UNCHANGED` |
 | An OID is never issued twice | `consistency.md` | `OIDS_ARE_NEW` |
 | `beginAt` is exact; an open snapshot is retained | `client.md` | `BEGIN_AT_IS_EXACT`; `SnapshotTooOldException` is a violation |
-| A returning or crashed client keeps its cache; no cache fault | Customer, `cache.md` | `CACHE_IS_KEPT` |
+| A returning or crashed client keeps its cache; no cache fault | Requirements, `cache.md` | `CACHE_IS_KEPT` |
 | A read replica has a voter's promises | `operations.md` | All rules, on its clients |
 | A wall clock jump on a server changes nothing | `operations.md` | All rules, with every voter 2 days back and then 2 days ahead (run 2) |
 | Promotion and transfer of the primary are safe under load | `operations.md` | All rules (run 5) |
@@ -67,7 +67,7 @@ reclamation ran.
 
 Not checked here:
 
-- The customer's object count and cache size, and its three load scenarios (`docs/scenarios.md`).
+- The required object count and cache size, and the three load scenarios (`docs/scenarios.md`).
   Above 2x this checker ran only on one saturated machine.
 - That a disconnected client refuses to commit. It has no connection to commit on, and P7 covers
   what it reports.
@@ -130,7 +130,7 @@ violation. The options were:
 
 | Option | Decision |
 |---|---|
-| Run 400 clients of this checker's own workload | No. It writes a JSON line for each call, and its 32 clients already take two cores. It is also not the customer's load |
+| Run 400 clients of this checker's own workload | No. It writes a JSON line for each call, and its 32 clients already take two cores. It is also not the `vandel` load |
 | Use `torture --workload vandel` | No. It has no TLS, passes every byte through proxies, and allows 1,000 transactions at a time |
 | Run `bench --servers` and this checker in one database | Chosen. The first OID moved from the root into the record, and `bench` got `--certificates` |
 
