@@ -102,7 +102,7 @@ final class BackupWriter {
       for (String name : download.copyTo(base, progress::advance)) {
         files.add(archive.describe(BackupManifest.BASE_DIRECTORY + "/" + name));
       }
-      verifyBase(new StateDirectory(base));
+      firstTid = Math.max(firstTid, verifyBase(new StateDirectory(base)));
       long baseTid =
           new StateDirectory(base).readCheckpoint(pinned.position().databaseId()).getLastTid();
       // The store may hold later commits than the checkpoint; the first increment covers them.
@@ -113,10 +113,19 @@ final class BackupWriter {
     }
   }
 
-  /** A cluster repairs one server's damaged record from another. A restored one could not. */
-  private static void verifyBase(StateDirectory base) throws IOException {
+  /**
+   * Returns the lowest TID whose records are intact. A cluster repairs one server's damaged record
+   * from another; a restored one could not.
+   */
+  private static long verifyBase(StateDirectory base) throws IOException {
     try {
-      StoreVerifier.verifyStore(base.getObjectsDirectory());
+      long intactTid = StoreVerifier.verifyStore(base.getObjectsDirectory());
+      if (intactTid > 0) {
+        System.err.println(
+            "A superseded record is damaged on the server, so the backup covers no TID below "
+                + intactTid);
+      }
+      return intactTid;
     } catch (DamagedRecordException damage) {
       String message =
           "The server's files are damaged, so the backup needs another server: "

@@ -13,11 +13,12 @@ public final class StoreVerifier {
   private StoreVerifier() {}
 
   /**
-   * Verifies the index and the current record of every object.
+   * Verifies the index and every record.
    *
-   * @throws DamagedRecordException naming the first damaged file
+   * @return 0, or the last TID if a superseded record is damaged, so that only that TID is readable
+   * @throws DamagedRecordException naming the first file with a damaged index or current record
    */
-  public static void verifyStore(Path directory) throws IOException {
+  public static long verifyStore(Path directory) throws IOException {
     Manifest manifest = Manifest.readFrom(directory);
     try (StoreState store = new StoreState(directory, SegmentSettings.DEFAULT, manifest);
         Arena arena = Arena.ofConfined()) {
@@ -25,12 +26,12 @@ public final class StoreVerifier {
       for (IndexPage.State page : manifest.pages()) {
         store.indexFiles.readPage(page, () -> scratchPage);
       }
+      boolean intact = true;
       for (Segment segment : store.segments.getSegments()) {
-        if (segment.liveBytes > 0 && !segment.holdsPatches) {
-          verifySegment(segment, store.index);
-        }
+        intact &= verifySegment(segment, store.index);
       }
       verifyChains(store);
+      return intact ? 0 : store.lastTid;
     }
   }
 
@@ -42,20 +43,25 @@ public final class StoreVerifier {
   }
 
   /**
-   * Only a damaged segment loads index pages, to tell whether the damage is in a current record.
+   * Returns whether every record is intact. Only a damaged segment loads index pages, to tell
+   * whether the damage is in a current record.
    */
-  private static void verifySegment(Segment segment, ObjectIndex index) throws IOException {
+  private static boolean verifySegment(Segment segment, ObjectIndex index) throws IOException {
     try (FileChannel channel = FileChannel.open(segment.getPath());
         Arena arena = Arena.ofConfined()) {
       MemorySegment file =
           channel.map(
               FileChannel.MapMode.READ_ONLY, 0, Math.min(channel.size(), segment.sizeBytes), arena);
       BiPredicate<Long, Long> isCurrent = (oid, address) -> index.getWholeAddress(oid) == address;
-      if (scanRecords(segment, file, (_, _) -> true).intactBytes() < segment.sizeBytes
+      boolean intact =
+          scanRecords(segment, file, (_, _) -> true).intactBytes() >= segment.sizeBytes;
+      if (!intact
+          && !segment.holdsPatches
           && scanRecords(segment, file, isCurrent).roundedBytes() < segment.liveBytes) {
         throw new DamagedRecordException(
             "Segment " + segment.getPath().getFileName() + " has a damaged current record");
       }
+      return intact;
     }
   }
 

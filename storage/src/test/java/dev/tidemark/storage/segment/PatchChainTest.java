@@ -222,7 +222,7 @@ final class PatchChainTest {
     syncStores();
     assertThat(store.verifyOnDevice(0)).isTrue();
     store.close();
-    StoreVerifier.verifyStore(directory);
+    assertThat(StoreVerifier.verifyStore(directory)).isZero();
     Path file = listPatchFiles().getFirst();
     byte[] bytes = Files.readAllBytes(file);
     bytes[RecordHeader.MIN_BYTES + 3] ^= 1;
