@@ -1,0 +1,93 @@
+# The server's side of the request path
+
+## Problem
+
+The score of 4x needed pinned threads, busy polling and chosen heaps. With default settings the render p99 at 3x was
+5.5 to 12.5 ms, against a limit of 5. [caller-reads.md](caller-reads.md) covers the client's side.
+
+Timings are from one 32-core virtual machine with three servers and 400 clients, 1 million objects, and one run for
+each row unless stated. They rank designs; they are no scores. Latencies are in ms.
+
+## Profile and roofline
+
+`perf` on the servers' event loops at 4x, still on Netty, on a loaded machine. They used 3.5 cores in all, for about
+100,000 misses and 4,600 commits a second.
+
+| Share | Work |
+|---|---|
+| 30% | `send`. On loopback it includes the receiver's TCP stack and its wake-up |
+| 13% | `preadv2` of the version from the page cache |
+| 12% | `epoll_wait`, mostly the switch to and from sleep |
+| 4% | `recv` |
+| 2.5% | `RequestChecks`, half of it the trial decompression of each write |
+| About 38% | The rest: Netty, codecs, the index, sessions. No function exceeds 2% |
+
+So a miss costs a server about 30 µs, of which 18 are four system calls that no threading design removes. At 10x that
+is at least 4.5 cores, and 7.5 as measured. We had suspected the new checks of a vote; they are too small to matter.
+The clients and the generator use more than the three servers together.
+
+## One policy for long jobs
+
+Batch loads, the fan-out and catch-up each rationed the event loop by a rule of their own, and the fan-out could wait
+five times its configured bound. `JobQueue` has one rule: a slice is as long as it had to wait. An idle loop then
+slices at 60 µs, and a saturated one gives its jobs half of its time, which is what each of the old rules
+approximated. Catch-up no longer pauses on an idle loop. A large message's chunks follow the same rule inside
+`SocketConnection`, which clients use too.
+
+The fan-out used to visit all clients of a loop at once, and to skip those that a reply had recently served until the
+next round. That could take one and a half intervals. Now each client has its own deadline. The interval follows the
+server's clients rather than the loop's, so more loops no longer mean more writes. The visibility p99 was 28.5 to
+29.5 ms in all 12 steps at 3x and 4x. The gain in CPU time was not measured by itself.
+
+## Without Netty
+
+The client port now uses the client's `SocketConnection`, so framing, TLS and back-pressure exist once. That also let
+the loop release its lock while it sleeps (below). It was not expected to save CPU time, and was not timed by itself.
+A thread of its own accepts connections, because accepting on a busy loop had once delayed the return from an outage
+([overload.md](overload.md)).
+
+## Wake-ups of a commit
+
+A thread that has a task for a sleeping loop now takes the loop's lock and runs it.
+
+| Hand-off | Through the primary | Through a standby |
+|---|---|---|
+| Event loop to commit thread | Removed | Removed on both servers |
+| Apply thread to commit thread | Removed | Removed |
+| Commit thread or apply thread to event loop | Removed | Removed on both servers |
+
+This table is from the code, not from a trace. The Raft thread, the log writer and the apply thread remain, so that a
+slow disk or a large vote delays no heartbeat.
+
+A plain combining lock, as in the client, was rejected: its holder runs everybody's tasks, so an event loop could be
+handed a vote of 256 MiB, and the apply thread would work for others just when it is the bottleneck. Here a thread
+runs only its own task, only if that is small and the loop is asleep, and for at most a fifth of its time. The
+simulation needs no change, because an inline task is one of the orders that a queue allows. `ServerEventLoopTest`
+stresses the lock.
+
+## Collector
+
+With the client that still ran on Netty, the collector made no difference that the noise did not cover. Render p99:
+
+| Generator | Servers | Loops | 3x | 4x | 6x |
+|---|---|---|---|---|---|
+| G1, default | G1, default | 8 | 6.9 | 12 | 49 |
+| ZGC (2 to 4 cores of steal time) | ZGC | 8 | 11 | 19 | 170 |
+| G1, huge pages | G1, huge pages | 8 | 8.0 | 18 | 81 |
+| Generational Shenandoah | The same | 8 | 7.4 | 11 | 106 |
+| ZGC | G1, huge pages | 8 | 7.9 | 11 | 75 |
+| Generational Shenandoah | G1, huge pages | 3 | 8.2 | 8.1 | 39 |
+
+With callers that read their own replies and block without spinning, and servers on G1 with huge pages:
+
+| Generator | Loops | Polling | 4x, two steps | 6x | Cores at 4x |
+|---|---|---|---|---|---|
+| G1 | 4 | Below 45% host load | 14, 11 | 24 | 21 |
+| ZGC | 8 | The same | 10, 7.3 | 26 | 21 |
+| ZGC | 4 | The same | 7.7, 6.0 | 30 | 19 |
+| ZGC | 3 | Always | 6.1, 7.1 | 19 | 19 |
+| Generational Shenandoah | 4 | Below 45% host load | 5.9, 5.4 | 8.5, while commits were slow | 19 |
+| ZGC | 134, one for each client | Never | Did not finish its four steps in 80 s | | |
+
+ZGC is expensive for virtual threads: resuming one took 12% of the carriers' time in the profile, in its slow path.
+It also gets no huge pages unless the kernel enables them for shared memory.
