@@ -91,3 +91,42 @@ With callers that read their own replies and block without spinning, and servers
 
 ZGC is expensive for virtual threads: resuming one took 12% of the carriers' time in the profile, in its slow path.
 It also gets no huge pages unless the kernel enables them for shared memory.
+
+## Polling on both sides
+
+The first controller stopped the servers' polling above 45% of host load, on the theory that spinning takes the CPUs
+that others wait for. That guess was wrong for this machine. One process switched variants every 2 s at 4x, with three
+loops a server on ZGC, and the generator on generational Shenandoah. Two rounds, on a host without steal time:
+
+| Servers poll | Callers | Render p50 | Render p99 | Cores |
+|---|---|---|---|---|
+| Never | Block, at most 16 | 1.65, 1.20 | 17, 8.4 | 20 to 21 |
+| Never | Block, at most 31 | 6.0, 1.21 | 60, 12 | 19 to 20 |
+| Never, with scheduler slices of 100 µs | The same | 1.58, 1.37 | 15, 9.9 | 19 to 20 |
+| 500 µs | The same | 1.05, 1.02 | 8.6, 7.7 | 21 |
+| 500 µs | 8 poll, and give up after failures or slow yields | 1.06, 1.00 | 8.8, 8.3 | 22 |
+| 500 µs | 12 poll with yields, and never give up | 0.52, 0.53 | 3.9, 6.1 | 21 to 22 |
+| 500 µs, no yield | The same | 0.51, 0.51 | 6.5, 6.4 | 21 |
+| 500 µs, no yield | 12 poll without yields | 0.49, 0.49 | 4.1, 3.6 | 20 to 21 |
+
+**Sleeping costs as much CPU time as polling here**, because each wake-up of a virtual CPU goes through the hypervisor.
+And giving up feeds on itself: callers that block make replies slower, so that polling keeps failing. With about two
+cores of steal time every variant missed the limit, and callers without yields had 64 and 36 ms, against 11 to 17 with
+them. On a second machine, which always had steal time, all variants had 24 to 140 ms, and the worst were those that
+never suspended polling after a slow yield.
+
+So the defaults lie between the last rows: three eighths of the CPUs poll, yield only after 100 µs, pause for ten times
+a slow yield instead of a hundred, and go on while one try in five succeeds. Servers poll for 500 µs up to 85% of host
+load, but only while input is dense, so that pings keep no core busy. Servers on one host divide its event loops.
+
+Servers use ZGC because G1 paused for 11 to 28 ms on `publishing`. The benchmark's warm-up now lasts 40 s, which is
+longer than the disk's cycle of 35 s ([disk-stalls.md](disk-stalls.md)); filling the caches writes about as much as
+that cycle allows.
+
+## Not done
+
+- **A thread for each connection** has no usable figure: the one run above timed out, and 4,000 clients and a delay were
+  not tried.
+- **10x.** At 4x the machine already uses 21 of 32 cores, and at 6x commits queued in most runs. Steps with an edit p99
+  of 25 to 90 ms and normal renders look like the disk's write budget. The default log retention cycles through about
+  3 GB more than the earlier score's, which counts against that budget.

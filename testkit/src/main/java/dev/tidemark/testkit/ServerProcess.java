@@ -13,6 +13,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The process of one local server, which this JVM or an earlier one started. Thread-safe. */
@@ -23,6 +26,11 @@ final class ServerProcess {
           "--sun-misc-unsafe-memory-access=allow",
           "-XX:+ExitOnOutOfMemoryError",
           "-Dio.netty.leakDetection.level=disabled");
+  private static final List<String> OPTION_VARIABLES =
+      List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS");
+  private static final Pattern MEMORY_OPTION =
+      Pattern.compile("-Xm[nsx]|-XX:(\\+Use[A-Za-z0-9]+GC|[A-Za-z]+(HeapSize|RAM))");
+  private static final int MIN_CORES_FOR_ZGC = 8;
   private static final Path SETSID = Path.of("/usr/bin/setsid");
   private static final Path HUGE_PAGE_MODE = Path.of("/sys/kernel/mm/transparent_hugepage/enabled");
   private static final int LOG_TAIL_BYTES = 4096;
@@ -125,18 +133,31 @@ final class ServerProcess {
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(DEFAULT_JVM_OPTIONS);
-    // As in bin/tidemark.
-    if (Files.isReadable(HUGE_PAGE_MODE)
-        && Files.readString(HUGE_PAGE_MODE).contains("[madvise]")) {
-      command.add("-XX:+UseTransparentHugePages");
-    }
-    command.addAll(options.jvmOptions.apply(index));
+    List<String> jvmOptions = options.jvmOptions.apply(index);
+    command.addAll(chooseMemoryOptions(jvmOptions));
+    command.addAll(jvmOptions);
     command.addAll(List.of(ServerCommand.class.getName(), "--config", getConfigFile().toString()));
     options.getSettings(index).forEach((key, value) -> command.add("--set=" + key + "=" + value));
     if (!options.detached) {
       command.add("--stop-on-eof");
     }
     return command;
+  }
+
+  /** Makes the choice of {@code bin/tidemark server}, which has the reasons. */
+  private static List<String> chooseMemoryOptions(List<String> jvmOptions) throws IOException {
+    String givenOptions =
+        Stream.concat(jvmOptions.stream(), OPTION_VARIABLES.stream().map(System::getenv))
+            .collect(Collectors.joining(" "));
+    if (!MEMORY_OPTION.matcher(givenOptions).find()
+        && Runtime.getRuntime().availableProcessors() >= MIN_CORES_FOR_ZGC) {
+      return List.of("-XX:+UseZGC", "-Xms128m", "-XX:ZCollectionIntervalMinor=1");
+    }
+    return !givenOptions.contains("+UseZGC")
+            && Files.isReadable(HUGE_PAGE_MODE)
+            && Files.readString(HUGE_PAGE_MODE).contains("[madvise]")
+        ? List.of("-XX:+UseTransparentHugePages")
+        : List.of();
   }
 
   private boolean isThisServer(ProcessHandle process) {

@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
  * that polling does not make a busy host worse (journal/caller-reads.md). Thread-safe.
  */
 final class CpuBudget {
-  private static final int CPUS_PER_SPINNER = 4;
   private static final int CPU_COUNT = Runtime.getRuntime().availableProcessors();
   private static final int CARRIER_COUNT =
       Integer.getInteger("jdk.virtualThreadScheduler.parallelism", CPU_COUNT);
@@ -22,13 +21,13 @@ final class CpuBudget {
   /**
    * A permit is suspended for this multiple of such a yield, which bounds the time lost in them.
    */
-  private static final int SUSPENSION_FACTOR = 100;
+  private static final int SUSPENSION_FACTOR = 10;
 
   private static final long MAX_SUSPENSION_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private static final Permit[] SPIN_PERMITS =
       Stream.generate(Permit::new)
-          .limit(Math.min(CPU_COUNT, CARRIER_COUNT) / CPUS_PER_SPINNER)
+          .limit(Math.min(CPU_COUNT, CARRIER_COUNT) * 3L / 8)
           .toArray(Permit[]::new);
   private static final Semaphore CARRIERS = new Semaphore(CARRIER_COUNT / 2);
 

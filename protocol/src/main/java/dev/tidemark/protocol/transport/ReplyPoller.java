@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class ReplyPoller {
   private static final long MAX_SPIN_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
 
+  /** Most replies arrive sooner, and a yield can cost a whole time slice. */
+  private static final long MIN_YIELD_DELAY_NANOS = MAX_SPIN_NANOS / 2;
+
   /** Also bounds the delay of an interrupt, and of a result that a timer completes. */
   private static final long MAX_BLOCK_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
@@ -102,7 +105,7 @@ final class ReplyPoller {
           tryRead();
         } while (isWaiting()
             && System.nanoTime() - startNanos < MAX_SPIN_NANOS
-            && permit.yieldCpu());
+            && (System.nanoTime() - startNanos < MIN_YIELD_DELAY_NANOS || permit.yieldCpu()));
       }
       spinHistory.record(result.isDone());
     }
@@ -154,8 +157,13 @@ final class ReplyPoller {
 
   /** Whether a phase has lately ended with the reply. Races only lose a sample. */
   private static final class SuccessHistory {
-    private static final int MAX_SCORE = 16;
-    private static final int FAILURE_PENALTY = 2;
+    private static final int MAX_SCORE = 32;
+
+    /**
+     * Callers that stop polling slow every reply on a shared host, so a phase continues while more
+     * than one try in five succeeds (journal/server-request-path.md).
+     */
+    private static final long SUCCESS_REWARD = 4;
 
     /** A phase that keeps failing is still tried at this interval, to notice a change. */
     private static final int PROBE_INTERVAL = 32;
@@ -168,7 +176,7 @@ final class ReplyPoller {
     }
 
     void record(boolean success) {
-      score = Math.clamp(score + (success ? 1L : -FAILURE_PENALTY), 0, MAX_SCORE);
+      score = Math.clamp(score + (success ? SUCCESS_REWARD : -1), 0, MAX_SCORE);
     }
   }
 }

@@ -6,6 +6,7 @@ import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -32,6 +33,9 @@ final class ServerEventLoop implements Scheduler {
    */
   private static final int INLINE_PAUSE_FACTOR = 4;
 
+  /** The thread polls only within this time of an input that polling would have caught. */
+  private static final long DENSE_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
   private static final ThreadLocal<long[]> NEXT_INLINE_NANOS =
       ThreadLocal.withInitial(() -> new long[] {System.nanoTime()});
 
@@ -51,6 +55,8 @@ final class ServerEventLoop implements Scheduler {
 
   // Confined to the thread.
   private final Queue<Runnable> readinessHandlers = new ArrayDeque<>();
+  private long lastInputNanos;
+  private long denseUntilNanos;
 
   /** {@code pollNanos} tells how long to poll before sleeping. */
   ServerEventLoop(String threadName, LongSupplier pollNanos, Consumer<Throwable> failureHandler)
@@ -157,18 +163,31 @@ final class ServerEventLoop implements Scheduler {
       long deadlineNanos = Long.MAX_VALUE;
       do {
         awaitEvents(deadlineNanos);
+        boolean hasInput = !readinessHandlers.isEmpty();
+        long startNanos = timers.getElapsedNanos();
         deadlineNanos = runIteration();
+        if (hasInput) {
+          recordInput(startNanos);
+        }
       } while (!closed || !tasks.isEmpty());
     } catch (IOException failure) {
       failureHandler.accept(failure);
     }
   }
 
+  /** Scattered input, such as the pings of idle clients, starts no polling. */
+  private void recordInput(long startNanos) {
+    if (startNanos - lastInputNanos < pollNanos.getAsLong()) {
+      denseUntilNanos = startNanos + DENSE_PERIOD_NANOS;
+    }
+    lastInputNanos = timers.getElapsedNanos();
+  }
+
   private void awaitEvents(long deadlineNanos) throws IOException {
     // An interrupt would keep the selector from sleeping.
     var _ = Thread.interrupted();
     long nowNanos = timers.getElapsedNanos();
-    long pollEndNanos = nowNanos + pollNanos.getAsLong();
+    long pollEndNanos = nowNanos < denseUntilNanos ? lastInputNanos + pollNanos.getAsLong() : 0;
     while (nowNanos < pollEndNanos || nowNanos >= deadlineNanos || !tasks.isEmpty()) {
       poller.poll(0);
       if (!readinessHandlers.isEmpty() || nowNanos >= deadlineNanos || !tasks.isEmpty()) {

@@ -87,6 +87,20 @@ public final class ServerConfig {
     return values.find(Settings.CLUSTER_ID).orElse(get(Settings.DATABASE_ID));
   }
 
+  /** Returns the configured number of event loops, or this server's share of its host's. */
+  public int getEventLoopCount() {
+    int loopCount = get(Settings.EVENT_LOOPS);
+    if (values.isSet(Settings.EVENT_LOOPS)) {
+      return loopCount;
+    }
+    long serverCount = members.stream().filter(member -> getHost(member).equals(getHost(self))).count();
+    return Math.clamp(Math.ceilDiv(loopCount, serverCount), Math.min(2, loopCount), loopCount);
+  }
+
+  private static String getHost(Member member) {
+    return Addresses.parse(member.clientAddress()).getHostString();
+  }
+
   public Member getSelf() {
     return self;
   }

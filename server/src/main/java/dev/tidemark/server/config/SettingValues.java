@@ -37,6 +37,10 @@ final class SettingValues {
     return Optional.ofNullable(value == null ? setting.defaultValue() : setting.type().cast(value));
   }
 
+  boolean isSet(Setting<?> setting) {
+    return values.containsKey(setting.name());
+  }
+
   <T> T get(Setting<T> setting) {
     return find(setting)
         .orElseThrow(() -> createError(source, "the key " + setting.name() + " is missing"));

@@ -12,10 +12,10 @@ import java.util.concurrent.TimeUnit;
  * target (journal/server-request-path.md). Thread-safe.
  */
 final class PollingController implements AutoCloseable {
-  static final long MAX_POLL_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
+  static final long MAX_POLL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
-  /** Above about this load, the kernel often wakes a thread on a CPU that is in use. */
-  private static final double TARGET_CPU_LOAD = 0.45;
+  /** Below this load, sleeping and waking costs about as much CPU time as polling does. */
+  private static final double TARGET_CPU_LOAD = 0.85;
 
   /** With fewer, one polling loop is a large share of the host. */
   private static final int MIN_CPU_COUNT = 8;

@@ -101,7 +101,7 @@ public final class TidemarkServer implements AutoCloseable {
           resources.add(
               new ServerTransport(
                   "tidemark-io",
-                  config.get(Settings.EVENT_LOOPS),
+                  config.getEventLoopCount(),
                   polling::getPollNanos,
                   failure::complete));
       CompletableFuture<Function<Connection, ConnectionHandler>> acceptor =

@@ -128,6 +128,21 @@ class ServerConfigTest {
   }
 
   @Test
+  void membersOnOneHostShareTheDefaultEventLoopsButNotConfiguredOnes() throws IOException {
+    String member = "%n[[members]]%nid = 77%nclient_address = \"%1$s:9001\"%npeer_address = \"%1$s:9002\"%n";
+    ServerConfig alone = readConfig(MINIMAL + member.formatted("other.example"), Map.of());
+    String host = alone.getSelf().clientAddress().replaceAll(":\\d+$", "");
+    String shared = MINIMAL + member.formatted(host);
+    int defaultCount = alone.get(Settings.EVENT_LOOPS);
+
+    assertThat(alone.getEventLoopCount()).isEqualTo(defaultCount);
+    assertThat(readConfig(shared, Map.of()).getEventLoopCount())
+        .isEqualTo(defaultCount <= 2 ? defaultCount : (defaultCount + 1) / 2);
+    assertThat(readConfig(shared, Map.of("network.event_loops", "9")).getEventLoopCount())
+        .isEqualTo(9);
+  }
+
+  @Test
   void theManualListsEveryKey() throws IOException {
     assertThat(Files.readString(Path.of("../docs/configuration.md")))
         .contains(

@@ -13,7 +13,7 @@ class PollingControllerTest {
 
   @Test
   void busyHostOrUnknownLoadEndsPolling() {
-    assertThat(findSteadyPollNanos(_ -> 0.7)).isZero();
+    assertThat(findSteadyPollNanos(_ -> 0.95)).isZero();
     assertThat(findSteadyPollNanos(_ -> -1)).isZero();
     assertThat(findSteadyPollNanos(_ -> Double.NaN)).isZero();
   }
@@ -22,7 +22,7 @@ class PollingControllerTest {
   void pollingThatLoadsTheHostSettlesInBetween() {
     long maxNanos = PollingController.MAX_POLL_NANOS;
 
-    assertThat(findSteadyPollNanos(nanos -> 0.3 + 0.4 * nanos / maxNanos))
+    assertThat(findSteadyPollNanos(nanos -> 0.7 + 0.3 * nanos / maxNanos))
         .isStrictlyBetween(maxNanos / 5, maxNanos * 4 / 5);
   }
 
