@@ -26,7 +26,8 @@ public final class LoadOptions {
       names = "--warm-up",
       converter = Options.SecondsConverter.class,
       paramLabel = "DURATION",
-      description = "Unmeasured load before the first scale, for the JIT compilers and the disk. Default: 40s.")
+      description =
+          "Unmeasured load before the first scale, for the JIT compilers and the disk. Default: 40s.")
   private Duration warmUp = Duration.ofSeconds(40);
 
   @Option(names = "--seed", description = "Seed of the workload and its arrivals. Default: 1.")

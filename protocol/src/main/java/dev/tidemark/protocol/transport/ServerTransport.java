@@ -38,7 +38,7 @@ public final class ServerTransport implements Connector, AutoCloseable {
   private static final long REFUSAL_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** So many connections above the limit may wait to be told the reason. Others just close. */
-  private static final int MAX_EXCESS_CONNECTIONS = 16;
+  static final int MAX_EXCESS_CONNECTIONS = 16;
 
   private static final Duration EXCESS_CONNECTION_TIMEOUT = Duration.ofSeconds(2);
 

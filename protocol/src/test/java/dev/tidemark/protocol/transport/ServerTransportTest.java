@@ -151,7 +151,7 @@ class ServerTransportTest {
             acceptedCount.incrementAndGet();
             return new EchoHandler(connection);
           };
-      int port = busy.listen("127.0.0.1:0", acceptor).getPort();
+      int port = busy.listen("127.0.0.1:0", null, connectionCount, acceptor).getPort();
       Scheduler scheduler = busy.getNextScheduler();
       CompletableFuture<Void> allConnected = new CompletableFuture<>();
       AtomicInteger iterationCount = new AtomicInteger();
@@ -170,6 +170,12 @@ class ServerTransportTest {
         sockets.add(new Socket(InetAddress.getLoopbackAddress(), port));
         sockets.getLast().getOutputStream().write(HexFormat.of().parseHex("54444d4b0002"));
       }
+      // The listener itself closes this last one, so it has accepted all the others by then.
+      for (int count = 0; count <= ServerTransport.MAX_EXCESS_CONNECTIONS; count++) {
+        sockets.add(new Socket(InetAddress.getLoopbackAddress(), port));
+      }
+      sockets.getLast().setSoTimeout((int) TIMEOUT.toMillis());
+      assertThat(sockets.getLast().getInputStream().read()).isEqualTo(-1);
       allConnected.complete(null);
 
       await().atMost(TIMEOUT).until(() -> acceptedCount.get() == connectionCount);

@@ -93,7 +93,8 @@ public final class ServerConfig {
     if (values.isSet(Settings.EVENT_LOOPS)) {
       return loopCount;
     }
-    long serverCount = members.stream().filter(member -> getHost(member).equals(getHost(self))).count();
+    long serverCount =
+        members.stream().filter(member -> getHost(member).equals(getHost(self))).count();
     return Math.clamp(Math.ceilDiv(loopCount, serverCount), Math.min(2, loopCount), loopCount);
   }
 

@@ -129,7 +129,8 @@ class ServerConfigTest {
 
   @Test
   void membersOnOneHostShareTheDefaultEventLoopsButNotConfiguredOnes() throws IOException {
-    String member = "%n[[members]]%nid = 77%nclient_address = \"%1$s:9001\"%npeer_address = \"%1$s:9002\"%n";
+    String member =
+        "%n[[members]]%nid = 77%nclient_address = \"%1$s:9001\"%npeer_address = \"%1$s:9002\"%n";
     ServerConfig alone = readConfig(MINIMAL + member.formatted("other.example"), Map.of());
     String host = alone.getSelf().clientAddress().replaceAll(":\\d+$", "");
     String shared = MINIMAL + member.formatted(host);
