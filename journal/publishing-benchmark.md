@@ -73,3 +73,47 @@ on 400 caches. The scores are estimates.
 Cached word leaves would hit 0.6% of the time, and their invalidations would cost 5 to 14 cores at 28x. Sorted
 runs save under a tenth of the total CPU, and need a second format for copies, repair and backups. So the
 word index is an uncached B+tree with patches.
+
+## 4bc15b7
+
+`experiments/publishing-baseline` runs the same generator and checker on 4bc15b7, with maps kept by hand in the
+manner of its example. It started from 5,000 articles, because it stored only 250 a second (on a loaded machine). One run, standalone,
+8 s a step, on 32 quiet cores, with the default collector; p99 in ms:
+
+| Scale | Render | Search | Edit | Publish | Re-index | Cores, clients + server |
+|---|---|---|---|---|---|---|
+| 0.1 | 7.5 | 9.5 | 15 | 51 | 47 | 1.9 + 0.9 |
+| 0.25 | 11 | 12 | 19 | 74 | 75 | 3.0 + 1.4 |
+| 0.5 | 20 | 20 | 31 | 278 | 182 | 4.9 + 1.8 |
+
+No step held. A timeout ended this run before its final check; a smaller one passed it.
+
+## Where the time goes with map operations
+
+Single runs from 40,000 articles, in steps of 11 or 16 s, on 32 cores. They locate bottlenecks, and are no score.
+
+| Generator, server | Servers | Scale | Render | Edit | Publish | Cores, clients + servers | Steal |
+|---|---|---|---|---|---|---|---|
+| G1, G1, both with huge pages | 1 | 4 | 20 | 31 | 29 | 6.5 + 5.1 | 0.0 |
+| | 1 | 6 | 11 | 25 | 26 | 8.8 + 5.8 | 0.0 |
+| | 1 | 8 | 28 | 72 | 69 | 12.5 + 6.5 | 0.1 |
+| ZGC, ZGC | 1 | **4** | **1.5** | **6.0** | **6.9** | 6.7 + 5.1 | 0.0 |
+| | 1 | 6 | 4,098 | 9,798 | 5,382 | 7.9 + 5.0 | 0.0 |
+| ZGC with a fixed heap, ZGC | 1 | 6 | 4.3 | 3,437 | 698 | 11.4 + 5.8 | 0.3 |
+| | 3 | 3 | 10 | 781 | 756 | 7.3 + 8.0 | 2.0 |
+
+- **Pauses come first.** G1 keeps up at 8x, but misses the render limit at every scale. The node cache's new entries
+  live for seconds, so young collections copy them. Generational Shenandoah on both sides, with heaps that could
+  grow, fell behind so far that its run timed out; the cause was not found.
+- **A growing heap** probably stalled the generator under ZGC: everything queued while most cores were idle, and
+  with a fixed heap the renders recovered.
+- **Then the apply thread.** Under ZGC, which gets no huge pages here, it takes 85% of a core at 6x: 120 µs a commit,
+  or 3.3 µs a key against 1.8 alone. Finding leaves is 29% of that, the store 22% and updating leaves 18%. The commit
+  thread is at 36%, and each event loop at 55%. The guess that one thread would last until 13x came from
+  a benchmark that has the CPU's caches to itself.
+- **Edits fail worst,** probably because the busiest article takes 0.4 to 0.6% of them, one at a time: once a commit takes
+  30 ms, its queue grows without bound.
+- **The decoded cache** had 64 MiB for each client, which 400 clients would fill in about three minutes at 6x
+  (an estimate). It now defaults to a quarter of the client's cache.
+
+The next step is to take the search for leaves off the apply thread, or to partition apply by key range.
