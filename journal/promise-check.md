@@ -400,6 +400,6 @@ Still open:
 
 - The standalone server still stops at such a commit, and needs `member recover`. Refusing the vote instead needs a read
   of every written leaf before the log, which was not measured.
-- `backup` verifies only current records. With a damaged superseded one it exits with 0, and `restore --to` a TID before
-  the base then refuses.
+- `backup` verified only current records. With a damaged superseded one it exited with 0, and `restore --to` a TID before
+  the base then refused. Since 8d990d0 it reports that damage, and covers no point before the base.
 - Power loss, network faults, membership changes and wrong clocks were not part of these checks.
