@@ -123,8 +123,23 @@ Servers use ZGC because G1 paused for 11 to 28 ms on `publishing`. The benchmark
 longer than the disk's cycle of 35 s ([disk-stalls.md](disk-stalls.md)); filling the caches writes about as much as
 that cycle allows.
 
+## Result with default settings
+
+`bin/tidemark bench --scale 4,3 --keep-going --warm-up 21 --duration 16` at ea659e9, once, with 2 million objects:
+
+| Scale | Render p50 | Render p99 | Edit p99 | Re-index p99 | Visibility p99 | Cores | Steal time, cores |
+|---|---|---|---|---|---|---|---|
+| 3 | 0.47 | 3.3 | 10 | 52 | 28 | 17 | 0.27 |
+| 4 | 0.81 | **11** | 18 | 83 | 28 | 21 | **1.75** |
+
+The checker found no violation, and the directory held 43 GiB at the end. The step at 4x had too much steal time to count,
+so 4x is not shown. Just before it, with similar steal time, the chosen polling had a render p99 of 19, 9.8 and 6.9 in
+three rounds, against 25, 20 and 15 without any yield.
+
 ## Not done
 
+- **Failures and large fleets.** The commit gap at a killed primary, the recovery from an outage, 4,000 clients and the
+  idle commit were not measured after these changes.
 - **A thread for each connection** has no usable figure: the one run above timed out, and 4,000 clients and a delay were
   not tried.
 - **10x.** At 4x the machine already uses 21 of 32 cores, and at 6x commits queued in most runs. Steps with an edit p99
