@@ -46,6 +46,8 @@
             </goals>
             <configuration>
               <includeScope>runtime</includeScope>
+              <!-- Only tests use Netty, but its BOM gives the native libraries the runtime scope. -->
+              <excludeGroupIds>io.netty</excludeGroupIds>
               <prefix>.</prefix>
               <fileSeparator>/</fileSeparator>
               <pathSeparator>,</pathSeparator>
