@@ -3,7 +3,7 @@
 The question was whether P1 to P7 hold, and how long clients wait, when real processes, disks, links
 and machines fail. No run gave a wrong answer or lost a saved commit. The runs and earlier reports led
 to the changes below, which concern availability and the strictness of the tests.
-[performance.md](../docs/performance.md#faults) has the final figures. Everything ran on 8-core virtual
+[figures-0.1.md](figures-0.1.md#faults) has the final figures. Everything ran on 8-core virtual
 machines with about 3 ms between them.
 
 ## Runs

@@ -3,7 +3,7 @@
 The goal was twice the best peer on sustained load, peak commits and p99, with the same workload,
 cores and durability. A ratio is worth only as much as the peer's configuration, so most of the work
 went into that. [docs/peers.md](../docs/peers.md) has the method, and
-[docs/performance.md](../docs/performance.md#peers) the result.
+[figures-0.1.md](figures-0.1.md#peers) the result.
 
 The manual's figures come from [32 cores](#on-32-cores). The earlier trials ran on 8-core virtual machines, the server on four cores and 400 clients on the others,
 with 500,000 objects. Trials are single runs with steps of 10 s, often on different machines, and

@@ -71,7 +71,7 @@ expiries.
 ## On real servers
 
 `bench catalog`, with three servers and 400 clients on one 8-core virtual machine;
-[performance.md](../docs/performance.md#catalog) has the final comparison. The model was right about
+[figures-0.1.md](figures-0.1.md#catalog) has the final comparison. The model was right about
 attempts: reservations held re-indexes to 2 or 3, where backoff needed up to 62. It was too hopeful
 about the date leaf. Once the cores are saturated, a reservation holds that leaf for about 9 ms, so it
 takes about 115 publications a second, and 1x offers 138. The same load at 0.5x gave publications a p99

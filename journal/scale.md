@@ -3,7 +3,7 @@
 The component figures had been taken on an overloaded machine, and some targets had none. Everything
 here ran on 8-core AMD EPYC virtual machines that ran nothing else. Their hosts were shared: one
 machine had 8% steal, and the same run differed up to twofold between machines, so only comparisons
-on one machine count. The final figures are in [performance.md](../docs/performance.md).
+on one machine count. The final figures are in [figures-0.1.md](figures-0.1.md).
 
 ## Idle commit
 

@@ -36,7 +36,7 @@ In that run 765 transactions timed out between minutes 40 and 46. The VM was slo
 about 130 ms instead of 40), and with a tenth of the default objects re-indexes conflict so often that they
 queued for 30 s. The queue drained by itself.
 
-Two more hours ran at `d914049`; [the current figures](../docs/performance.md#an-hour-at-1x) repeat the first. With the default number of
+Two more hours ran at `d914049`; [the figures of 0.1](figures-0.1.md#an-hour-at-1x) repeat the first. With the default number of
 objects, 3.7% of the attempts conflicted, none failed, and memory grew by 0.8 MiB a minute. With 200,000, 11%
 conflicted and 19,008 transactions failed, nearly all by timeout, in minutes 1 to 16 and 44 to 54. Those were
 the periods with the most steal time, up to 16%. Nothing sheds such a queue of contended writers before their

@@ -28,7 +28,7 @@ nothing, and one that has missed more than 200,000 changes drops its objects.
 
 ## Measurements
 
-On 8-core virtual machines; [docs/performance.md](../docs/performance.md#zodb) has the final figures.
+On 8-core virtual machines; [figures-0.1.md](figures-0.1.md#zodb) has the final figures.
 
 The first run met the commit target (2,400 against 47 commits a second at 400 clients), but one
 client was slower than on ZEO: 241 against 272 adds and 1,706 against 2,257 cold reads a second.

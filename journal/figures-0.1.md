@@ -1,4 +1,7 @@
-# Performance
+# The figures of release 0.1
+
+The commands are those of commit 4bc15b7, where `bin/score` pinned threads and chose heaps and polling.
+[docs/performance.md](../docs/performance.md) has the current figures, with default settings.
 
 ## Targets
 
@@ -68,11 +71,11 @@ above 20 ms, at most 39 ms. The [plot](#peers) shows latency against load.
 For seeds 51 to 54, a random memory read took 140 to 220 ns, and the cores waited for the host's for 34 to 59 s a run.
 96 GiB of the new machine's memory were touched once beforehand, to keep the host's page faults out of the runs. The second
 machine waited for 29 to 218 s a run. Seed 65's slow edits came in its first 30 s. On a host that withholds more CPU time, or has a slower disk, the same load misses the limits.
-[journal/speed.md](../journal/speed.md#why-not-10x) has those runs.
+[journal/speed.md](speed.md#why-not-10x) has those runs.
 
 ## Against the baseline
 
-The baseline is commit 1a974a6, before the work on tail latency ([journal/speed.md](../journal/speed.md)). It ran
+The baseline is commit 1a974a6, before the work on tail latency ([journal/speed.md](speed.md)). It ran
 alternately with the current code on one 32-core machine, each with its own `bin/score`, so the difference
 includes thread settings and pinning. No transaction failed, and the checker found no violation.
 
@@ -167,7 +170,7 @@ three trials on each of four machines.
 | Miss | 47 to 79 µs | 84 to 365 µs | 0.55 to 0.80 |
 | Miss with `-Dtidemark.pollMicros=0` | 181 to 513 µs | 285 to 3,854 µs | 2.0 to 3.0 |
 
-A miss beats the bare round trip because event loops [poll](client.md#polling) for 100 µs after each
+A miss beats the bare round trip because event loops [poll](../docs/client.md#polling) for 100 µs after each
 event. They do not poll on fewer than 8 cores, or while a busy thread competes for their CPU. The last row
 is three more runs, of which two had 4 and 6% of CPU steal time; the other rows had at most 3%.
 
@@ -201,7 +204,7 @@ time, except for one with 16%. The floor is two bare round trips and one fsync, 
 | The same with `-Dtidemark.pollMicros=600` | 0.61 (0.54 to 1.5) | | 2.2 (1.3 to 4.7) | |
 
 The property goes in `JAVA_TOOL_OPTIONS`, for clients and servers. It makes every network thread
-[poll](client.md#polling) for that long, which costs CPU time. They yield to other threads meanwhile,
+[poll](../docs/client.md#polling) for that long, which costs CPU time. They yield to other threads meanwhile,
 unless `tidemark.reservedCpus` is `true`; these runs do not set it.
 
 ## Server start
@@ -232,7 +235,7 @@ Then, three times, it kills the server, restarts it and loads uniformly. Each co
 A restart replays the writes since the last checkpoint. Right after a fill with 2 million objects of 2 KB
 it took 1.5 to 2.8 s. At 300 million, the disk delivers 78 bytes a load, or a page for about 2% of them. A load makes
 1.03 read calls, by the second run of `run micro.ObjectStoreBenchmark DIRECTORY 300000000 0 0 0`.
-1.5 TB was not tested; [journal/scale.md](../journal/scale.md) extrapolates to
+1.5 TB was not tested; [journal/scale.md](scale.md) extrapolates to
 it and to 3 billion objects.
 
 ## Client count
@@ -252,7 +255,7 @@ TIDEMARK_JAVA_OPTIONS="-Xms6g -Xmx6g -XX:+AlwaysPreTouch" tidemark bench --serve
 | 3 voters, 2 read replicas | 20 ms | 27 to 76 | 225 to 469 | 66 to 107 |
 | 3 voters, 2 read replicas | 200 ms | 2.1 to 3.3 | 25 to 55 | 119 to 123 |
 
-The fan-out's socket writes nearly saturate the machine. A longer [delay](configuration.md#keys) makes fewer of them.
+The fan-out's socket writes nearly saturate the machine. A longer [delay](../docs/configuration.md#keys) makes fewer of them.
 
 ## More data than memory
 
@@ -342,7 +345,7 @@ On 8 cores, which 1x saturates (`tidemark bench catalog --scale 1 --duration 20`
 `run catalog.TypedCallBenchmark`, against an embedded server; the median of three runs on three machines. The
 small inputs run first, with less JIT warm-up. Writes, `preload` and the counter differed up to 13-fold between runs.
 Calls that allocate are slower after the heap has grown, which `-Xms` with `-XX:+AlwaysPreTouch`
-[avoids](../journal/sorted-map.md#slow-runs-after-heap-growth); these runs set neither.
+[avoids](sorted-map.md#slow-runs-after-heap-growth); these runs set neither.
 
 | Call | Small input | Large input |
 |---|---|---|
@@ -390,7 +393,7 @@ produce, on 4 threads, what 400 clients missed in an hour (4.3 million commits).
 
 ## Failure scenarios
 
-[scenarios.md](scenarios.md) describes them. The runs were spread over eleven 8-core virtual machines. Each command is
+[scenarios.md](../docs/scenarios.md) describes them. The runs were spread over eleven 8-core virtual machines. Each command is
 `tidemark bench ... --server-jvm-option=-Xmx2g` with `TIDEMARK_JAVA_OPTIONS="-Xms5g -Xmx5g -XX:+AlwaysPreTouch"`.
 The checker found no violation, no cache was discarded, and every cache that was compared with a server had kept
 all of its unchanged entries. Four hundred indexes of 2 million entries do not fit in 32 GB, so runs on one
@@ -510,14 +513,14 @@ the checker found no violation.
 | | An emptied standby copies the store, for 75 s | | | 28 | 32 |
 
 At 3x, with the servers and the load on four separate 8-core machines, the primary was killed three times in 170 s. The
-[probe clients](torture.md#probe-clients) had commit gaps of 0.85, 0.47 and 0.69 s, and no load on a standby took over
+[probe clients](../docs/torture.md#probe-clients) had commit gaps of 0.85, 0.47 and 0.69 s, and no load on a standby took over
 83 ms meanwhile. The machines completed about 230,000 loads and 3,500 commits a second, and 0.4% of the transactions timed out.
 
 ### Separate machines
 
 Three voters and a read replica ran on 4 cores each. One 8-core machine offered 2x for 680 s, another ran the
-[second checker](torture.md#the-second-checker) and a following backup, and a 4-core one ran the
-[probe clients](torture.md#probe-clients):
+[second checker](../docs/torture.md#the-second-checker) and a following backup, and a 4-core one ran the
+[probe clients](../docs/torture.md#probe-clients):
 
 ```sh
 run torture.ProbeClients --servers $SERVERS --clients 24 --duration 680 >probes.csv
@@ -616,7 +619,7 @@ Warming the caches with batched loads overloads this network. Clients then chang
 ## Peers
 
 One durable server and 400 clients share 32 cores, with 500,000 objects and steps of 10 s.
-[peers.md](peers.md) describes the method and each configuration. The systems ran in rotation on one
+[peers.md](../docs/peers.md) describes the method and each configuration. The systems ran in rotation on one
 machine, and each cell lists seeds 7 to 9. No transaction failed in any step.
 
 ```sh
@@ -647,11 +650,11 @@ times the peak commits. At 1x its render p99 is 3.3 to 3.7 times lower and its e
 edit p99 is 2.0 to 3.0 times lower. Its sustained scale is 2.5 to 3.3 times PostgreSQL's, but "sustained" is lenient: at 10x
 Tidemark's re-indexes queue, with a p99 of 5.3 to 6.8 s. The completed loads count the time that such a backlog takes to drain.
 
-![p99 latency of renders, edits and re-indexes against load](../plots/latency.svg)
+![p99 latency of renders, edits and re-indexes against load](plots/latency.svg)
 
 Lines join medians, and bars show the range of three runs. The three-server curves are
 [seeds 21 to 23](#against-the-baseline), with 2 million objects and `bin/score`'s pinned threads, so they
-do not compare directly with the others. To redraw the plot from [latency.csv](../plots/latency.csv):
+do not compare directly with the others. To redraw the plot from [latency.csv](plots/latency.csv):
 
 ```sh
 clients/python/create-environment
