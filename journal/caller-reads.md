@@ -111,7 +111,8 @@ with 32 cores, with G1 and the servers still on Netty. One run each, so small di
 
 Two guesses were wrong. Few loops seemed enough once callers read, but slow replies make callers park, which loads the loops,
 which slows the replies. So there is a loop for each CPU. And polling was expected to beat blocking, but it does so only while
-CPUs are idle. So half of the carriers may block, and a quarter poll.
+CPUs are idle. So half of the carriers may block. A quarter polled in these
+runs; [later ones](server-request-path.md#polling-on-both-sides) raised that share.
 
 ## Where the client's CPU time goes
 

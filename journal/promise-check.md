@@ -403,3 +403,17 @@ Still open:
 - `backup` verified only current records. With a damaged superseded one it exited with 0, and `restore --to` a TID before
   the base then refused. Since 8d990d0 it reports that damage, and covers no point before the base.
 - Power loss, network faults, membership changes and wrong clocks were not part of these checks.
+
+### Power loss with map operations
+
+At e8a263e, on separate virtual machines with TLS, 48 writers published articles with declared indexes for 200 s. Each commit
+also added one to a counter. Afterwards the counter was compared with the saved commits, and the indexes with the articles.
+A power loss drops every unsynced write. Each row is one run.
+
+| Servers | Faults | Saved commits, and the counter | Articles | Index entries | Wrong, failed or unknown |
+|---|---|---|---|---|---|
+| 3 | Three single and two complete power losses, a partition, a pause, an emptied disk | 186,349 | 46,528 | 22.2 million | 0 |
+| 1 | Four power losses | 222,337 | 55,471 | 26.5 million | 0 |
+
+`verify` then found the three servers' 246,492 objects equal. Commits resumed only 15 to 30 s after a loss of all servers, which
+includes the delay before their start, and was not profiled.

@@ -56,3 +56,6 @@ One false alarm: a disk image included pages that a failed sync had dropped.
 
 36,331 runs had no violation: 20,019 from seed 1,000,000, on the same replication code shortly before commit c003d86, and
 16,312 from five ranges above seed 2,000,000 at that commit. The runs that found the bugs above are not counted.
+
+At e8a263e, with map operations and patches, 100,800 more runs had no safety violation, and **one of liveness, which is not fixed**.
+In seed 8005101 a primary that loses packets hands over to a member with a slow link, and nothing commits for 8 s.
