@@ -64,6 +64,25 @@ no difference but cannot resolve 10%. The fastest runs differ by -6% to +10% ove
 | `set`, 2 KB of text | 3,721 to 6,342 | 3,814 to 5,359 |
 | Map `put` | 1,304 to 2,413 | 1,332 to 2,295 |
 
+Map operations came later, so 372fdc2 was timed again: three alternating runs of each version on each of four 4-core virtual
+machines. Their speed varied by up to two thirds between runs, so the table has the fastest round of all twelve.
+
+| ns per operation, 0.1 → now | `get` | `create` | `set` |
+|---|---|---|---|
+| Two fields | 951 → 914 | 363 → 321 | 1,021 → 971 |
+| 2 KB of text | 1,856 → 1,991 | 1,677 → 1,672 | 3,261 → 3,305 |
+| Text scalars | 2,042 → 1,602 | 762 → 700 | 2,382 → 1,973 |
+| Ten nested records | 1,966 → 2,071 | 1,220 → 1,168 | 2,921 → 2,915 |
+| A set and a map | 2,053 → 2,028 | 831 → 861 | 2,623 → 2,569 |
+
+A sorted map's `get` went from 394 to 431 ns, and its `put` from 1,118 to 756. **A range of ten entries in a writable
+transaction misses the aim of 10%:** 2,749 → 3,151 ns, or 15%, and 14 to 63% machine by machine.
+
+The cause is the checksum that such a cursor takes of each entry, so that a server can refuse a write based on a faulty cache.
+In a second series, the fastest rounds took 2,940 ns in 0.1, 3,308 now, and 2,950 without that line. Taking the checksum at the commit
+instead would keep every scanned value in memory, or cover fewer entries, and the caller could change the bytes meanwhile. It stays.
+A read-only snapshot takes no checksum.
+
 ## Package layout
 
 The codecs stay in `dev.tidemark.objects`. They need `Ref`, the array inside `Bytes` and the collections'
