@@ -136,6 +136,32 @@ The checker found no violation, and the directory held 43 GiB at the end. The st
 so 4x is not shown. Just before it, with similar steal time, the chosen polling had a render p99 of 19, 9.8 and 6.9 in
 three rounds, against 25, 20 and 15 without any yield.
 
+## Against 4bc15b7
+
+4bc15b7 and 372fdc2 ran alternately on 32 cores, each with its default settings, three servers and a new database. Each
+cell has seeds 71, 72 and 73. The checker found no violation, and no transaction failed.
+
+```sh
+bin/tidemark bench --objects 1000000 --scale 1,4 --keep-going --warm-up 20 --duration 21 --seed 71
+```
+
+| | 4bc15b7, 1x | 372fdc2, 1x | 4bc15b7, 4x | 372fdc2, 4x |
+|---|---|---|---|---|
+| Loads a second, thousands | 81, 80, 79 | 81, 80, 79 | 318, 318, 318 | 318, 318, 318 |
+| Render p50 | 1.13, 1.01, 0.95 | 0.56, 0.55, 0.57 | 1.87, 1.87, 1.45 | 0.61, 0.52, 0.50 |
+| Render p99 | **6.6, 5.6, 5.3** | 3.4, 3.1, 3.0 | **19, 19, 12** | **8.8, 5.5**, 4.3 |
+| Edit p50 | 2.2, 2.1, 2.0 | 1.8, 1.7, 1.8 | 4.3, 4.1, 3.2 | 2.8, 2.5, 2.4 |
+| Edit p99 | 5.9, 4.9, 4.6 | 7.1, 5.9, 5.7 | **21**, 19.8, 13 | 16, 9.6, 9.4 |
+| Re-index p99 | 35, 34, 32 | 59, 40, 34 | 111, 95, 67 | 112, 63, 64 |
+| Visibility p99 | 9.7, 9.7, 9.6 | 30, 30, 30 | 12, 11, 11 | 29, 29, 29 |
+| Conflicts, % | 2.2, 2.0, 1.9 | 3.5, 3.3, 3.1 | 4.6, 4.5, 3.9 | 4.6, 4.3, 4.2 |
+| Cache hits, % | 63, 63, 63 | 67, 67, 68 | 65, 65, 66 | 70, 70, 70 |
+| Cores, clients and servers | 11.6, 12.0, 12.0 | 8.1, 8.0, 7.9 | 22.9, 22.7, 23.2 | 21.9, 20.8, 20.7 |
+| Steal time, cores | 0.02, 0.03, 0.03 | 0.01, 0.00, 0.00 | 0.91, 1.02, 0.23 | 0.17, 0.05, 0.04 |
+
+**4x held in one run of three.** At 1x the edit p99 and the conflicts are worse than before. The likely cause is the
+later fan-out, which makes snapshots older; it was not isolated. The second run of 4bc15b7 at 4x is just above one core of steal time.
+
 ## Not done
 
 - **Failures and large fleets.** The commit gap at a killed primary, the recovery from an outage, 4,000 clients and the
