@@ -7,7 +7,6 @@ import dev.tidemark.server.command.Json;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Runs each scenario at a tiny size, and checks that it really meets its failure. */
@@ -56,12 +55,9 @@ class ScenarioCommandsTest {
   @Test
   void clientsReturnToTheServerThatRestartedLast() {
     ScenarioReport report =
-        runCommand(new RollingRestartCommand(), "--clients=40 --rebalance-interval=4s");
+        runCommand(new RollingRestartCommand(), "--clients=40 --rebalance-interval=1s");
 
-    // On a busy host the server may count as far or degraded in some periods, and clients avoid it.
-    assertThat(List.of("period 1", "period 2", "period 3"))
-        .map(period -> getFigure(report, period + ": clients of server 2 at the end"))
-        .anyMatch(clientCount -> clientCount > 0);
+    assertThat(getFigure(report, "period 3: clients of server 2 at the end")).isPositive();
   }
 
   @Test
