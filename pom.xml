@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.tidemark</groupId>
   <artifactId>tidemark-parent</artifactId>
-  <version>0.2.0</version>
+  <version>0.3.0</version>
   <packaging>pom</packaging>
   <name>Tidemark</name>
   <description>A networked object database with large, verified client caches.</description>
@@ -16,6 +16,7 @@
   </licenses>
 
   <modules>
+    <module>testing</module>
     <module>protocol</module>
     <module>tree</module>
     <module>client</module>
@@ -101,6 +102,12 @@
         <groupId>dev.tidemark</groupId>
         <artifactId>tidemark-benchmark</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tidemark</groupId>
+        <artifactId>tidemark-testing</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
       </dependency>
       <dependency>
         <groupId>io.netty</groupId>

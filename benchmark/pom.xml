@@ -5,7 +5,7 @@
   <parent>
     <groupId>dev.tidemark</groupId>
     <artifactId>tidemark-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>tidemark-benchmark</artifactId>
 
@@ -32,6 +32,10 @@
       <artifactId>jmh-core</artifactId>
       <version>1.37</version>
       <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.tidemark</groupId>
+      <artifactId>tidemark-testing</artifactId>
     </dependency>
   </dependencies>
 

@@ -5,7 +5,7 @@
   <parent>
     <groupId>dev.tidemark</groupId>
     <artifactId>tidemark-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>tidemark-objects</artifactId>
 
@@ -30,6 +30,10 @@
       <groupId>dev.tidemark</groupId>
       <artifactId>tidemark-testkit</artifactId>
       <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.tidemark</groupId>
+      <artifactId>tidemark-testing</artifactId>
     </dependency>
   </dependencies>
 

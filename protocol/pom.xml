@@ -5,7 +5,7 @@
   <parent>
     <groupId>dev.tidemark</groupId>
     <artifactId>tidemark-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>tidemark-protocol</artifactId>
 
@@ -31,6 +31,10 @@
       <artifactId>lincheck</artifactId>
       <version>3.7</version>
       <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.tidemark</groupId>
+      <artifactId>tidemark-testing</artifactId>
     </dependency>
   </dependencies>
 </project>
