@@ -44,7 +44,10 @@ final class MemberEntries {
   private int[] slots;
 
   private byte[] suffix = Encoded.NO_DATA;
-  private byte[] value = Encoded.NO_DATA;
+
+  /** The encoded included value, also if it is too long to be stored. */
+  private byte[] includedValue = Encoded.NO_DATA;
+
   private long[] referencedOids = Encoded.NO_OIDS;
   private int checksum;
 
@@ -129,10 +132,14 @@ final class MemberEntries {
     }
   }
 
-  /** Visits the entries that {@code other} lacks, or has with another value. */
+  /**
+   * Visits the entries that {@code other} lacks, or has with another included value. That counts
+   * even if neither value is stored, so that a check of the entry's key conflicts with the change.
+   */
   void visitEntriesNotIn(MemberEntries other, Consumer<TreeEntry> visitor) {
+    byte[] value = includedValue.length <= MAX_INCLUDED_BYTES ? includedValue : Encoded.NO_DATA;
     visitKeysNotIn(
-        Arrays.equals(value, other.value) ? other : createEmpty(index),
+        Arrays.equals(includedValue, other.includedValue) ? other : createEmpty(index),
         key -> visitor.accept(new TreeEntry(key, value, referencedOids)));
   }
 
@@ -177,9 +184,7 @@ final class MemberEntries {
       }
     }
     suffix = Arrays.copyOf(output.getArray(), suffixBytes);
-    if (output.getSize() - suffixBytes <= MAX_INCLUDED_BYTES) {
-      value = Arrays.copyOfRange(output.getArray(), suffixBytes, output.getSize());
-    }
+    includedValue = Arrays.copyOfRange(output.getArray(), suffixBytes, output.getSize());
     if (index.kind != Kind.MULTI_VALUED) {
       referencedOids = new long[] {oid};
     }

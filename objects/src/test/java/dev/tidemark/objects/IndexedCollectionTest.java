@@ -187,6 +187,20 @@ class IndexedCollectionTest {
   }
 
   @Test
+  void queryCheckConflictsWithChangeOfIncludedValueThatIsNotStored() {
+    Ref<Post> post = database.run(tx -> posts.insert(tx, new Post("s", "news", 1, null, "a")));
+    for (String title : new String[] {"a".repeat(500), "b".repeat(500), null}) {
+      try (ObjectTransaction reader = database.begin()) {
+        posts.select(reader, BY_SECTION).equalTo("news").checkCurrent(reader);
+        reader.create(createPost(0));
+        database.run(tx -> tx.set(post, new Post("s", "news", 1, title, "a")));
+        assertThatThrownBy(reader::commit).isInstanceOf(ConflictException.class);
+      }
+    }
+    assertIndexesMatch(posts, 1, 3);
+  }
+
+  @Test
   void codeWithoutAnIndexReadsButCannotWrite() {
     Ref<Post> post = insertPosts(1).getFirst();
     ObjectDatabase other = SERVER.openDatabase(Post.class);
