@@ -10,6 +10,7 @@ import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.TreeEntry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,9 +44,10 @@ final class IndexLifecycle {
     StoredCollection extended = collection.addIndex(transaction, index, State.BUILDING);
     transaction.set(definitions, extended);
     StoredIndex started = extended.indexes().getLast();
-    if (collection.listMemberOids(transaction, 0, 1).length > 0) {
-      buildBatch(transaction, started);
-    }
+    // The progress stays 0: a member that is added before this commit is not in this snapshot, and
+    // its writer does not see the index.
+    indexMembers(
+        transaction, started, collection.listMemberOids(transaction, 0, MAX_BATCH_MEMBERS));
     return started;
   }
 
@@ -62,23 +64,45 @@ final class IndexLifecycle {
       return true;
     }
     Ref<BuildProgress> progress = stored.progress().orElseThrow();
+    if (!collection.isVerified(stored)) {
+      transaction.set(progress, new BuildProgress(0));
+      transaction.set(definitions, collection.markVerified(stored.id()));
+      return false;
+    }
     long nextOid = transaction.get(progress).nextOid();
     long[] oids = collection.listMemberOids(transaction, nextOid, MAX_BATCH_MEMBERS);
     if (oids.length == 0) {
       changeState(transaction, stored, State.COMPLETE);
       return true;
     }
-    transaction.unwrap().setCacheAdmission(false);
-    @Nullable Decoded[] members = transaction.findAllDecoded(oids);
-    for (int position = 0; position < oids.length && !isBatchFull(transaction); position++) {
-      Decoded member = members[position];
-      if (member != null && member.findChecksum(stored.id()).isEmpty()) {
-        transaction.replaceObject(oids[position], member, member.value());
-      }
-      nextOid = oids[position] + 1;
-    }
-    transaction.set(progress, new BuildProgress(nextOid));
+    int indexedCount = indexMembers(transaction, stored, oids);
+    transaction.set(progress, new BuildProgress(oids[indexedCount - 1] + 1));
     return false;
+  }
+
+  /**
+   * Stores the results of an {@link IndexVerifier}. It starts a new build of each index that lacks
+   * a member, and returns those. Unless {@code canBuild}, they stay unverified for another process.
+   */
+  List<StoredIndex> recordVerification(
+      ObjectTransaction transaction, Map<Integer, Boolean> isCompleteById, boolean canBuild) {
+    StoredCollection previous = transaction.get(definitions);
+    StoredCollection collection = previous;
+    List<StoredIndex> started = new ArrayList<>();
+    for (StoredIndex stored : previous.indexes()) {
+      Boolean isComplete = isCompleteById.get(stored.id());
+      if (isComplete != null && previous.needsVerification(stored) && (isComplete || canBuild)) {
+        collection = collection.markVerified(stored.id());
+        if (!isComplete) {
+          started.add(stored.withBuildProgress(transaction.create(new BuildProgress(0))));
+          collection = collection.replaceIndex(stored, started.getLast());
+        }
+      }
+    }
+    if (!collection.equals(previous)) {
+      transaction.set(definitions, collection);
+    }
+    return started;
   }
 
   /** Ends all use of the index called {@code name}, and returns it, or null if there is none. */
@@ -111,6 +135,20 @@ final class IndexLifecycle {
     }
     keys.forEach(map::remove);
     return false;
+  }
+
+  /** Indexes as many of the members {@code oids} as fit in a batch, and returns their number. */
+  private static int indexMembers(ObjectTransaction transaction, StoredIndex stored, long[] oids) {
+    transaction.unwrap().setCacheAdmission(false);
+    @Nullable Decoded[] members = transaction.findAllDecoded(oids);
+    int position = 0;
+    for (; position < oids.length && !isBatchFull(transaction); position++) {
+      Decoded member = members[position];
+      if (member != null && member.findChecksum(stored.id()).isEmpty()) {
+        transaction.replaceObject(oids[position], member, member.value());
+      }
+    }
+    return position;
   }
 
   private void changeState(ObjectTransaction transaction, StoredIndex stored, State state) {

@@ -4,9 +4,12 @@ import dev.tidemark.objects.StoredCollection.State;
 import dev.tidemark.objects.StoredCollection.StoredIndex;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A named set of objects whose indexes every write maintains in its own commit. Get it from {@link
@@ -18,18 +21,22 @@ import java.util.function.Supplier;
  * from each of those writes.
  */
 public final class IndexedCollection<T> {
+  private static final Logger LOG = LoggerFactory.getLogger(IndexedCollection.class);
+
   final Ref<StoredCollection> definitions;
   final MemberWriter<T> writer;
   final IndexLifecycle lifecycle;
   private final ObjectDatabase database;
   private final Declarations<T> declarations;
+  private final IndexVerifier verifier;
 
   private IndexedCollection(
       ObjectDatabase database, Ref<StoredCollection> definitions, Declarations<T> declarations) {
     this.database = database;
     this.definitions = definitions;
     this.declarations = declarations;
-    writer = new MemberWriter<>(definitions, declarations);
+    verifier = new IndexVerifier(database, declarations.memberType);
+    writer = new MemberWriter<>(definitions, declarations, verifier);
     lifecycle = new IndexLifecycle(definitions);
   }
 
@@ -114,7 +121,7 @@ public final class IndexedCollection<T> {
     declarations.checkDeclared(index);
     StoredCollection collection = snapshot.get(definitions);
     StoredIndex stored = collection.findIndex(index.name);
-    if (stored == null || stored.state() != State.COMPLETE) {
+    if (stored == null || !verifier.isComplete(snapshot, collection, stored)) {
       throw new IncompleteIndexException(collection.name(), index.name, snapshot.getSnapshotTid());
     }
     var _ = declarations.getSampledDeclaration(snapshot, collection, stored, false);
@@ -123,8 +130,9 @@ public final class IndexedCollection<T> {
 
   /** Returns whether queries can use {@code index} in {@code snapshot}. */
   public boolean isComplete(ObjectSnapshot snapshot, Index<T, ?, ?> index) {
-    StoredIndex stored = snapshot.get(definitions).findIndex(index.name);
-    return stored != null && stored.state() == State.COMPLETE;
+    StoredCollection collection = snapshot.get(definitions);
+    StoredIndex stored = collection.findIndex(index.name);
+    return stored != null && verifier.isComplete(snapshot, collection, stored);
   }
 
   /**
@@ -139,7 +147,12 @@ public final class IndexedCollection<T> {
     declarations.checkDeclared(index);
     StoredIndex started = database.run(transaction -> lifecycle.startBuild(transaction, index));
     var _ = declarations.getDeclaration(started);
-    repeatUntilDone(() -> database.run(transaction -> lifecycle.buildBatch(transaction, started)));
+    finishBuild(started);
+    StoredCollection collection = database.read(snapshot -> snapshot.get(definitions));
+    if (!collection.isVerified(started)) {
+      var _ = verifyIndexes(collection, true);
+      finishBuild(started);
+    }
   }
 
   /**
@@ -170,6 +183,52 @@ public final class IndexedCollection<T> {
   /** Reports the absent or wrong entries of {@code members}. It finds no surplus entry. */
   public IndexReport checkMembers(ObjectSnapshot snapshot, Collection<Ref<T>> members) {
     return createChecker(snapshot).checkMembers(members.stream().mapToLong(Ref::oid).toArray());
+  }
+
+  /**
+   * Verifies the indexes that version 0.2 built, and adds the members that they lack. A failure
+   * does not fail the opening: a reader cannot commit, and the removal of a duplicate key needs the
+   * open collection. Queries refuse an incomplete index in any case.
+   */
+  void repairIndexes() {
+    StoredCollection collection = database.read(snapshot -> snapshot.get(definitions));
+    if (collection.indexes().stream()
+        .noneMatch(
+            index ->
+                collection.needsVerification(index) && declarations.declaresName(index.name()))) {
+      return;
+    }
+    boolean canBuild =
+        collection.indexes().stream()
+            .allMatch(
+                index ->
+                    index.state() == State.DROPPING || declarations.declaresName(index.name()));
+    runOrLogFailure(
+        () ->
+            verifyIndexes(collection, canBuild)
+                .forEach(index -> runOrLogFailure(() -> finishBuild(index))));
+  }
+
+  private void runOrLogFailure(Runnable repairStep) {
+    try {
+      repairStep.run();
+    } catch (RuntimeException e) {
+      LOG.warn(
+          "The verification or repair of an index of the collection {} did not finish; buildIndex resumes it: {}",
+          declarations.collectionName,
+          e.toString());
+    }
+  }
+
+  /** Returns the indexes that lack members, and whose builds it has therefore started again. */
+  private List<StoredIndex> verifyIndexes(StoredCollection collection, boolean canBuild) {
+    Map<Integer, Boolean> isCompleteById = verifier.scanMembers(collection);
+    return database.run(
+        transaction -> lifecycle.recordVerification(transaction, isCompleteById, canBuild));
+  }
+
+  private void finishBuild(StoredIndex started) {
+    repeatUntilDone(() -> database.run(transaction -> lifecycle.buildBatch(transaction, started)));
   }
 
   private IndexChecker<T> createChecker(ObjectSnapshot snapshot) {

@@ -23,10 +23,13 @@ final class MemberWriter<T> {
 
   private final Ref<StoredCollection> definitions;
   private final Declarations<T> declarations;
+  private final IndexVerifier verifier;
 
-  MemberWriter(Ref<StoredCollection> definitions, Declarations<T> declarations) {
+  MemberWriter(
+      Ref<StoredCollection> definitions, Declarations<T> declarations, IndexVerifier verifier) {
     this.definitions = definitions;
     this.declarations = declarations;
+    this.verifier = verifier;
   }
 
   /**
@@ -60,7 +63,7 @@ final class MemberWriter<T> {
                   ? MemberEntries.createEmpty(index)
                   : MemberEntries.computeEntries(index, oid, member));
       if (index.kind == Kind.UNIQUE) {
-        checkUnique(transaction, index, change);
+        checkUnique(transaction, collection, oid, index, change);
       }
       changes.add(change);
       marks.add(new Mark(stored.id(), change.current().getChecksum()));
@@ -81,7 +84,12 @@ final class MemberWriter<T> {
         });
   }
 
-  private void checkUnique(ObjectTransaction transaction, Index<T, ?, ?> index, Change change) {
+  private void checkUnique(
+      ObjectTransaction transaction,
+      StoredCollection collection,
+      long oid,
+      Index<T, ?, ?> index,
+      Change change) {
     change
         .current()
         .visitKeysNotIn(
@@ -93,7 +101,13 @@ final class MemberWriter<T> {
                     declarations.collectionName,
                     index.name,
                     index.keyCodec.decode(key),
-                    MemberEntries.readMemberOid(index, existing));
+                    MemberEntries.readMemberOid(index, existing),
+                    oid);
+              }
+              if (collection.needsVerification(change.index())
+                  && !verifier.isComplete(transaction, collection, change.index())) {
+                throw new IncompleteIndexException(
+                    collection.name(), index.name, transaction.getSnapshotTid());
               }
             });
   }

@@ -90,6 +90,9 @@ public final class ObjectDatabase {
    * of a member. An index that an existing collection lacks is unused until {@link
    * IndexedCollection#buildIndex}. Call it outside any transaction.
    *
+   * <p>If version 0.2 stored one of {@code indexes}, the first call reads every member, and adds
+   * those that the index lacks.
+   *
    * @throws SchemaException if {@code memberType} is not registered, or the collection has one of
    *     {@code indexes} with another definition
    */
@@ -101,6 +104,7 @@ public final class ObjectDatabase {
     IndexedCollection<T> collection =
         IndexedCollection.openOrCreate(this, name, memberType, List.of(indexes));
     collectionByOid.put(collection.definitions.oid(), collection);
+    collection.repairIndexes();
     return collection;
   }
 

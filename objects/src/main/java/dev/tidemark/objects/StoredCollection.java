@@ -9,6 +9,8 @@ import dev.tidemark.tree.TreeEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,9 +20,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param members the root of a map with one entry for each member, by OID
  * @param nextIndexId no ID is used twice, so the mark of a dropped index matches no later one
+ * @param verifiedIndexIds see {@link #isVerified}. Version 0.2 keeps this field when it changes the
+ *     definitions, and adds no ID to it
  */
 @StoredType(name = "tidemark.Collection")
-record StoredCollection(String name, Ref<?> members, int nextIndexId, List<StoredIndex> indexes) {
+record StoredCollection(
+    String name,
+    Ref<?> members,
+    int nextIndexId,
+    List<StoredIndex> indexes,
+    @StoredField(defaultToEmpty = true) Set<Integer> verifiedIndexIds) {
   private static final int NODE_BYTES = NodeLimits.DEFAULT_NODE_BYTES;
 
   enum State {
@@ -52,6 +61,11 @@ record StoredCollection(String name, Ref<?> members, int nextIndexId, List<Store
     StoredIndex withFinalState(State newState) {
       return new StoredIndex(id, name, signature, root, cached, newState, Optional.empty());
     }
+
+    StoredIndex withBuildProgress(Ref<BuildProgress> newProgress) {
+      return new StoredIndex(
+          id, name, signature, root, cached, State.BUILDING, Optional.of(newProgress));
+    }
   }
 
   /** An object of its own, so that a batch of a build conflicts with no writer of other members. */
@@ -60,7 +74,7 @@ record StoredCollection(String name, Ref<?> members, int nextIndexId, List<Store
 
   static StoredCollection createEmpty(ObjectTransaction transaction, String name) {
     MapHandle members = transaction.unwrap().createMap(NODE_BYTES);
-    return new StoredCollection(name, new Ref<>(members.rootOid()), 0, List.of());
+    return new StoredCollection(name, new Ref<>(members.rootOid()), 0, List.of(), Set.of());
   }
 
   static TreeEntry createMemberEntry(long oid) {
@@ -101,6 +115,25 @@ record StoredCollection(String name, Ref<?> members, int nextIndexId, List<Store
     return null;
   }
 
+  /**
+   * Returns whether {@code index} is known to hold every member that its build has passed. A build
+   * that version 0.2 started can skip the members that were added during its first transaction.
+   */
+  boolean isVerified(StoredIndex index) {
+    return verifiedIndexIds.contains(index.id());
+  }
+
+  /** Returns whether {@code index} is stored as complete, but may lack members. */
+  boolean needsVerification(StoredIndex index) {
+    return index.state() == State.COMPLETE && !isVerified(index);
+  }
+
+  StoredCollection markVerified(int indexId) {
+    Set<Integer> ids = new TreeSet<>(verifiedIndexIds);
+    ids.add(indexId);
+    return new StoredCollection(name, members, nextIndexId, indexes, ids);
+  }
+
   /** Creates the empty map of {@code index}, and returns the definitions that have it. */
   StoredCollection addIndex(ObjectTransaction transaction, Index<?, ?, ?> index, State state) {
     MapHandle map =
@@ -121,7 +154,8 @@ record StoredCollection(String name, Ref<?> members, int nextIndexId, List<Store
             index.isCached,
             state,
             progress));
-    return new StoredCollection(name, members, nextIndexId + 1, newIndexes);
+    return new StoredCollection(name, members, nextIndexId + 1, newIndexes, verifiedIndexIds)
+        .markVerified(nextIndexId);
   }
 
   /** Returns the definitions with {@code replacement} for {@code index}; null removes it. */
@@ -132,6 +166,6 @@ record StoredCollection(String name, Ref<?> members, int nextIndexId, List<Store
     } else {
       newIndexes.set(indexes.indexOf(index), replacement);
     }
-    return new StoredCollection(name, members, nextIndexId, newIndexes);
+    return new StoredCollection(name, members, nextIndexId, newIndexes, verifiedIndexIds);
   }
 }

@@ -10,10 +10,11 @@ public final class UniqueViolationException extends TidemarkException {
   private final String indexName;
   private final long existingOid;
 
-  UniqueViolationException(String collectionName, String indexName, Object key, long existingOid) {
+  UniqueViolationException(
+      String collectionName, String indexName, Object key, long existingOid, long refusedOid) {
     super(
-        "The unique index %s of the collection %s already has the key %s, for object %s"
-            .formatted(indexName, collectionName, key, existingOid));
+        "The unique index %s of the collection %s already has the key %s, for object %s, so object %s cannot have it"
+            .formatted(indexName, collectionName, key, existingOid, refusedOid));
     this.indexName = indexName;
     this.existingOid = existingOid;
   }
