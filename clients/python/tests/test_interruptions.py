@@ -1,5 +1,6 @@
 """An exception, as from a signal handler, interrupts the storage at each of its lines in turn."""
 
+import contextlib
 import itertools
 import logging
 import signal
@@ -97,6 +98,23 @@ class Scenario:
         self.change_elsewhere()
         self.root._p_jar._storage._snapshots.snapshot = snapshots.NO_SNAPSHOT
         return self.manager.begin
+
+    def prepare_begin_with_load_in_error_handler(self):
+        self.change_elsewhere()
+        # Another agent ID in the token has the effect of the agent's restart.
+        tracker = self.root._p_jar._storage._snapshots
+        tracker.snapshot = tracker.snapshot[:16] + bytes(8) + tracker.snapshot[24:]
+        draft = self.root["draft"]
+        draft._p_invalidate()
+
+        def begin_and_load():
+            try:
+                self.manager.begin()
+            except RequestTimeout:
+                with contextlib.suppress(UnavailableError):
+                    draft._p_activate()
+
+        return begin_and_load
 
     def prepare_load(self):
         self.root["page"]._p_invalidate()

@@ -2,6 +2,7 @@
 
 import contextlib
 import io
+import json
 import os
 import resource
 import shutil
@@ -185,6 +186,32 @@ def test_finish_survives_a_failover(cluster):
         manager.get().join(Resource(on_finish=cluster.kill_primary))
         manager.commit()
         assert open_connection(database)[1]["order"] == 1
+
+
+def test_lagging_successor_of_an_agent_includes_the_workers_commit(cluster):
+    status = json.loads(cluster.run("status", "--servers", cluster.servers, "--format", "json"))
+    addresses = cluster.servers.split(",")
+    standby_index = (addresses.index(status["primary"]) + 1) % len(addresses)
+    standby_pid = int((cluster.cluster_directory / f"server-{standby_index}" / "pid").read_text())
+    resume_timer = threading.Timer(0.5, os.kill, [standby_pid, signal.SIGCONT])
+    cluster.servers = status["primary"]
+    cluster.restart_agent()
+
+    def start_lagging_successor():
+        os.kill(cluster.get_agent_pid(), signal.SIGTERM)
+        wait_until(lambda: not os.path.exists(cluster.socket_path))
+        cluster.servers = addresses[standby_index]
+        cluster.start_agent()
+        os.kill(standby_pid, signal.SIGSTOP)
+        resume_timer.start()
+
+    with open_database(cluster, timeout=120) as database:
+        manager, root = open_connection(database)
+        root["order"] = "saved"
+        manager.get().join(Resource(on_finish=start_lagging_successor))
+        manager.commit()
+        resume_timer.join()
+        assert root.get("order") == "saved"
 
 
 def test_vote_outlives_the_vote_timeout(create_deployment):

@@ -4,11 +4,12 @@ import pytest
 import ZODB
 from BTrees.Length import Length
 from helpers import open_connection
+from ZODB.blob import BlobStorage
 from ZODB.DemoStorage import DemoStorage
 from ZODB.POSException import POSKeyError, Unsupported
 from ZODB.tests.hexstorage import HexStorage
-from ZODB.utils import p64
-from zope.interface import directlyProvides
+from ZODB.utils import p64, z64
+from zope.interface import directlyProvides, providedBy
 
 from tidemark_zodb import TidemarkStorage
 
@@ -22,12 +23,40 @@ class InstanceWrappingStorage(HexStorage):
         return self.untransform_record_data(record), serial
 
 
+class IteratingStorage(HexStorage):
+    """Iterates over the invalidations, and loads through ``ZODB.utils.load_current``."""
+
+    def new_instance(self):
+        return type(self)(self.base.new_instance())
+
+    def poll_invalidations(self):
+        changed_oids = self.base.poll_invalidations()
+        self.logged_oids = [oid.hex() for oid in changed_oids or ()]
+        return changed_oids
+
+
+class UnregisteredStorage(HexStorage):
+    def __init__(self, base):
+        self.base = base
+        directlyProvides(self, providedBy(base))
+
+
+class UnregisteredInstanceWrappingStorage(UnregisteredStorage, InstanceWrappingStorage):
+    pass
+
+
+def hide_interfaces(wrapper):
+    directlyProvides(wrapper)
+    return wrapper
+
+
 @pytest.mark.parametrize(
     ("wrap", "prefix"),
     [
         (HexStorage, b".h80"),
         (lambda storage: HexStorage(HexStorage(storage)), b".h2e683830"),
         (InstanceWrappingStorage, b".h80"),
+        (IteratingStorage, b".h80"),
     ],
 )
 def test_records_are_transformed_once_by_each_wrapper(deployment, wrap, prefix):
@@ -43,18 +72,43 @@ def test_records_are_transformed_once_by_each_wrapper(deployment, wrap, prefix):
         second_root["count"].change(2)
         second.commit()
         assert second_root["count"]() == 3
+        first.begin()
+        assert count() == 3
         assert database.open(at=created_serial).root()["count"]() == 0
         assert count._p_jar.oldstate(count, created_serial) == 0
         assert TidemarkStorage(deployment.socket_path).load(count._p_oid)[0].startswith(prefix)
 
 
-class TestUnwrappedDatabase:
-    def test_wrapper_that_hides_snapshots_is_refused(self, shared_deployment):
-        wrapper = HexStorage(TidemarkStorage(shared_deployment.socket_path))
-        directlyProvides(wrapper)
-        with pytest.raises(Unsupported, match="wrapper"):
-            ZODB.DB(wrapper)
+class TestWrapperChecks:
+    @pytest.mark.parametrize(
+        ("wrap", "message"),
+        [
+            (lambda storage: hide_interfaces(HexStorage(storage)), "hides"),
+            (lambda storage: hide_interfaces(HexStorage(HexStorage(storage))), "hides"),
+            (lambda storage: BlobStorage("blobs", storage), "hides"),
+            (UnregisteredStorage, "bypass"),
+            (lambda storage: HexStorage(InstanceWrappingStorage(storage)), "bypass"),
+            (lambda storage: UnregisteredStorage(HexStorage(storage)), "bypass"),
+            (lambda storage: HexStorage(UnregisteredStorage(storage)), "bypass"),
+            (lambda storage: InstanceWrappingStorage(UnregisteredStorage(storage)), "bypass"),
+        ],
+    )
+    def test_unsafe_stack_is_refused(self, shared_deployment, wrap, message, tmp_path, monkeypatch):
+        monkeypatch.chdir(tmp_path)
+        observer = TidemarkStorage(shared_deployment.socket_path)
+        last_serial = observer.lastTransaction()
+        with pytest.raises(Unsupported, match=message):
+            ZODB.DB(wrap(TidemarkStorage(shared_deployment.socket_path)))
+        assert observer.lastTransaction() == last_serial
 
+
+def test_unregistered_wrapper_with_instances_is_accepted(deployment):
+    storage = TidemarkStorage(deployment.socket_path)
+    with closing(ZODB.DB(UnregisteredInstanceWrappingStorage(storage))):
+        assert storage.load(z64)[0].startswith(b".h80")
+
+
+class TestUnwrappedDatabase:
     def test_demo_storage_finds_large_oids_absent(self, shared_deployment):
         storage = TidemarkStorage(shared_deployment.socket_path)
         ZODB.DB(storage.new_instance()).close()

@@ -8,6 +8,7 @@ from typing import Final, NamedTuple
 from ZODB.POSException import ReadConflictError
 
 from tidemark_zodb.errors import AgentError, CommitOutcomeUnknownError, UnavailableError
+from tidemark_zodb.tid_floor import get_tid_floor
 from tidemark_zodb.transport import Transport
 
 # A snapshot token names a history and a TID in it. It is valid on every connection.
@@ -16,7 +17,7 @@ HISTORY_BYTES: Final = 32
 
 MAX_OBJECT_BYTES: Final = 64 << 20
 
-_GREETING = b"TMAG\0\0\0\2"
+_GREETING = b"TMAG\0\0\0\3"
 (
     _BEGIN,
     _RELEASE,
@@ -70,11 +71,12 @@ class AgentConnection(Transport):
 
     def __init__(self, socket_path: str) -> None:
         super().__init__(socket_path)
+        self._tid_floor = get_tid_floor(socket_path)
         try:
             greeting = self._call(b"")
             if not greeting.startswith(_GREETING):
                 raise AgentError(
-                    f"{socket_path} is not a Tidemark agent of protocol version 2;"
+                    f"{socket_path} is not a Tidemark agent of protocol version 3;"
                     " run the same release of the agent and of tidemark-zodb"
                 )
         except BaseException:
@@ -87,7 +89,9 @@ class AgentConnection(Transport):
         self, latest: bool, previous_snapshot: bytes = NO_SNAPSHOT, own_commit_tid: int = 0
     ) -> tuple[bytes, list[bytes] | None]:
         """Return a new snapshot, and the OIDs changed since the previous one or None for any."""
-        body = self._call(_BEGIN + bytes([latest]) + previous_snapshot + _TID.pack(own_commit_tid))
+        fields = bytes([latest]) + previous_snapshot + _TID.pack(own_commit_tid)
+        body = self._call(_BEGIN + fields + self._pack_tid_floor())
+        self._tid_floor.record_tid(_TID.unpack_from(body, HISTORY_BYTES)[0])
         return body[:40], None if body[40] else _split_oids(body[41:])
 
     def release(self) -> None:
@@ -96,8 +100,9 @@ class AgentConnection(Transport):
     def load(self, oid: bytes, snapshot: bytes) -> Version:
         return _parse_version(self._call(_LOAD + _pack_oid(oid) + snapshot))
 
-    def load_at(self, oid: bytes, tid: int) -> Version:
-        return _parse_version(self._call(_LOAD_AT + _pack_oid(oid) + _TID.pack(tid)))
+    def load_at(self, oid: bytes, tid: int, snapshot: bytes) -> Version:
+        fields = _pack_oid(oid) + _TID.pack(tid) + snapshot
+        return _parse_version(self._call(_LOAD_AT + fields + self._pack_tid_floor()))
 
     def prefetch(self, oids: Iterable[bytes]) -> None:
         packed = b"".join(map(_pack_oid, oids))[: 8 * _MAX_COMMIT_OBJECTS]
@@ -114,7 +119,7 @@ class AgentConnection(Transport):
         return _split_oids(self._call(_LIST_OIDS + first_oid.to_bytes(8, "big") + snapshot))
 
     def get_last_tid(self) -> int:
-        return self._call_for_integer(_LAST_TID)
+        return self._call_for_tid(_LAST_TID + self._pack_tid_floor())
 
     def vote(
         self,
@@ -147,7 +152,7 @@ class AgentConnection(Transport):
         return self._call(b"".join(parts))
 
     def finish(self) -> int:
-        return self._call_for_integer(_FINISH)
+        return self._call_for_tid(_FINISH)
 
     def abort(self) -> None:
         self.send_notification(_ABORT)
@@ -156,7 +161,15 @@ class AgentConnection(Transport):
         """Return the commit's TID, or 0 if it was not saved."""
         if len(commit_id) != 24:
             raise ValueError(f"commit_id has {len(commit_id)} bytes; expected 24")
-        return self._call_for_integer(_RESOLVE + commit_id)
+        return self._call_for_tid(_RESOLVE + commit_id)
+
+    def _pack_tid_floor(self) -> bytes:
+        return _TID.pack(self._tid_floor.get_tid())
+
+    def _call_for_tid(self, request: bytes) -> int:
+        tid = self._call_for_integer(request)
+        self._tid_floor.record_tid(tid)
+        return tid
 
     def _call_for_integer(self, request: bytes) -> int:
         return int.from_bytes(self._call(request), "big")

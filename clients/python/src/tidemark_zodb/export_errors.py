@@ -1,31 +1,27 @@
 """Makes a failed load fail ``Connection.exportFile``.
 
 ``exportFile`` takes every exception from ``load`` for a dangling reference, skips the object and
-its descendants, and writes a well-formed file. It measures each record outside that handler.
+its descendants, and writes a well-formed file. It hashes the next OID of its queue outside that
+handler.
 """
 
-import sys
-from types import FrameType
+from ZODB.Connection import Connection
+from ZODB.POSException import POSKeyError
 
-from ZODB.ExportImport import ExportImport
-
-_EMPTY_PICKLES = b"N.N."
+from tidemark_zodb.callers import find_calling_frame
 
 
-class _FailedRecord(bytes):
-    error: BaseException
+class _FailingOid:
+    def __init__(self, error: BaseException) -> None:
+        self._error = error
 
-    def __len__(self) -> int:
-        raise self.error
+    def __hash__(self) -> int:
+        raise self._error
 
 
-def defer_error_in_export(error: BaseException) -> bytes | None:
-    """Return a record whose length raises ``error``, if ``exportFile`` called the failed load."""
-    frame: FrameType | None = sys._getframe(1)
-    while frame is not None and frame.f_code.co_name == "load":  # A savepoint adds one.
-        frame = frame.f_back
-    if frame is None or frame.f_code is not ExportImport.exportFile.__code__:
-        return None
-    record = _FailedRecord(_EMPTY_PICKLES)
-    record.error = error
-    return record
+def defer_error_in_export(error: BaseException) -> None:
+    """Make a calling ``exportFile`` raise ``error``, unless that reports an absent object."""
+    if not isinstance(error, POSKeyError) and (
+        frame := find_calling_frame(Connection, "exportFile")
+    ):
+        frame.f_locals["oids"].insert(0, _FailingOid(error))

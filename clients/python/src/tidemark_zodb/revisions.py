@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from ZODB.POSException import POSKeyError, ReadConflictError
 
-from tidemark_zodb.agent import Version
+from tidemark_zodb.agent import NO_SNAPSHOT, Version
 from tidemark_zodb.pool import ConnectionPool
 from tidemark_zodb.records import decode_record
 from tidemark_zodb.serials import MAX_TID, to_serial, to_tid
@@ -25,7 +25,10 @@ def to_revision(version: Version) -> Revision | None:
 
 
 class RevisionReader:
-    def __init__(self, pool: ConnectionPool) -> None:
+    """Reads from the history of ``snapshot``, or from the current one without a snapshot."""
+
+    def __init__(self, pool: ConnectionPool, snapshot: bytes = NO_SNAPSHOT) -> None:
+        self._snapshot = snapshot
         self._pool = pool
 
     def load_current(self, oid: bytes) -> Revision:
@@ -76,4 +79,4 @@ class RevisionReader:
             return
 
     def _load_version(self, oid: bytes, tid: int) -> Version:
-        return self._pool.call(lambda connection: connection.load_at(oid, tid))
+        return self._pool.call(lambda connection: connection.load_at(oid, tid, self._snapshot))

@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from operator import methodcaller
 
+from ZODB.Connection import Connection
 from ZODB.POSException import POSError
 from ZODB.utils import u64
 
@@ -11,23 +12,12 @@ from tidemark_zodb.errors import UnavailableError
 from tidemark_zodb.pool import ConnectionPool
 
 
-class _Invalidations(list[bytes]):
-    """OIDs that stay in the list until ZODB's cache has invalidated all of them.
-
-    The cache's C implementation empties the list afterwards, and its Python one iterates over it.
-    """
-
-    def __iter__(self) -> Iterator[bytes]:
-        yield from super().__iter__()
-        self.clear()
-
-
 class SnapshotTracker:
     """One thread uses it at a time.
 
     The agent remembers nothing between two snapshots, so this state survives a reconnection and a
     fork. An exception may interrupt any line, here or in ZODB: the position advances only after
-    the invalidations are recorded, and those are returned until ZODB has applied them.
+    the invalidations are recorded, and those stay recorded until the connection has applied them.
     """
 
     def __init__(self, pool: ConnectionPool, server_sync: bool) -> None:
@@ -36,7 +26,7 @@ class SnapshotTracker:
         self.snapshot = NO_SNAPSHOT
         self.was_polled = False
         self._is_advancing = False
-        self._invalidations = _Invalidations()
+        self._invalidations: set[bytes] = set()
         self._must_invalidate_all = False
         # ZODB already holds what this commit wrote.
         self._own_commit_tid = 0
@@ -44,9 +34,11 @@ class SnapshotTracker:
         self._unsaved_oids: set[bytes] = set()
         # The same, for objects that ZODB believes to be current.
         self._superseded_oids: set[bytes] = set()
+        # What was loaded since tpc_begin; None outside a commit.
+        self._oids_loaded_in_commit: set[bytes] | None = None
 
-    def advance(self, wait_for_agent: bool) -> list[bytes] | None:
-        """Take a new snapshot. Return the OIDs to invalidate, or None for all.
+    def advance(self, wait_for_agent: bool, connection: Connection | None) -> list[bytes] | None:
+        """Take a new snapshot for ``connection``. Return the invalidated OIDs, or None for all.
 
         It does not fail: an error would make a saved commit raise, or leave an explicit
         transaction manager inside a transaction. With every object invalidated, the first access
@@ -61,21 +53,32 @@ class SnapshotTracker:
         if changed_oids is None:
             self._must_invalidate_all = True
         else:
-            unapplied_oids = self._invalidations.copy()
-            self._invalidations = _Invalidations(
-                self._unsaved_oids.union(self._superseded_oids, unapplied_oids, changed_oids)
-            )
+            self._invalidations.update(self._unsaved_oids, self._superseded_oids, changed_oids)
         self.snapshot = snapshot
         self._own_commit_tid = 0
         self._unsaved_oids.clear()
         self._superseded_oids.clear()
+        self._oids_loaded_in_commit = None
         self._is_advancing = False
-        return None if self._must_invalidate_all else self._invalidations
+        return self._apply_invalidations(connection)
+
+    def _apply_invalidations(self, connection: Connection | None) -> list[bytes] | None:
+        """Invalidate here, because ZODB does not confirm that it has applied the result."""
+        oids = None if self._must_invalidate_all else list(self._invalidations)
+        if connection is not None:
+            # The cache empties its argument.
+            if oids is None:
+                connection._cache.invalidate(connection._cache.cache_data.copy())
+            elif connection.before is None:
+                connection._cache.invalidate(oids.copy())
+        self._must_invalidate_all = False
+        self._invalidations.clear()
+        return oids
 
     def load(self, oid: bytes) -> Version:
         snapshot = self.require_snapshot()
-        # ZODB does not confirm that it has invalidated everything, but it loads only afterwards.
-        self._must_invalidate_all = False
+        if self._oids_loaded_in_commit is not None:
+            self._oids_loaded_in_commit.add(oid)
         # The load may replace an object of that commit with its older revision.
         self._own_commit_tid = 0
         return self._pool.call(lambda connection: connection.load(oid, snapshot))
@@ -96,16 +99,22 @@ class SnapshotTracker:
     def is_superseded(self, oid: bytes) -> bool:
         return oid in self._superseded_oids
 
+    def record_commit_start(self) -> None:
+        if self.was_polled:
+            self._oids_loaded_in_commit = set()
+
     def record_store(self, oid: bytes) -> None:
         if self.was_polled:
             self._unsaved_oids.add(oid)
 
     def record_commit(self, tid: int, merged_oids: set[bytes], superseded_oids: set[bytes]) -> None:
         """Note a saved commit. It merged ``merged_oids`` in its vote, ``superseded_oids`` later."""
-        self._superseded_oids.update(superseded_oids)
+        # ZODB gives the commit's serial also to a stored object that it reloaded from the snapshot.
+        reloaded_oids = self._unsaved_oids.intersection(self._oids_loaded_in_commit or ())
+        self._superseded_oids.update(superseded_oids, reloaded_oids)
         self._own_commit_tid = tid
-        # ZODB made ghosts of these, but another resource may have loaded them before the finish.
         self._unsaved_oids &= merged_oids
+        self._oids_loaded_in_commit = None
 
     def _begin(self, timeout: float | None) -> tuple[bytes, list[bytes] | None]:
         arguments = self._server_sync, self.snapshot, self._own_commit_tid

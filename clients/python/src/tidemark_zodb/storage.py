@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import NoReturn
 
-from ZODB.Connection import TransactionMetaData
+from ZODB.Connection import Connection, TransactionMetaData
 from ZODB.interfaces import (
     IMultiCommitStorage,
     IMVCCAfterCompletionStorage,
@@ -23,20 +23,28 @@ from ZODB.POSException import (
     Unsupported,
 )
 from ZODB.TimeStamp import TimeStamp
-from ZODB.utils import p64, u64, z64
+from ZODB.utils import maxtid, p64, u64, z64
 from zope.interface import implementer
 
 from tidemark_zodb.agent import NO_SNAPSHOT, AgentConnection
+from tidemark_zodb.callers import find_caller
 from tidemark_zodb.commit import PendingCommit, resolve_commit
 from tidemark_zodb.conflicts import WriteBuilder
 from tidemark_zodb.errors import UnavailableError
 from tidemark_zodb.export_errors import defer_error_in_export
+from tidemark_zodb.historical import HistoricalInstance
 from tidemark_zodb.oids import OidAllocator
 from tidemark_zodb.pool import ConnectionPool, Endpoint
 from tidemark_zodb.records import decode_record
 from tidemark_zodb.revisions import RevisionReader
 from tidemark_zodb.serials import MAX_TID, to_serial, to_tid
 from tidemark_zodb.snapshots import SnapshotTracker
+from tidemark_zodb.wrapper_checks import (
+    PROBE_OID,
+    ProbeStored,
+    check_connection_is_wrapped,
+    check_snapshots_are_exposed,
+)
 from tidemark_zodb.wrappers import Wrapping
 
 
@@ -65,9 +73,9 @@ class TidemarkStorage:
         self._server_sync = server_sync
         self._pool = ConnectionPool(Endpoint(self.socket_path, timeout))
         self._snapshots = SnapshotTracker(self._pool, server_sync)
-        self._revisions = RevisionReader(self._pool)
         self._oids = OidAllocator(self._pool)
         self._wrapping = Wrapping()
+        self._probe_record: bytes | None = None
         self._reads_snapshots = False
         self._is_explicit_begin = True
         # The server orders concurrent commits, so there is no commit lock to be left held.
@@ -84,6 +92,12 @@ class TidemarkStorage:
         instance._wrapping = self._wrapping.derive_for_instance()
         instance._reads_snapshots = True
         return instance
+
+    def before_instance(self, before: bytes) -> HistoricalInstance:
+        # Wrappers forward this call, so the instance has to come from the outermost one.
+        connection = find_caller(Connection, "__init__")
+        storage = self if connection is None else connection.db().storage
+        return HistoricalInstance(storage.new_instance(), before)
 
     def registerDB(self, wrapper: IStorageWrapper) -> None:
         self._wrapping = self._wrapping.add_wrapper(wrapper)
@@ -106,7 +120,16 @@ class TidemarkStorage:
         """Start a transaction. Return the changed OIDs, or None to drop every object in memory."""
         self._reads_snapshots = True
         self._abort_commits()
-        return self._snapshots.advance(wait_for_agent=self._is_explicit_begin)
+        connection = find_caller(Connection, "newTransaction")
+        if connection is not None and not self._snapshots.was_polled:
+            check_connection_is_wrapped(connection, self._set_probe_record)
+        return self._snapshots.advance(self._is_explicit_begin, connection)
+
+    def _set_probe_record(self, record: bytes | None) -> None:
+        self._probe_record = record
+
+    def _require_snapshot(self) -> bytes:
+        return self._snapshots.require_snapshot() if self._reads_snapshots else NO_SNAPSHOT
 
     def afterCompletion(self) -> None:
         self._abort_commits()
@@ -114,19 +137,21 @@ class TidemarkStorage:
 
     # Reads.
 
+    @property
+    def _revisions(self) -> RevisionReader:
+        return RevisionReader(self._pool, self._require_snapshot())
+
     def load(self, oid: bytes, version: str = "") -> tuple[bytes, bytes]:
         try:
             return self._load_record(oid)
-        except POSKeyError:
-            raise
         except BaseException as error:
-            failed_record = defer_error_in_export(error)
-            if failed_record is None:
-                raise
-            return failed_record, z64
+            defer_error_in_export(error)
+            raise
 
     def _load_record(self, oid: bytes) -> tuple[bytes, bytes]:
-        if self._reads_snapshots:
+        if self._probe_record is not None and oid == PROBE_OID:
+            record, serial = self._probe_record, z64
+        elif self._reads_snapshots:
             stored_bytes, start_tid, _ = self._snapshots.load(oid)
             if stored_bytes is None:
                 raise POSKeyError(oid)
@@ -136,7 +161,14 @@ class TidemarkStorage:
         return self._wrapping.applied.untransform(record), serial
 
     def loadBefore(self, oid: bytes, tid: bytes) -> tuple[bytes, bytes, bytes | None] | None:
-        found = self._revisions.load_with_end(oid, to_tid(p64(max(u64(tid) - 1, 0))))
+        try:
+            if tid == maxtid and self._reads_snapshots:
+                # ZODB.utils.load_current, which wrappers use as their load, must read the snapshot.
+                return *self._load_record(oid), None
+            found = self._revisions.load_with_end(oid, to_tid(p64(max(u64(tid) - 1, 0))))
+        except BaseException as error:
+            defer_error_in_export(error)
+            raise
         if found is None:
             return None
         record, serial, end_serial = found
@@ -173,8 +205,8 @@ class TidemarkStorage:
     def lastTransaction(self) -> bytes:
         """Return a serial at or after the last commit that the agent knows, or zero if none."""
         # ZODB's adapter for storages without snapshots calls this first.
-        self._wrapping.check_snapshots_are_exposed()
-        has_root = self._revisions.find_at(z64, MAX_TID) is not None
+        check_snapshots_are_exposed(self._wrapping.wrapper)
+        has_root = RevisionReader(self._pool).find_at(z64, MAX_TID) is not None
         if not has_root and self.get_oid_limit() == 1:
             return to_serial(0)
         return to_serial(self._pool.call(AgentConnection.get_last_tid))
@@ -199,6 +231,7 @@ class TidemarkStorage:
             raise Unsupported("The server assigns transaction IDs")
         if transaction in self._commits:
             raise StorageTransactionError("Duplicate tpc_begin calls for the same transaction")
+        self._snapshots.record_commit_start()
         self._commits[transaction] = PendingCommit(self._pool, transaction)
 
     def store(
@@ -211,12 +244,15 @@ class TidemarkStorage:
     ) -> None:
         self._check_writable()
         commit = self._get_commit(transaction)
+        record = self._wrapping.applied.transform(data)
+        if oid == PROBE_OID:
+            raise ProbeStored(record)
         read_serial = serial or z64
         if self._snapshots.is_superseded(oid):
             raise ConflictError(oid=oid)
         if read_serial != z64:
             self._snapshots.record_store(oid)
-        commit.add_store(oid, read_serial, self._wrapping.applied.transform(data))
+        commit.add_store(oid, read_serial, record)
 
     def checkCurrentSerialInTransaction(
         self, oid: bytes, serial: bytes, transaction: TransactionMetaData
@@ -225,8 +261,7 @@ class TidemarkStorage:
 
     def tpc_vote(self, transaction: TransactionMetaData) -> list[bytes]:
         commit = self._get_commit(transaction)
-        snapshot = self._snapshots.require_snapshot() if self._reads_snapshots else NO_SNAPSHOT
-        builder = WriteBuilder(self._pool, snapshot, self._wrapping.stored)
+        builder = WriteBuilder(self._pool, self._require_snapshot(), self._wrapping.stored)
         commit.vote(builder, transaction.description.decode(errors="replace"))
         return list(commit.merged_oids)
 

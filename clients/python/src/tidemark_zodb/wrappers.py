@@ -6,11 +6,12 @@ and return its result unwrapped, so the instance has to apply the wrapper's tran
 
 from dataclasses import dataclass
 
-from ZODB.interfaces import IMVCCStorage, IStorageWrapper
+from ZODB.interfaces import IStorageWrapper
 from ZODB.mvccadapter import MVCCAdapter
 from ZODB.POSException import Unsupported
 
 from tidemark_zodb.records import RecordTransform
+from tidemark_zodb.wrapper_checks import check_snapshots_are_exposed
 
 _IDENTITY = RecordTransform()
 
@@ -36,7 +37,7 @@ class Wrapping:
             wrapper, RecordTransform(wrapper.transform_record_data, wrapper.untransform_record_data)
         )
         if isinstance(wrapper, MVCCAdapter):
-            wrapping.check_snapshots_are_exposed()
+            check_snapshots_are_exposed(wrapper)
         return wrapping
 
     def derive_for_instance(self) -> "Wrapping":
@@ -44,11 +45,3 @@ class Wrapping:
             return self
         wraps_instances = hasattr(type(self.wrapper), "new_instance")
         return Wrapping(None, self.stored, _IDENTITY if wraps_instances else self.stored)
-
-    def check_snapshots_are_exposed(self) -> None:
-        """Refuse a wrapper behind which ZODB would wait for invalidations that never come."""
-        if self.wrapper is not None and not IMVCCStorage.providedBy(self.wrapper):
-            raise Unsupported(
-                "A wrapper hides TidemarkStorage's IMVCCStorage interface, so ZODB would miss other"
-                " processes' commits; the wrapper must provide the interfaces of the storage"
-            )

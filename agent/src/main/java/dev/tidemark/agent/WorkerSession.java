@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Executes one worker's requests in order, on that worker's thread. */
 final class WorkerSession implements AutoCloseable {
-  private static final long GREETING = 0x544d_4147_0000_0002L; // "TMAG", version 2
+  private static final long GREETING = 0x544d_4147_0000_0003L; // "TMAG", version 3
 
   /** The first byte of a request. The wire carries the ordinal: append only. */
   private enum Opcode {
@@ -119,7 +119,8 @@ final class WorkerSession implements AutoCloseable {
     } catch (HistoryDivergedException e) {
       // A restore has ended the snapshot. If the client has failed for good, the next BEGIN says
       // so.
-      boolean usesSnapshot = opcode == Opcode.LOAD || opcode == Opcode.VOTE;
+      boolean usesSnapshot =
+          opcode == Opcode.LOAD || opcode == Opcode.LOAD_AT || opcode == Opcode.VOTE;
       return createReply(usesSnapshot ? Status.UNAVAILABLE : Status.ERROR, e);
     } catch (RefusedException e) {
       boolean isDangling = e.getCode() == ErrorCode.DANGLING_REFERENCE;
@@ -133,13 +134,22 @@ final class WorkerSession implements AutoCloseable {
   private @Nullable ByteBuffer execute(Opcode opcode) throws IOException, InterruptedException {
     return switch (opcode) {
       case BEGIN ->
-          begin(channel.in.readBoolean(), SnapshotToken.read(channel.in), channel.in.readLong());
+          begin(
+              channel.in.readBoolean(),
+              SnapshotToken.read(channel.in),
+              channel.in.readLong(),
+              channel.in.readLong());
       case RELEASE -> {
         snapshot.close();
         yield null;
       }
       case LOAD -> load(channel.in.readLong(), resume(SnapshotToken.read(channel.in)));
-      case LOAD_AT -> loadAt(channel.in.readLong(), channel.in.readLong());
+      case LOAD_AT ->
+          loadAt(
+              channel.in.readLong(),
+              channel.in.readLong(),
+              SnapshotToken.read(channel.in),
+              channel.in.readLong());
       case PREFETCH -> {
         prefetch(channel.readLongs(channel.readCount(Limits.MAX_COMMIT_OBJECTS)));
         yield null;
@@ -158,6 +168,7 @@ final class WorkerSession implements AutoCloseable {
         yield createReply(client.resolveCommit(new CommitId(id[0], id[1], id[2])).orElse(0));
       }
       case LAST_TID -> {
+        awaitTid(channel.in.readLong());
         try (ReadTransaction verified = client.beginRead()) {
           yield createReply(verified.getSnapshotTid());
         }
@@ -165,8 +176,10 @@ final class WorkerSession implements AutoCloseable {
     };
   }
 
-  private ByteBuffer begin(boolean latest, @Nullable SnapshotToken previous, long ownCommitTid)
+  private ByteBuffer begin(
+      boolean latest, @Nullable SnapshotToken previous, long ownCommitTid, long floorTid)
       throws InterruptedException {
+    awaitTid(floorTid);
     SnapshotToken token = snapshot.advance(latest);
     long[] changedOids = snapshot.findChangedOids(previous, token, ownCommitTid);
     int count = changedOids == null ? 0 : changedOids.length;
@@ -177,6 +190,13 @@ final class WorkerSession implements AutoCloseable {
       reply.putLong(changedOids[index]);
     }
     return reply;
+  }
+
+  /** Brings the watermark to {@code tid}, which another agent may have seen, or to the last TID. */
+  private void awaitTid(long tid) {
+    if (tid > client.getLastTid()) {
+      client.beginLatest().close();
+    }
   }
 
   private ReadTransaction resume(@Nullable SnapshotToken token) {
@@ -198,8 +218,13 @@ final class WorkerSession implements AutoCloseable {
     return reply;
   }
 
-  private ByteBuffer loadAt(long oid, long tid) {
+  private ByteBuffer loadAt(long oid, long tid, @Nullable SnapshotToken token, long floorTid) {
+    awaitTid(floorTid);
+    ReadTransaction pinned = token == null ? null : snapshot.resume(token);
     try (ReadTransaction transaction = beginAtOrBefore(tid)) {
+      if (pinned != null && pinned.getCacheGeneration() != transaction.getCacheGeneration()) {
+        throw WorkerSnapshot.createEndedHistoryError(pinned.getSnapshotTid());
+      }
       return load(oid, transaction);
     }
   }
@@ -220,9 +245,7 @@ final class WorkerSession implements AutoCloseable {
     if (tid == Long.MAX_VALUE) {
       return client.beginRead();
     }
-    if (tid > client.getLastTid()) {
-      client.beginLatest().close();
-    }
+    awaitTid(tid);
     return client.beginAt(client.findEquivalentTid(Math.min(tid, client.getLastTid())));
   }
 

@@ -83,11 +83,15 @@ final class WorkerSnapshot implements AutoCloseable {
     // No generation tells whether a standalone server was rolled back between two agents.
     if (!token.isContinuedBy(createToken(transaction))
         || (token.agentId() != agentId && !client.containsTid(token.tid()))) {
-      throw new UnavailableException(
-          "The database was restored or rolled back, or the cache was discarded after snapshot "
-              + token.tid()
-              + "; begin again");
+      throw createEndedHistoryError(token.tid());
     }
+  }
+
+  static UnavailableException createEndedHistoryError(long snapshotTid) {
+    return new UnavailableException(
+        "The database was restored or rolled back, or the cache was discarded after snapshot "
+            + snapshotTid
+            + "; begin again");
   }
 
   private SnapshotToken createToken(ReadTransaction transaction) {

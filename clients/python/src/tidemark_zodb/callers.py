@@ -1,0 +1,26 @@
+"""Finds the ZODB object on whose behalf the storage runs.
+
+ZODB passes an ``IMVCCStorage`` neither its database nor its connection, and any number of wrappers
+may lie in between. Only the call stack identifies them.
+"""
+
+import sys
+from types import FrameType
+from typing import TypeVar
+
+_Caller = TypeVar("_Caller")
+
+
+def find_calling_frame(caller_type: type, method_name: str) -> FrameType | None:
+    """Return the innermost frame that runs ``method_name`` on an instance of ``caller_type``."""
+    frame: FrameType | None = sys._getframe(1)
+    while frame is not None and not (
+        frame.f_code.co_name == method_name and isinstance(frame.f_locals.get("self"), caller_type)
+    ):
+        frame = frame.f_back
+    return frame
+
+
+def find_caller(caller_type: type[_Caller], method_name: str) -> _Caller | None:
+    frame = find_calling_frame(caller_type, method_name)
+    return None if frame is None else frame.f_locals["self"]
