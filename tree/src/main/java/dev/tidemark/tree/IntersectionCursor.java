@@ -53,6 +53,8 @@ public final class IntersectionCursor implements EntryCursor {
     } else if (Arrays.equals(otherKey, requiredKey)) {
       return candidates.readNext();
     } else {
+      // In a leaf with unordered keys, the search alone may not move.
+      candidates.skipPeekedEntry();
       candidates.skipTo(intersection.toKey(otherKey));
     }
     return null;

@@ -37,6 +37,9 @@ public record KeyIntersection(byte[] prefix, byte[] otherPrefix) {
 
   /** Returns {@code head}, followed by {@code tail} from {@code tailOffset}. */
   private static byte[] concatenate(byte[] head, byte[] tail, int tailOffset) {
+    if (tail.length < tailOffset) {
+      throw new MalformedTreeException("a node's keys are out of order");
+    }
     byte[] key = Arrays.copyOf(head, head.length + tail.length - tailOffset);
     System.arraycopy(tail, tailOffset, key, head.length, tail.length - tailOffset);
     return key;

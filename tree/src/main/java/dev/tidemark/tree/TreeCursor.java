@@ -40,6 +40,15 @@ public final class TreeCursor implements EntryCursor {
     return reachEntry() ? leaf.getKey(descending ? end - 1 : start) : null;
   }
 
+  /** Drops the entry whose key {@link #peekKey} has just returned. */
+  void skipPeekedEntry() {
+    if (descending) {
+      end--;
+    } else {
+      start++;
+    }
+  }
+
   /** Drops the entries that precede {@code key} in this cursor's order. */
   void skipTo(byte[] key) {
     byte[] bound = descending ? KeyInterval.createSuccessor(key) : key;

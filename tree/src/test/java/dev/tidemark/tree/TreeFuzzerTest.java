@@ -1,10 +1,13 @@
 package dev.tidemark.tree;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class TreeFuzzerTest {
   @Test
@@ -22,5 +25,25 @@ class TreeFuzzerTest {
       }
       assertThat(acceptedCount).isBetween(1, 2900);
     }
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void intersectionEndsInALeafWithUnorderedKeys() {
+    String leaf =
+        """
+        2dn3gwFxdGlkZW1hcmsuVHJlZU5vZGW/ZWxldmVsAGNsb3dAZGhpZ2hBDmdlbnRyaWVzWLQAAQAEAAEA
+        AAAAAAAAAQAEAAEBAAAAAGQAAQAEAAIiAAAAAMgBAAEABAACAwAAAACsAgABAAQAAgQBAAAAAGQAAQAE
+        AAIiAAAAAMgBAAEABAACAwAAAACsAgAEAAEAAgQAAAAAkAMAAQAEAAIFAAAAAPQDAAEABAACJgAAAADY
+        BAABAAQAAgAABwAAvAUAAQAEAAJIDQAAAAAAAAEABAACCQAAAACEBwABAAQAAgoAAAAA6Ar/
+        """;
+    assertThat(TreeFuzzer.tryInput(Base64.getMimeDecoder().decode(leaf))).isFalse();
+  }
+
+  @Test
+  void keyThatIsShorterThanItsPrefixShowsAMalformedNode() {
+    KeyIntersection intersection = new KeyIntersection(new byte[] {3}, new byte[] {30});
+    assertThatThrownBy(() -> intersection.toOtherKey(new byte[0]))
+        .isInstanceOf(MalformedTreeException.class);
   }
 }
