@@ -102,7 +102,10 @@ final class PublishingChecker {
       int[] previous = text;
       text =
           switch (write.type()) {
-            case EDIT -> corpus.editText(previous, write.seed());
+            // An edit that claims revision 0 has no text before it.
+            case EDIT ->
+                corpus.editText(
+                    revision == 0 ? corpus.createOriginalText(number) : previous, write.seed());
             case REINDEX -> corpus.createText(write.seed());
             default -> corpus.createOriginalText(number);
           };

@@ -65,6 +65,14 @@ class PublishingCheckerTest {
     assertThat(checkSearch(9, new int[] {COMMON_WORD})).contains("does not follow");
   }
 
+  @Test
+  void reportsEditOfUnpublishedArticle() {
+    history.recordWrite(new Write(new Interval(40, 40), TransactionType.EDIT, 2, 1, 1, 300, 301));
+    Violations violations = new Violations();
+    var _ = new PublishingChecker(CORPUS, history, 3, violations);
+    assertThat(violations.getDescriptions()).singleElement().asString().contains("does not follow");
+  }
+
   private String checkSearch(long tid, int[] words, int... listedNumbers) {
     return checkAnswer(tid, false, words, listedNumbers);
   }
