@@ -11,8 +11,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.cli.fixtures.FixtureContents;
 import dev.tidemark.cli.fixtures.FixtureContents.Library;
 import dev.tidemark.cli.fixtures.FixtureWriter;
+import dev.tidemark.cli.fixtures.IndexedFixtureContents;
+import dev.tidemark.cli.fixtures.IndexedFixtureContents.Post;
 import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.objects.IndexedCollection;
 import dev.tidemark.objects.ObjectDatabase;
 import dev.tidemark.objects.ObjectSnapshot;
 import dev.tidemark.objects.ObjectTransaction;
@@ -29,6 +32,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Properties;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,6 +46,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 @ParameterizedClass
 @MethodSource("listFixtures")
 class FormatFixturesTest {
+  private static final String RELEASE_WITHOUT_INDEXES = "4bc15b7";
+
   @Parameter Path archive;
   @TempDir Path root;
 
@@ -132,7 +138,12 @@ class FormatFixturesTest {
     return LocalCluster.builder(directory).serverCount(1).create().start();
   }
 
-  private static void assertContentsTakeWrites(TidemarkClient client) {
+  private void assertContentsTakeWrites(TidemarkClient client) {
+    if (!archive.getFileName().toString().startsWith(RELEASE_WITHOUT_INDEXES)) {
+      assertPosts(client, 2);
+      IndexedFixtureContents.writeRevision(client, 3);
+      assertPosts(client, 3);
+    }
     assertByteObjects(client);
     assertTypedObjects(client, ARTICLE_COUNT, COUNTER_VALUE);
     try (ObjectTransaction tx = ObjectDatabase.open(client, Library.class).begin()) {
@@ -175,6 +186,41 @@ class FormatFixturesTest {
       assertThat(library.bySlug().checkStructure(tx).entryCount()).isEqualTo(articleCount);
       assertThat(library.bySection().checkStructure(tx).entryCount()).isEqualTo(articleCount);
       assertThat(library.counter().get(tx)).isEqualTo(counter);
+    }
+  }
+
+  private static void assertPosts(TidemarkClient client, int revision) {
+    ObjectDatabase database = ObjectDatabase.open(client, Post.class);
+    IndexedCollection<Post> posts = IndexedFixtureContents.openPosts(database);
+    List<Post> expected =
+        IntStream.range(0, IndexedFixtureContents.POST_COUNT)
+            .mapToObj(number -> IndexedFixtureContents.createPost(number, revision))
+            .toList();
+    try (ObjectSnapshot tx = database.begin()) {
+      assertThat(posts.select(tx, IndexedFixtureContents.BY_NUMBER).listValues())
+          .isEqualTo(expected);
+      assertThat(
+              posts
+                  .select(tx, IndexedFixtureContents.BY_SECTION)
+                  .equalTo("section 1")
+                  .listIncluded())
+          .isEqualTo(
+              expected.stream()
+                  .filter(post -> post.section().equals("section 1"))
+                  .map(Post::text)
+                  .toList());
+      assertThat(
+              posts
+                  .select(tx, IndexedFixtureContents.BY_WORD)
+                  .equalTo("revision" + revision)
+                  .listValues())
+          .containsExactlyInAnyOrderElementsOf(expected);
+      assertThat(
+              posts
+                  .select(tx, IndexedFixtureContents.BY_WORD)
+                  .equalTo("revision" + (revision - 1))
+                  .countEntries())
+          .isZero();
     }
   }
 
