@@ -114,7 +114,7 @@ final class Session {
     this.connector = connector;
     this.random = random;
     this.cache = cache;
-    this.watermark = new Watermark(cache, observer, counters);
+    this.watermark = new Watermark(cache, observer, counters, oidPool);
     this.heartbeat = new Heartbeat(options.lease(), scheduler.getNanos());
     this.servers = new ServerSelector(options, random);
     this.binding = new ClusterBinding(options);

@@ -4,6 +4,7 @@ import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.cache.ObjectCache;
 import dev.tidemark.protocol.ClusterIdentity;
 import dev.tidemark.protocol.HistoryPosition;
+import dev.tidemark.protocol.ImportMarker;
 import dev.tidemark.protocol.InvalidationRecords;
 import dev.tidemark.protocol.Message.ChangeSummary;
 import dev.tidemark.protocol.Message.Invalidations;
@@ -26,6 +27,7 @@ final class Watermark {
   private final ObjectCache cache;
   private final SessionObserver observer;
   private final Counters counters;
+  private final OidPool oidPool;
   private final long[] decodedOids = new long[Long.SIZE];
   private final long[] decodedTids = new long[decodedOids.length];
   private volatile long tid;
@@ -34,7 +36,8 @@ final class Watermark {
   private @Nullable UUID epochId;
   private @Nullable SummaryApplier summary;
 
-  Watermark(ObjectCache cache, SessionObserver observer, Counters counters) {
+  Watermark(ObjectCache cache, SessionObserver observer, Counters counters, OidPool oidPool) {
+    this.oidPool = oidPool;
     this.cache = cache;
     this.observer = observer;
     this.counters = counters;
@@ -152,6 +155,10 @@ final class Watermark {
     public void visitOid(long commitTid, long oid) {
       if (commitTid <= batch.previousTid() || commitTid > batch.lastTid()) {
         throw new IllegalArgumentException("TID " + commitTid + " is outside its batch");
+      }
+      if (oid == ImportMarker.OID) {
+        // The import has claimed the OIDs of its source, which may include the pool's.
+        oidPool.clear();
       }
       decodedOids[decodedCount] = oid;
       decodedTids[decodedCount] = commitTid;
