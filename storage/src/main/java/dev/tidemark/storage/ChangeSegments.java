@@ -58,7 +58,11 @@ final class ChangeSegments implements ChangeRecords {
     this.directory = directory;
     this.segmentBytes = segmentBytes;
     Path stateFile = directory.resolve(STATE_FILE);
-    if (!Files.exists(stateFile)) {
+    if (Files.notExists(stateFile)) {
+      // Recovery from initialTid would take the segments for a torn tail, and delete them.
+      if (!StoreFiles.listNames(directory, ChangeSegment.SUFFIX).isEmpty()) {
+        throw new DamagedRecordException("File " + stateFile + " is missing");
+      }
       writeState(directory, initialTid);
     }
     syncedTid = readSyncedTid(directory);

@@ -1,9 +1,9 @@
 package dev.tidemark.storage;
 
+import dev.tidemark.protocol.io.Disk;
 import dev.tidemark.protocol.io.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.CRC32C;
 
@@ -29,7 +29,7 @@ public final class ChecksummedFiles {
   /**
    * Returns the content of {@code file}.
    *
-   * @throws DamagedRecordException if it fails its checksum
+   * @throws DamagedRecordException if it is unreadable or fails its checksum
    */
   public static ByteBuffer readFile(Path file, int format) throws IOException {
     return readFile(file, format, format);
@@ -37,7 +37,7 @@ public final class ChecksummedFiles {
 
   /** Reads a file whose content has the same layout from {@code oldestFormat} to {@code format}. */
   public static ByteBuffer readFile(Path file, int oldestFormat, int format) throws IOException {
-    ByteBuffer buffer = ByteBuffer.wrap(Files.readAllBytes(file));
+    ByteBuffer buffer = ByteBuffer.wrap(StoreFiles.readFile(Disk.SYSTEM, file));
     if (buffer.remaining() < HEADER_BYTES || buffer.getInt() != computeChecksum(buffer.array())) {
       throw new DamagedRecordException("File " + file + " fails its checksum");
     }

@@ -1,16 +1,23 @@
 package dev.tidemark.storage;
 
 import dev.tidemark.protocol.io.Disk;
+import dev.tidemark.protocol.io.DiskFile;
 import dev.tidemark.protocol.io.DurableFiles;
 import dev.tidemark.protocol.io.FileWatch;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Directory operations that the object store and the change log share. */
+/** File operations that the object store and the change log share. */
 public final class StoreFiles {
+  private static final Logger logger = LoggerFactory.getLogger(StoreFiles.class);
+
   private StoreFiles() {}
 
   /** Returns the sorted names in {@code directory} that end with {@code suffix}. */
@@ -48,6 +55,9 @@ public final class StoreFiles {
 
   /** Adds the immutable {@code file} to {@code directory}; copies it only across file systems. */
   public static void linkFile(Path file, Path directory) throws IOException {
+    if (Files.notExists(file)) {
+      throw new DamagedRecordException("File " + file + " is missing");
+    }
     Path target = directory.resolve(file.getFileName());
     if (Files.getAttribute(file, "unix:dev").equals(Files.getAttribute(directory, "unix:dev"))) {
       Files.createLink(target, file);
@@ -55,5 +65,45 @@ public final class StoreFiles {
       Files.copy(file, target);
       DurableFiles.syncFile(target);
     }
+  }
+
+  /**
+   * Returns the content of {@code path}. A failure to open it, such as a missing permission or a
+   * lack of descriptors, says nothing about the content and remains an {@link IOException}.
+   *
+   * @throws DamagedRecordException if the opened file cannot be read
+   */
+  public static byte[] readFile(Disk disk, Path path) throws IOException {
+    try (DiskFile file = disk.openFile(path)) {
+      ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(file.getSizeBytes()));
+      if (!ChangeBlock.tryRead(file, content, 0)) {
+        throw new DamagedRecordException("File " + path + " has an unreadable block");
+      }
+      return content.array();
+    }
+  }
+
+  /**
+   * Reads {@code length} bytes at the block-aligned {@code offset}, with zeros for each unreadable
+   * block. The checksums in a state's files then confine the damage to the records in that block.
+   */
+  public static byte[] readZeroFilled(Disk disk, Path path, long offset, int length)
+      throws IOException {
+    byte[] bytes = new byte[length];
+    try (DiskFile file = disk.openFile(path)) {
+      if (ChangeBlock.tryRead(file, ByteBuffer.wrap(bytes), offset)) {
+        return bytes;
+      }
+      for (int start = 0; start < length; start += Disk.BLOCK_BYTES) {
+        int end = Math.min(length, start + Disk.BLOCK_BYTES);
+        if (!ChangeBlock.tryRead(
+            file, ByteBuffer.wrap(bytes).slice(start, end - start), offset + start)) {
+          logger.error(
+              "Cannot read {} at offset {}; the block is copied as zeros", path, offset + start);
+          Arrays.fill(bytes, start, end, (byte) 0);
+        }
+      }
+    }
+    return bytes;
   }
 }

@@ -2,6 +2,7 @@ package dev.tidemark.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidemark.protocol.InvalidationRecords;
 import dev.tidemark.storage.ChangeLog.Summary;
@@ -33,6 +34,20 @@ final class FileChangeLogTest extends ChangeLogContract {
 
   private static List<Path> listFiles(Path logDirectory, String suffix) throws IOException {
     return StoreFiles.listNames(logDirectory, suffix).stream().map(logDirectory::resolve).toList();
+  }
+
+  @Test
+  void missingStateFileIsDamageAndDeletesNoSegment() throws IOException {
+    appendCommits(10);
+    log.sync();
+    Path copy = TestFiles.copyDirectory(directory.resolve("log"), directory.resolve("copy"));
+    Files.delete(FileChangeLog.getStateFile(copy));
+    List<Path> files = listFiles(copy, "");
+
+    Throwable failure = catchThrowable(() -> FileChangeLog.open(copy, 0).close());
+
+    assertThat(listFiles(copy, "")).isNotEmpty().isEqualTo(files);
+    assertThat(failure).isInstanceOf(DamagedRecordException.class);
   }
 
   @Test

@@ -175,6 +175,28 @@ class DiskFaultTest {
   }
 
   @Test
+  void scrubberReadsRecordOfDelete() throws IOException {
+    try (EmbeddedServer server =
+            EmbeddedServer.start(directory, Map.of("storage.scrub_interval", "1s"));
+        TidemarkClient client = server.createClientBuilder().connect()) {
+      long oid = client.allocateOids(1);
+      client.begin().store(oid, new byte[1]).commit();
+      client.begin().delete(oid).commit();
+      server.getServer().getCore().takeCheckpoint();
+      Path segment =
+          new ClusterDirectory(directory)
+              .getServerDirectory(0)
+              .resolve("data/state/objects/00000001.segment");
+
+      Files.write(segment, new byte[4096]);
+
+      waitUntil(
+          "the scrubber counts the damage",
+          () -> server.getServer().getCore().getCounters().damagedRecords.sum() > 0);
+    }
+  }
+
+  @Test
   void keepsDamagedStateWhenNoPeerAnswers() throws IOException {
     try (LocalCluster cluster = TestCluster.configure(directory).serverCount(1).create().start()) {
       cluster.stop();
@@ -284,7 +306,7 @@ class DiskFaultTest {
     }
   }
 
-  private static List<Long> createObjects(LocalCluster cluster, int count) {
+  static List<Long> createObjects(LocalCluster cluster, int count) {
     List<Long> oids = new ArrayList<>();
     try (TidemarkClient client = CheckedLoad.connect(cluster.getServers())) {
       while (oids.size() < count) {
@@ -298,7 +320,7 @@ class DiskFaultTest {
     return oids;
   }
 
-  private static void checkObjects(LocalCluster cluster, int serverIndex, List<Long> oids) {
+  static void checkObjects(LocalCluster cluster, int serverIndex, List<Long> oids) {
     for (int index = 0; index < oids.size(); index++) {
       long oid = oids.get(index);
       waitUntil(
@@ -309,7 +331,7 @@ class DiskFaultTest {
   }
 
   /** Loads on a control connection, which unlike a client never moves to another server. */
-  private static byte[] loadObject(LocalCluster cluster, int index, long oid) {
+  static byte[] loadObject(LocalCluster cluster, int index, long oid) {
     try (ControlClient server = cluster.connect(index, Duration.ofSeconds(20))) {
       return server
           .call(new Load(ServerStatus.fetch(server).lastTid(), new long[] {oid}), Loaded.class)
@@ -320,7 +342,7 @@ class DiskFaultTest {
   }
 
   /** Flips bits in the stored copy of an object, whose random bytes no store can compress. */
-  private static void damageObject(LocalCluster cluster, int serverIndex, int objectIndex)
+  static void damageObject(LocalCluster cluster, int serverIndex, int objectIndex)
       throws IOException {
     damageFiles(cluster.getDataDirectory(serverIndex).resolve("state/objects"), objectIndex);
   }
@@ -347,7 +369,7 @@ class DiskFaultTest {
         : 0;
   }
 
-  private static byte[] createData(int index) {
+  static byte[] createData(int index) {
     byte[] data = new byte[OBJECT_BYTES];
     new SplittableRandom(index).nextBytes(data);
     return data;

@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * Makes a directory a durable copy of an {@link Export}. It keeps no record of its progress: each
  * chunk that an earlier attempt left is compared with the source's by digest, so resuming is safe
  * after a power loss, with a newer export and with another source. It reads those chunks from the
- * device, because after a failed sync the page cache holds bytes that are never written. One thread
- * uses it.
+ * device, because after a failed sync the page cache holds bytes that are never written. The caller
+ * must verify the records of the copy, which has all damage of the source. One thread uses it.
  */
 final class CopyDownload {
   /** Bounds the dirty pages, whose write-back would delay the fsyncs of the log. */
@@ -123,7 +123,9 @@ final class CopyDownload {
       byte[] present = findPresentChunk(directFile, offset, file.sizeBytes());
       byte[] presentDigest = present == null ? null : Chunks.computeDigest(present, 0);
       byte[] reply =
-          source.readChunk(new ChunkRequest(export.id(), fileIndex, offset, presentDigest));
+          source.readChunk(
+              new ChunkRequest(
+                  export.id(), fileIndex, offset, presentDigest, /* zeroFill= */ true));
       if (!Arrays.equals(reply, presentDigest)
           && (reply.length != Chunks.DIGEST_BYTES + length
               || !Arrays.equals(

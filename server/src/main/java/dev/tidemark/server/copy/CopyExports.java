@@ -6,6 +6,7 @@ import dev.tidemark.protocol.io.DiskFile;
 import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.ReplicatedLog;
+import dev.tidemark.storage.StoreFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -116,7 +117,7 @@ public final class CopyExports implements CopySource {
           ErrorCode.INVALID_REQUEST,
           "The export has no offset " + request.offset() + " in file " + fileIndex);
     }
-    byte[] chunk = readFile(getRoot(request.exportId()), files.get(fileIndex), request.offset());
+    byte[] chunk = readFile(files.get(fileIndex), request);
     byte[] digest = Chunks.computeDigest(chunk, 0);
     if (Arrays.equals(digest, request.presentDigest())) {
       throttle.acquireBytes(chunk.length / PRESENT_CHUNK_DISCOUNT);
@@ -176,15 +177,26 @@ public final class CopyExports implements CopySource {
     }
   }
 
-  private byte[] readFile(Path root, ExportedFile file, long offset) {
-    try (DiskFile opened = disk.openFile(root.resolve(file.path()))) {
-      byte[] chunk = Chunks.readChunk(opened, offset, file.sizeBytes());
-      if (chunk == null) {
-        throw new IOException("Exported file " + file.path() + " has become shorter");
-      }
-      return chunk;
+  private byte[] readFile(ExportedFile file, ChunkRequest request) {
+    Path path = getRoot(request.exportId()).resolve(file.path());
+    long offset = request.offset();
+    try {
+      return request.zeroFill()
+          ? StoreFiles.readZeroFilled(
+              disk, path, offset, (int) Math.min(CHUNK_BYTES, file.sizeBytes() - offset))
+          : readExactChunk(path, offset, file.sizeBytes());
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
+    }
+  }
+
+  private byte[] readExactChunk(Path path, long offset, long fileBytes) throws IOException {
+    try (DiskFile opened = disk.openFile(path)) {
+      byte[] chunk = Chunks.readChunk(opened, offset, fileBytes);
+      if (chunk == null) {
+        throw new IOException("Exported file " + path + " has become shorter");
+      }
+      return chunk;
     }
   }
 }

@@ -1,12 +1,16 @@
 package dev.tidemark.server.copy;
 
+import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.copy.CopySource.Export;
 import dev.tidemark.server.copy.CopySource.ExportRequest;
 import dev.tidemark.server.copy.CopySource.ExportedFile;
+import dev.tidemark.storage.DamagedRecordException;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.function.LongSupplier;
@@ -18,6 +22,20 @@ public final class CopyReceiver {
   private static final Logger LOGGER = LoggerFactory.getLogger(CopyReceiver.class);
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
 
+  /** Checks the files of a download before they replace anything. */
+  public interface Verifier {
+    /**
+     * Verifies the state in {@code directory}, and durably repairs its records from {@code peers}.
+     *
+     * @param cancellationCheck throws if the server is stopping
+     * @throws DamagedRecordException if the state cannot be opened or repaired
+     */
+    void verifyCopy(Path directory, List<Member> peers, Runnable cancellationCheck)
+        throws IOException;
+  }
+
+  private final CopySourceSelector selector = new CopySourceSelector();
+  private final Verifier verifier;
   private final int memberId;
   private final CopyDirectories directories;
   private final PeerConnections connections;
@@ -33,7 +51,9 @@ public final class CopyReceiver {
       CopyDirectories directories,
       PeerConnections connections,
       RemoteLogHolds logHolds,
-      LongSupplier availableBytes) {
+      LongSupplier availableBytes,
+      Verifier verifier) {
+    this.verifier = verifier;
     this.logHolds = logHolds;
     this.memberId = memberId;
     this.directories = directories;
@@ -41,12 +61,50 @@ public final class CopyReceiver {
     this.availableBytes = availableBytes;
   }
 
-  /** Leaves a complete copy for {@link CopyDirectories#finishInstallation}; returns its export. */
-  public UUID downloadState(Member peer, long minimumIndex) throws IOException {
+  /** The export that a complete copy was made of. */
+  public record Download(Member source, UUID exportId) {}
 
-    CopySource source = new RemoteCopySource(connections, peer);
+  /**
+   * Leaves a complete and verified copy for {@link CopyDirectories#finishInstallation}.
+   *
+   * @param peers the other members, the primary first
+   */
+  public Download downloadState(List<Member> peers, long minimumIndex) throws IOException {
+    Member peer = selector.selectSource(peers);
     logHolds.acquireInitialHolds();
-    Export export = source.createExport(new ExportRequest(memberId, minimumIndex));
+    Export export = createExport(peer, minimumIndex);
+    copyFiles(peer, export);
+    try {
+      verifier.verifyCopy(directories.getIncoming(), peers, this::checkNotCancelled);
+    } catch (DamagedRecordException damage) {
+      LOGGER.error(
+          "The state of server {} is damaged; another server is copied: {}",
+          peer.id(),
+          damage.getMessage());
+      selector.recordDamage(peer);
+      releaseExport(peer, export.id());
+      throw damage;
+    }
+    directories.markComplete();
+    return new Download(peer, export.id());
+  }
+
+  private Export createExport(Member peer, long minimumIndex) {
+    try {
+      return new RemoteCopySource(connections, peer)
+          .createExport(new ExportRequest(memberId, minimumIndex));
+    } catch (ControlException failure) {
+      if (failure.getCode() == ErrorCode.DAMAGED_RECORD) {
+        selector.recordDamage(peer);
+      } else {
+        selector.recordUnavailableExport(peer);
+      }
+      throw failure;
+    }
+  }
+
+  private void copyFiles(Member peer, Export export) throws IOException {
+    CopySource source = new RemoteCopySource(connections, peer);
     long totalBytes = export.files().stream().mapToLong(ExportedFile::sizeBytes).sum();
     CopyDownload download =
         new CopyDownload(
@@ -70,8 +128,6 @@ public final class CopyReceiver {
     logHolds.acquireHolds(export.position().index());
     lastProgressNanos = System.nanoTime();
     download.copyFiles();
-    directories.markComplete();
-    return export.id();
   }
 
   /** Tells the source that the copy is installed. If that fails, the export expires by itself. */
@@ -88,10 +144,14 @@ public final class CopyReceiver {
     cancelled = true;
   }
 
-  private void reportProgress(long copiedBytes, long totalBytes) {
+  private void checkNotCancelled() {
     if (cancelled) {
       throw new CancellationException("The server is stopping");
     }
+  }
+
+  private void reportProgress(long copiedBytes, long totalBytes) {
+    checkNotCancelled();
     if (System.nanoTime() - lastProgressNanos >= PROGRESS_INTERVAL.toNanos()) {
       lastProgressNanos = System.nanoTime();
       LOGGER.info("Copied {} of {} bytes", copiedBytes, totalBytes);

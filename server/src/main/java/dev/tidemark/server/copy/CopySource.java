@@ -28,8 +28,15 @@ public interface CopySource {
    * Asks for {@link #CHUNK_BYTES} of a file, or for the rest of it.
    *
    * @param presentDigest the SHA-256 digest of what the member already has there, if anything
+   * @param zeroFill whether unreadable blocks are sent as zeros, for a receiver that verifies the
+   *     records
    */
-  record ChunkRequest(UUID exportId, int fileIndex, long offset, byte @Nullable [] presentDigest) {}
+  record ChunkRequest(
+      UUID exportId,
+      int fileIndex,
+      long offset,
+      byte @Nullable [] presentDigest,
+      boolean zeroFill) {}
 
   Export createExport(ExportRequest request);
 

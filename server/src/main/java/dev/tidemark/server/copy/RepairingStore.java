@@ -1,20 +1,17 @@
 package dev.tidemark.server.copy;
 
-import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.ErrorCode;
-import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.replication.Member;
-import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ForwardingObjectStore;
 import dev.tidemark.storage.ObjectStore;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,52 +19,21 @@ import org.slf4j.LoggerFactory;
  * A store whose blocking loads replace a damaged record with another server's copy. Thread-safe.
  */
 public final class RepairingStore extends ForwardingObjectStore {
-  /** Takes {@code oid:8 snapshotTid:8}, and returns {@code startTid:8 endTid:8 envelope}. */
-  public static final String COMMAND = "repair.read";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(RepairingStore.class);
-  private static final int HEADER_BYTES = 2 * Long.BYTES;
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  private final PeerConnections connections;
+  private final RepairSource source;
   private final Supplier<List<Member>> peers;
   private final Runnable onRepair;
+  private final PeerOutages outages = new PeerOutages();
 
   public RepairingStore(
-      ObjectStore store,
-      PeerConnections connections,
-      Supplier<List<Member>> peers,
-      Runnable onRepair) {
+      ObjectStore store, RepairSource source, Supplier<List<Member>> peers, Runnable onRepair) {
     super(store);
-    this.connections = connections;
+    this.source = source;
     this.peers = peers;
     this.onRepair = onRepair;
-  }
-
-  /**
-   * Answers {@link #COMMAND} from a store that does not repair, so that two servers with the same
-   * damage do not ask each other in a loop.
-   */
-  public static byte[] readForPeer(
-      byte[] request, ObjectStore store, Supplier<ReplicatedState> state) {
-    ByteBuffer fields = ByteBuffer.wrap(request);
-    long oid = fields.getLong();
-    long snapshotTid = fields.getLong();
-    if (oid < 0 || oid > Limits.MAX_OID) {
-      throw new ControlException(ErrorCode.INVALID_REQUEST, "OID " + oid + " is out of range");
-    }
-    if (snapshotTid > state.get().getLastTid()) {
-      throw new ControlException(
-          ErrorCode.UNAVAILABLE, "TID " + snapshotTid + " is not applied yet");
-    }
-    Version version = store.load(oid, snapshotTid);
-    byte[] envelope = version.envelope();
-    if (snapshotTid < state.get().getHorizonTid()) {
-      throw new ControlException(
-          ErrorCode.SNAPSHOT_TOO_OLD, "TID " + snapshotTid + " is below the horizon");
-    }
-    ByteBuffer reply = ByteBuffer.allocate(HEADER_BYTES + (envelope == null ? 0 : envelope.length));
-    reply.putLong(version.startTid()).putLong(version.endTid());
-    return (envelope == null ? reply : reply.put(envelope)).array();
   }
 
   @Override
@@ -75,23 +41,73 @@ public final class RepairingStore extends ForwardingObjectStore {
     try {
       return store.load(oid, snapshotTid);
     } catch (DamagedRecordException damage) {
-      for (Member peer : peers.get()) {
-        Version intact = fetchVersion(peer, oid, snapshotTid);
-        if (intact != null) {
-          store.repair(intact);
-          onRepair.run();
-          LOGGER.warn(
-              "Replaced object {} of TID {} with the copy of server {}: {}",
-              oid,
-              intact.startTid(),
-              peer.id(),
-              damage.getMessage());
-          // The peer may know of later commits, so only this store can tell the end of the range.
-          return store.load(oid, snapshotTid);
+      return repairFromAnyPeer(oid, snapshotTid, damage);
+    }
+  }
+
+  /** Asks every peer in turn, and then again those that were late or silent. */
+  private Version repairFromAnyPeer(long oid, long snapshotTid, DamagedRecordException damage) {
+    long startNanos = System.nanoTime();
+    List<Member> remainingPeers = new ArrayList<>(peers.get());
+    StringBuilder message = new StringBuilder(String.valueOf(damage.getMessage()));
+    while (true) {
+      for (Member peer : List.copyOf(remainingPeers)) {
+        try {
+          return repairFromPeer(peer, oid, snapshotTid, damage);
+        } catch (ControlException failure) {
+          if (!shouldRetry(peer, failure, startNanos)) {
+            remainingPeers.remove(peer);
+            message.append(
+                ". Server %s cannot supply it: %s".formatted(peer.id(), failure.getMessage()));
+          }
         }
       }
-      throw damage;
+      if (remainingPeers.isEmpty()) {
+        throw new DamagedRecordException(message.toString());
+      }
+      LockSupport.parkNanos(RETRY_DELAY_NANOS);
     }
+  }
+
+  private boolean shouldRetry(Member peer, ControlException failure, long startNanos) {
+    if (failure.getCode() != ErrorCode.UNAVAILABLE && failure.getCode() != ErrorCode.OVERLOADED) {
+      outages.recordAnswer(peer.id());
+      return false;
+    }
+    long nowNanos = System.nanoTime();
+    return outages.recordFailure(peer.id(), nowNanos)
+        && nowNanos - startNanos < PeerOutages.TIMEOUT_NANOS
+        && !Thread.currentThread().isInterrupted();
+  }
+
+  private Version repairFromPeer(
+      Member peer, long oid, long snapshotTid, DamagedRecordException damage) {
+    RepairRequest request = RepairRequest.createFromIndex(store, oid, snapshotTid);
+    Version intact = source.fetchVersion(peer, request, store.estimateLoadBytes(oid, snapshotTid));
+    if (request.firstTid() == Math.abs(store.getCurrentTid(oid))
+        && intact.startTid() != request.firstTid()) {
+      throw new ControlException(
+          ErrorCode.DAMAGED_RECORD,
+          "Its version has TID %s; expected %s".formatted(intact.startTid(), request.firstTid()));
+    }
+    outages.recordAnswer(peer.id());
+    store.repair(intact);
+    Version repaired;
+    try {
+      // The peer may know of later commits, so only this store can tell the end of the range.
+      repaired = store.load(oid, snapshotTid);
+    } catch (DamagedRecordException _) {
+      throw new ControlException(
+          ErrorCode.OVERLOADED, "The commit that superseded the version is not applied yet");
+    }
+    onRepair.run();
+    LOGGER.warn(
+        "Replaced object {} of TID {} with the copy of server {}: {}",
+        oid,
+        intact.startTid(),
+        peer.id(),
+        damage.getMessage());
+    return repaired;
   }
 
   /**
@@ -112,24 +128,6 @@ public final class RepairingStore extends ForwardingObjectStore {
           "Replaced object {} of TID {}, which is damaged on the device, with the page cache's copy",
           oid,
           version.startTid());
-    }
-  }
-
-  private @Nullable Version fetchVersion(Member peer, long oid, long snapshotTid) {
-    byte[] request = ByteBuffer.allocate(HEADER_BYTES).putLong(oid).putLong(snapshotTid).array();
-    try {
-      byte[] reply = connections.runCommand(peer, COMMAND, request);
-      byte[] envelope =
-          reply.length == HEADER_BYTES
-              ? null
-              : Arrays.copyOfRange(reply, HEADER_BYTES, reply.length);
-      ByteBuffer header = ByteBuffer.wrap(reply);
-      return envelope == null || Envelope.isIntact(envelope)
-          ? new Version(oid, header.getLong(), header.getLong(), envelope)
-          : null;
-    } catch (ControlException failure) {
-      LOGGER.warn("Server {} cannot supply object {}: {}", peer.id(), oid, failure.getMessage());
-      return null;
     }
   }
 }

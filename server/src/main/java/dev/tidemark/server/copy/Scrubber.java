@@ -80,8 +80,8 @@ public final class Scrubber implements AutoCloseable {
     long[] oids = store.listOids(firstOid, endOid, OIDS_PER_LIST);
     while (oids.length > 0) {
       for (long oid : oids) {
-        long tid = store.getCurrentTid(oid);
-        long readBytes = tid > 0 && tid <= passTid ? scrubObject(oid) : INDEX_ENTRY_BYTES;
+        long readBytes =
+            Math.abs(store.getCurrentTid(oid)) <= passTid ? scrubObject(oid) : INDEX_ENTRY_BYTES;
         objectCount++;
         totalBytes += readBytes;
         burstBytes += readBytes;
@@ -101,7 +101,9 @@ public final class Scrubber implements AutoCloseable {
   private long scrubObject(long oid) {
     try {
       store.scrubRecord(oid, core.getState().getLastTid());
-      return Math.max(MIN_READ_BYTES, store.estimateLoadBytes(oid, Long.MAX_VALUE));
+      long recordBytes = store.estimateLoadBytes(oid, Long.MAX_VALUE);
+      // A compacted delete has no record.
+      return recordBytes == 0 ? INDEX_ENTRY_BYTES : Math.max(MIN_READ_BYTES, recordBytes);
     } catch (DamagedRecordException | UncheckedIOException failure) {
       LOGGER.error("Object {} cannot be read or repaired: {}", oid, failure.getMessage());
       core.getCounters().damagedRecords.increment();

@@ -1,10 +1,13 @@
 package dev.tidemark.server.node;
 
+import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.io.DurableFiles;
 import dev.tidemark.server.ServerCore;
 import dev.tidemark.server.ServerEnvironment;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
+import dev.tidemark.server.copy.RemoteRepairSource;
+import dev.tidemark.server.copy.RepairRequest;
 import dev.tidemark.server.copy.RepairingStore;
 import dev.tidemark.server.copy.Scrubber;
 import dev.tidemark.server.state.NodeCachingStore;
@@ -15,14 +18,12 @@ import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.segment.SegmentObjectStore;
 import java.io.IOException;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /** The object store, the change log and the protocol core over one state directory. Thread-safe. */
 public final class Replica implements AutoCloseable {
-  private static final Duration REPAIR_TIMEOUT = Duration.ofSeconds(1);
 
   private final Resources resources = new Resources();
   private final ObjectStore store;
@@ -42,7 +43,7 @@ public final class Replica implements AutoCloseable {
       RepairingStore repairingStore =
           new RepairingStore(
               store,
-              resources.add(node.createPeerConnections(REPAIR_TIMEOUT)),
+              resources.add(new RemoteRepairSource(node::createPeerConnections)),
               node::listPeers,
               () -> getCore().getCounters().damagedRecords.increment());
       ServerEnvironment environment =
@@ -81,6 +82,10 @@ public final class Replica implements AutoCloseable {
 
   public ObjectStore getStore() {
     return store;
+  }
+
+  Version readVersion(RepairRequest request) {
+    return request.readVersion(store, core::getState);
   }
 
   public ChangeLog getChangeLog() {

@@ -1,5 +1,7 @@
 package dev.tidemark.server.node;
 
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.protocol.transport.Role;
 import dev.tidemark.replication.LogListener;
 import dev.tidemark.replication.LogPosition;
@@ -15,12 +17,13 @@ import dev.tidemark.server.copy.CopySource.ExportRequest;
 import dev.tidemark.server.copy.LogHolds;
 import dev.tidemark.server.copy.PeerConnections;
 import dev.tidemark.server.copy.RemoteLogHolds;
-import dev.tidemark.server.copy.RepairingStore;
+import dev.tidemark.server.copy.RepairRequest;
 import dev.tidemark.server.state.ReplicatedState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -28,6 +31,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -84,7 +88,8 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
             directories,
             connections,
             remoteLogHolds,
-            this::getAvailableBytes);
+            this::getAvailableBytes,
+            new CopyVerifier(node, this::getReplica));
     installer =
         resources.add(
             Executors.newSingleThreadExecutor(
@@ -151,10 +156,10 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
     resources.close();
   }
 
-  private LogPosition installCopy(Member source, long minimumIndex) {
-    UUID exportId;
+  private LogPosition installCopy(Member primary, long minimumIndex) {
+    CopyReceiver.Download download;
     try {
-      exportId = receiver.downloadState(source, minimumIndex);
+      download = receiver.downloadState(listCopySources(primary), minimumIndex);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -164,9 +169,27 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
       onFailure(failure);
       throw new IllegalStateException("The copy cannot be opened", failure);
     }
-    receiver.releaseExport(source, exportId);
+    Member source = download.source();
+    receiver.releaseExport(source, download.exportId());
     LOGGER.info("Installed the copy of server {} at index {}", source.id(), getPosition().index());
     return getPosition();
+  }
+
+  /** Asks {@code primary} for the members, because those of an old or empty log are outdated. */
+  private List<Member> listCopySources(Member primary) {
+    Stream<Member> others =
+        node.fetchStatuses(List.of(primary), COPY_REQUEST_TIMEOUT).stream()
+            .findAny()
+            .orElseThrow(
+                () ->
+                    new ControlException(
+                        ErrorCode.UNAVAILABLE, "Server " + primary.id() + " does not answer"))
+            .members()
+            .stream()
+            .filter(
+                member ->
+                    member.id() != primary.id() && member.id() != node.config().getSelf().id());
+    return Stream.concat(Stream.of(primary), others).toList();
   }
 
   private void replaceReplica() throws IOException {
@@ -243,12 +266,9 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
           return new byte[0];
         });
     commands.register(
-        RepairingStore.COMMAND,
+        RepairRequest.COMMAND,
         Role.SERVER,
-        body -> {
-          Replica current = replica;
-          return RepairingStore.readForPeer(body, current.getStore(), current.getCore()::getState);
-        });
+        body -> RepairRequest.encodeReply(replica.readVersion(RepairRequest.decodeRequest(body))));
   }
 
   private final class StateExporter implements CopyExports.Exporter {

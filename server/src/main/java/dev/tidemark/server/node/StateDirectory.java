@@ -7,6 +7,7 @@ import dev.tidemark.server.state.DataEnd;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.FileChangeLog;
+import dev.tidemark.storage.StoreFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -39,7 +40,7 @@ public record StateDirectory(Disk disk, Path path) {
   /** Returns the stored checkpoint, or the state of a new database if there is none. */
   public ReplicatedState readCheckpoint(UUID databaseId) throws IOException {
     return disk.fileExists(getCheckpointFile())
-        ? CheckpointCodec.decode(disk.readFile(getCheckpointFile()))
+        ? CheckpointCodec.decode(StoreFiles.readFile(disk, getCheckpointFile()))
         : ReplicatedState.createEmpty(databaseId);
   }
 

@@ -125,6 +125,33 @@ class CopyDownloadTest {
   }
 
   @Test
+  void receivesZerosForUnreadableBlockOfTheSource() throws IOException {
+    MemoryDisk sourceDisk = new MemoryDisk(1);
+    byte[] content = createBytes(CHUNK_BYTES + 10_000);
+    int blockOffset = CHUNK_BYTES + Disk.BLOCK_BYTES;
+    CopyExports.Exporter exporter =
+        new CopyExports.Exporter() {
+          @Override
+          public LogPosition exportState(Path root) throws IOException {
+            sourceDisk.replaceFile(root.resolve("segment"), content);
+            sourceDisk.markUnreadable(root.resolve("segment"), blockOffset + 600, 1);
+            return POSITION;
+          }
+
+          @Override
+          public Runnable retainLogFrom(long index) {
+            return () -> {};
+          }
+        };
+    exports = new CopyExports(sourceDisk, directory.resolve("exports"), exporter, Long.MAX_VALUE);
+
+    download(Long.MAX_VALUE);
+
+    Arrays.fill(content, blockOffset, blockOffset + Disk.BLOCK_BYTES, (byte) 0);
+    assertThat(target.resolve("segment")).hasBinaryContent(content);
+  }
+
+  @Test
   void failsIfCopiedFileIsDeletedBeforeTheEnd() {
     network =
         reply -> {
@@ -184,7 +211,7 @@ class CopyDownloadTest {
     exports.releaseExport(export.id());
     assertThat(heldIndexes).isEmpty();
     assertThat(FileTrees.listFiles(directory)).isEmpty();
-    assertThatThrownBy(() -> exports.readChunk(new ChunkRequest(export.id(), 0, 0, null)))
+    assertThatThrownBy(() -> exports.readChunk(new ChunkRequest(export.id(), 0, 0, null, true)))
         .hasMessageContaining("has expired");
   }
 

@@ -33,13 +33,12 @@ class RepairingStoreTest {
     store.apply(1, List.of(new Write(DAMAGED_OID, Write.CREATE, new byte[] {1})));
     store.apply(2, List.of(new Write(8, Write.CREATE, new byte[] {2})));
     AtomicInteger repairCount = new AtomicInteger();
-    PeerConnections noConnections =
-        new PeerConnections(
-            address -> {
-              throw new AssertionError("Unexpected connection to " + address);
-            });
+    RepairSource noSource =
+        (peer, _, _) -> {
+          throw new AssertionError("Unexpected request to " + peer);
+        };
     RepairingStore repairing =
-        new RepairingStore(store, noConnections, List::of, repairCount::incrementAndGet);
+        new RepairingStore(store, noSource, List::of, repairCount::incrementAndGet);
 
     for (long oid : new long[] {8, DAMAGED_OID, DAMAGED_OID}) {
       repairing.scrubRecord(oid, 2);

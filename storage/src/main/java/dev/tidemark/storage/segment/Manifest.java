@@ -3,6 +3,7 @@ package dev.tidemark.storage.segment;
 import dev.tidemark.protocol.io.Disk;
 import dev.tidemark.protocol.io.DurableFiles;
 import dev.tidemark.storage.ChecksummedFiles;
+import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.StoreFiles;
 import dev.tidemark.storage.segment.IndexChunk.Pointer;
 import java.io.IOException;
@@ -45,7 +46,7 @@ record Manifest(
     if (names.isEmpty()) {
       new Manifest(0, 0, 0, List.of(), Map.of(), List.of()).writeTo(directory);
     } else if (!names.contains(FILE_NAME)) {
-      throw new IOException(
+      throw new DamagedRecordException(
           "Directory %s has files but no %s; it is damaged or is not an object store"
               .formatted(directory, FILE_NAME));
     }

@@ -4,6 +4,7 @@ import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.storage.segment.IndexChunk.Pointer;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.foreign.Arena;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,6 +123,15 @@ final class ObjectIndex {
       }
     }
     return oids.toLongArray();
+  }
+
+  /** Passes every OID that has an entry to {@code visitor}, in ascending order. */
+  void visitOids(LongConsumer visitor) {
+    long[] oids = listOids(0, Long.MAX_VALUE, IndexPage.SLOT_COUNT);
+    while (oids.length > 0) {
+      Arrays.stream(oids).forEach(visitor);
+      oids = listOids(oids[oids.length - 1] + 1, Long.MAX_VALUE, IndexPage.SLOT_COUNT);
+    }
   }
 
   void putEntry(long oid, long tid, long address) {

@@ -213,15 +213,12 @@ public final class SegmentObjectStore implements ObjectStore {
   public void rewindTo(long targetTid) {
     Invariant.check(
         targetTid >= store.horizonTid, "the target is retained", targetTid, store.horizonTid);
-    long[] oids = listOids(0, Long.MAX_VALUE, IndexPage.SLOT_COUNT);
-    while (oids.length > 0) {
-      for (long oid : oids) {
-        if (Math.abs(getCurrentTid(oid)) > targetTid) {
-          reinstateVersion(load(oid, targetTid));
-        }
-      }
-      oids = listOids(oids[oids.length - 1] + 1, Long.MAX_VALUE, IndexPage.SLOT_COUNT);
-    }
+    store.index.visitOids(
+        oid -> {
+          if (Math.abs(getCurrentTid(oid)) > targetTid) {
+            reinstateVersion(load(oid, targetTid));
+          }
+        });
   }
 
   private void reinstateVersion(Version version) {

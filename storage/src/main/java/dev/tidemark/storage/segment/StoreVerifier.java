@@ -1,24 +1,51 @@
 package dev.tidemark.storage.segment;
 
 import dev.tidemark.storage.DamagedRecordException;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.function.BiPredicate;
 
 /** Checks the files of a store that is not open, reading them in sequence and changing none. */
 public final class StoreVerifier {
+
+  /**
+   * The damage of a store whose manifest and index are intact.
+   *
+   * @param intactTid the lowest snapshot that needs no damaged or missing superseded record
+   * @param damagedOids the objects whose current version is unreadable, in ascending order
+   */
+  public record Report(long intactTid, long[] damagedOids) {}
+
   private StoreVerifier() {}
 
   /**
-   * Verifies the index and every record.
+   * Verifies the index and every record, and returns {@link Report#intactTid}.
    *
-   * @return 0, or the last TID if a superseded record is damaged, so that only that TID is readable
-   * @throws DamagedRecordException naming the first file with a damaged index or current record
+   * @throws DamagedRecordException if the manifest, the index or a current record is damaged
    */
   public static long verifyStore(Path directory) throws IOException {
+    Report report = inspectStore(directory, () -> {});
+    if (report.damagedOids().length > 0) {
+      throw new DamagedRecordException(
+          "Object %s has a damaged current record (%s objects in all)"
+              .formatted(report.damagedOids()[0], report.damagedOids().length));
+    }
+    return report.intactTid();
+  }
+
+  /**
+   * Reads the index and every record.
+   *
+   * @param cancellationCheck runs before each segment, and may throw
+   * @throws DamagedRecordException if the manifest or the index is damaged
+   */
+  public static Report inspectStore(Path directory, Runnable cancellationCheck) throws IOException {
     Manifest manifest = Manifest.readFrom(directory);
     try (StoreState store = new StoreState(directory, SegmentSettings.DEFAULT, manifest);
         Arena arena = Arena.ofConfined()) {
@@ -26,69 +53,66 @@ public final class StoreVerifier {
       for (IndexPage.State page : manifest.pages()) {
         store.indexFiles.readPage(page, () -> scratchPage);
       }
-      boolean intact = true;
+      long intactTid = 0;
+      IntSet damagedSegmentIds = new IntOpenHashSet();
       for (Segment segment : store.segments.getSegments()) {
-        intact &= verifySegment(segment, store.index);
+        cancellationCheck.run();
+        boolean missing = Files.notExists(segment.getPath());
+        if (missing && segment.liveBytes == 0) {
+          // A manifest also lists empty segments, which have no file, and reclaimed ones.
+          intactTid = Math.max(intactTid, segment.supersededTid);
+        } else if (missing || !isSegmentIntact(segment)) {
+          damagedSegmentIds.add(segment.id);
+          intactTid = store.lastTid;
+        }
       }
-      verifyChains(store);
-      return intact ? 0 : store.lastTid;
+      return new Report(intactTid, listDamagedOids(store, damagedSegmentIds));
     }
   }
 
-  private static void verifyChains(StoreState store) {
+  /** Loads every chain of patches, and every current record in {@code damagedSegmentIds}. */
+  private static long[] listDamagedOids(StoreState store, IntSet damagedSegmentIds) {
+    LongArrayList candidates = store.index.listChains(_ -> true);
+    if (!damagedSegmentIds.isEmpty()) {
+      store.index.visitOids(
+          oid -> {
+            long address = store.index.getAddress(oid);
+            if (!RecordAddress.isPatch(address)
+                && damagedSegmentIds.contains(RecordAddress.getSegmentId(address))) {
+              candidates.add(oid);
+            }
+          });
+    }
     VersionReader reader = new VersionReader(store);
-    for (long oid : store.index.listChains(_ -> true)) {
-      var _ = reader.readVersion(oid, store.lastTid, true);
+    return candidates
+        .longStream()
+        .filter(oid -> !isReadable(reader, oid, store.lastTid))
+        .sorted()
+        .toArray();
+  }
+
+  private static boolean isReadable(VersionReader reader, long oid, long tid) {
+    try {
+      return reader.readVersion(oid, tid, true) != null;
+    } catch (DamagedRecordException _) {
+      return false;
     }
   }
 
-  /**
-   * Returns whether every record is intact. Only a damaged segment loads index pages, to tell
-   * whether the damage is in a current record.
-   */
-  private static boolean verifySegment(Segment segment, ObjectIndex index) throws IOException {
+  private static boolean isSegmentIntact(Segment segment) throws IOException {
     try (FileChannel channel = FileChannel.open(segment.getPath());
         Arena arena = Arena.ofConfined()) {
       MemorySegment file =
           channel.map(
               FileChannel.MapMode.READ_ONLY, 0, Math.min(channel.size(), segment.sizeBytes), arena);
-      BiPredicate<Long, Long> isCurrent = (oid, address) -> index.getWholeAddress(oid) == address;
-      boolean intact =
-          scanRecords(segment, file, (_, _) -> true).intactBytes() >= segment.sizeBytes;
-      if (!intact
-          && !segment.holdsPatches
-          && scanRecords(segment, file, isCurrent).roundedBytes() < segment.liveBytes) {
-        throw new DamagedRecordException(
-            "Segment " + segment.getPath().getFileName() + " has a damaged current record");
+      for (long offset = 0; offset < segment.sizeBytes; ) {
+        RecordHeader header = RecordHeader.parseHeader(file, offset);
+        if (header == null || (!header.isDelete() && header.readPayload(file, offset) == null)) {
+          return false;
+        }
+        offset += header.getRecordBytes();
       }
-      return intact;
+      return true;
     }
-  }
-
-  private record Totals(long intactBytes, long roundedBytes) {}
-
-  /** Sums the intact records whose OID and address {@code filter} accepts. */
-  private static Totals scanRecords(
-      Segment segment, MemorySegment file, BiPredicate<Long, Long> filter) {
-    long intactBytes = 0;
-    long roundedBytes = 0;
-    for (long offset = 0; offset < file.byteSize(); ) {
-      RecordHeader header = RecordHeader.parseHeader(file, offset);
-      if (header == null || offset + header.getRecordBytes() > file.byteSize()) {
-        offset++;
-        continue;
-      }
-      long address = RecordAddress.encodeAddress(segment.id, offset, header.getRecordBytes());
-      if (filter.test(header.oid(), address) && isPayloadIntact(header, file, offset)) {
-        intactBytes += header.getRecordBytes();
-        roundedBytes += RecordAddress.getRoundedBytes(address);
-      }
-      offset += header.getRecordBytes();
-    }
-    return new Totals(intactBytes, roundedBytes);
-  }
-
-  private static boolean isPayloadIntact(RecordHeader header, MemorySegment file, long offset) {
-    return header.isDelete() || header.readPayload(file, offset) != null;
   }
 }

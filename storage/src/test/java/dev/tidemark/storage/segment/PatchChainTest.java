@@ -146,6 +146,26 @@ final class PatchChainTest {
   }
 
   @Test
+  void anExportThatListsAnEmptyPatchSegmentVerifies(@TempDir Path exportDirectory)
+      throws IOException {
+    openStore(1 << 20, NEVER);
+    applyCommit(List.of(createLeaf(0)), List.of());
+    for (int patchCount : new int[] {Patch.MAX_CHAIN_LENGTH, 1}) {
+      for (int count = 0; count < patchCount; count++) {
+        applyCommit(List.of(), List.of(createPatch(0)));
+      }
+      syncStores();
+      store.close();
+      openStore(1 << 20, NEVER);
+    }
+    store.exportTo(exportDirectory);
+
+    assertThat(Manifest.readFrom(exportDirectory).segments())
+        .anyMatch(segment -> segment.sizeBytes() == 0);
+    assertThat(StoreVerifier.verifyStore(exportDirectory)).isZero();
+  }
+
+  @Test
   void aChainEndsAtItsLimit() {
     openStore(1 << 20, NEVER);
     applyCommit(List.of(createLeaf(0)), List.of());

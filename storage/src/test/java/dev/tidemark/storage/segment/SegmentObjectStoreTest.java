@@ -369,7 +369,9 @@ final class SegmentObjectStoreTest extends ObjectStoreContract {
     TestFiles.flipByte(manifest, 12);
     assertThatThrownBy(() -> openAfterCrash(directory)).isInstanceOf(DamagedRecordException.class);
     Files.delete(manifest);
-    assertThatThrownBy(() -> openAfterCrash(directory)).hasMessageContaining("no manifest");
+    assertThatThrownBy(() -> openAfterCrash(directory))
+        .isInstanceOf(DamagedRecordException.class)
+        .hasMessageContaining("no manifest");
     assertThat(listFiles(Segment.SUFFIX)).hasSize(1);
   }
 

@@ -7,6 +7,7 @@ import dev.tidemark.protocol.Write;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.TestFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -28,5 +29,25 @@ class StoreVerifierTest {
 
     TestFiles.flipByte(directory.resolve(Segment.formatName(1)), RecordHeader.MAX_BYTES);
     assertThat(StoreVerifier.verifyStore(directory)).isEqualTo(2);
+  }
+
+  @Test
+  void reportsEachObjectOfDamagedOrMissingSegment() throws IOException {
+    byte[] envelope = Envelope.encode(new byte[100], new long[0]);
+    for (long tid = 1; tid <= 3; tid++) {
+      try (ObjectStore store = SegmentObjectStore.open(directory)) {
+        store.apply(
+            tid,
+            List.of(
+                new Write(tid * 10, Write.BLIND, null),
+                new Write(tid * 10 + 1, Write.BLIND, envelope)));
+        store.sync();
+      }
+    }
+    TestFiles.flipByte(directory.resolve(Segment.formatName(1)), 20);
+    Files.delete(directory.resolve(Segment.formatName(3)));
+
+    assertThat(StoreVerifier.inspectStore(directory, () -> {}).damagedOids())
+        .containsExactly(10, 30, 31);
   }
 }

@@ -1,0 +1,195 @@
+package dev.tidemark.server.copy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.Message.AdminReply;
+import dev.tidemark.protocol.Message.AdminRequest;
+import dev.tidemark.protocol.Version;
+import dev.tidemark.protocol.Write;
+import dev.tidemark.protocol.transport.Connection;
+import dev.tidemark.protocol.transport.ConnectionHandler;
+import dev.tidemark.protocol.transport.ControlClient;
+import dev.tidemark.protocol.transport.ControlException;
+import dev.tidemark.protocol.transport.ServerTransport;
+import dev.tidemark.protocol.transport.SocketListener;
+import dev.tidemark.replication.Member;
+import dev.tidemark.server.state.DataEnd;
+import dev.tidemark.server.state.ReplicatedState;
+import dev.tidemark.storage.DamagedRecordException;
+import dev.tidemark.storage.MemoryObjectStore;
+import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.segment.SegmentObjectStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Repairs of a record in a real store, from peers that are late, ahead, slow or damaged. */
+class PeerRepairTest {
+  private static final long OID = 7;
+  private static final byte[] ENVELOPE = Envelope.encode(new byte[] {1, 2, 3}, new long[0]);
+  private static final List<Member> PEERS =
+      List.of(new Member(1, "a", "b", true), new Member(2, "c", "d", true));
+
+  @TempDir Path directory;
+  private final ObjectStore peerStore = new MemoryObjectStore();
+  private final AtomicInteger requestCount = new AtomicInteger();
+  private ReplicatedState peerState = ReplicatedState.createEmpty(new UUID(1, 2));
+  private ObjectStore store;
+
+  @BeforeEach
+  void createDamagedStore() throws IOException {
+    List<Write> writes = List.of(new Write(OID, Write.CREATE, ENVELOPE));
+    peerStore.apply(10, writes);
+    try (ObjectStore intactStore = SegmentObjectStore.open(directory)) {
+      intactStore.apply(10, writes);
+      intactStore.sync();
+    }
+    Files.write(directory.resolve("00000001.segment"), new byte[100]);
+    store = SegmentObjectStore.open(directory);
+  }
+
+  @AfterEach
+  void closeStore() {
+    store.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {20, Version.OPEN - 1})
+  void peerNeedsOnlyTheCommitOfTheDamagedVersion(long snapshotTid) {
+    store.apply(20, List.of(new Write(8, Write.CREATE, ENVELOPE)));
+
+    assertThat(loadVersion(this::answerRequest, snapshotTid).envelope()).isEqualTo(ENVELOPE);
+    assertThat(requestCount).hasValue(1);
+  }
+
+  @Test
+  void peerSuppliesCurrentVersionThatStartsBelowItsHorizon() {
+    advancePeerHorizon();
+
+    assertThat(loadVersion(this::answerRequest, 10).envelope()).isEqualTo(ENVELOPE);
+  }
+
+  @Test
+  void peerRefusesVersionThatEndedBelowItsHorizon() {
+    peerStore.apply(20, List.of(new Write(OID, Write.BLIND, null)));
+    advancePeerHorizon();
+
+    assertThatThrownBy(() -> loadVersion(this::answerRequest, 10))
+        .isInstanceOf(DamagedRecordException.class)
+        .hasMessageContaining("ended below the horizon");
+    assertThat(requestCount).hasValue(PEERS.size());
+  }
+
+  @Test
+  void waitsUntilPeerKnowsTheEndOfSupersededVersion() {
+    List<Write> delete = List.of(new Write(OID, Write.BLIND, null));
+    store.apply(20, delete);
+    RepairSource source =
+        (peer, request, expectedBytes) -> {
+          if (requestCount.get() == 4) {
+            peerStore.apply(20, delete);
+          }
+          return answerRequest(peer, request, expectedBytes);
+        };
+
+    assertThat(loadVersion(source, 15))
+        .usingRecursiveComparison()
+        .isEqualTo(new Version(OID, 10, 20, ENVELOPE));
+  }
+
+  @Test
+  void asksUnavailablePeerAgain() {
+    RepairSource source =
+        (peer, request, expectedBytes) -> {
+          if (peer.id() == 1 || requestCount.incrementAndGet() < 3) {
+            throw new ControlException(
+                peer.id() == 1 ? ErrorCode.DAMAGED_RECORD : ErrorCode.UNAVAILABLE, "injected");
+          }
+          return answerRequest(peer, request, expectedBytes);
+        };
+
+    assertThat(loadVersion(source, 10).envelope()).isEqualTo(ENVELOPE);
+  }
+
+  @Test
+  void waitsOnlyOnceForPeerThatStaysDown() {
+    PeerOutages outages = new PeerOutages();
+
+    assertThat(outages.recordFailure(1, 0)).isTrue();
+    assertThat(outages.recordFailure(1, PeerOutages.TIMEOUT_NANOS)).isFalse();
+    assertThat(outages.recordFailure(1, 2 * PeerOutages.TIMEOUT_NANOS)).isFalse();
+    outages.recordAnswer(1);
+    assertThat(outages.recordFailure(1, 3 * PeerOutages.TIMEOUT_NANOS)).isTrue();
+    assertThat(outages.recordFailure(1, TimeUnit.HOURS.toNanos(1))).isTrue();
+  }
+
+  @Test
+  void largeRecordMayTakeLongerThanTheBaseTimeout() {
+    try (ServerTransport transport = new ServerTransport("slow-peer", 1, () -> 0, _ -> {});
+        SocketListener listener = transport.listen("127.0.0.1:0", null, 100, SlowPeer::new);
+        RemoteRepairSource remoteSource =
+            new RemoteRepairSource(
+                timeout ->
+                    new PeerConnections(
+                        _ -> ControlClient.connect("127.0.0.1:" + listener.getPort(), timeout)))) {
+      RepairSource source =
+          (peer, request, _) -> remoteSource.fetchVersion(peer, request, 40 << 20);
+
+      assertThat(loadVersion(source, 10).envelope()).isEqualTo(ENVELOPE);
+    }
+  }
+
+  /** Delays each record by the time of its transfer over a slow link. */
+  private record SlowPeer(Connection connection) implements ConnectionHandler {
+    @Override
+    public void onMessage(long requestId, Message message) {
+      if (message instanceof AdminRequest request) {
+        long delayMillis = request.command().equals(RepairRequest.COMMAND) ? 1500 : 0;
+        byte[] body = RepairRequest.encodeReply(new Version(OID, 10, Version.OPEN, ENVELOPE));
+        connection
+            .getScheduler()
+            .schedule(
+                TimeUnit.MILLISECONDS.toNanos(delayMillis),
+                () -> {
+                  connection.send(requestId, new AdminReply(body));
+                  connection.flush();
+                });
+      }
+    }
+
+    @Override
+    public void onClosed(String reason) {}
+  }
+
+  private void advancePeerHorizon() {
+    peerState =
+        peerState.createSuccessor(
+            new DataEnd(20, 20, 20, 9, Instant.EPOCH), new UUID(3, 4), Instant.EPOCH);
+    assertThat(peerState.getHorizonTid()).isGreaterThan(20);
+  }
+
+  private Version loadVersion(RepairSource source, long snapshotTid) {
+    return new RepairingStore(store, source, () -> PEERS, () -> {}).load(OID, snapshotTid);
+  }
+
+  private Version answerRequest(Member unusedPeer, RepairRequest request, long unusedBytes) {
+    requestCount.incrementAndGet();
+    return RepairRequest.decodeRequest(request.encodeRequest())
+        .readVersion(peerStore, () -> peerState);
+  }
+}
