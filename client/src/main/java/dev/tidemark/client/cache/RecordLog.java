@@ -46,6 +46,7 @@ final class RecordLog implements AutoCloseable {
 
   private final AtomicLongArray pinLimits = new AtomicLongArray(MAX_PIN_COUNT);
   private final AtomicInteger pinCount = new AtomicInteger();
+  private volatile boolean closed;
   private volatile long reservedAddress;
   private volatile long flushedAddress;
 
@@ -248,9 +249,13 @@ final class RecordLog implements AutoCloseable {
     return null;
   }
 
+  /** Refuses new pins. The memory is freed now, or by the thread that releases the last pin. */
   @Override
   public void close() {
-    memory.close();
+    closed = true;
+    if (pinCount.get() == 0) {
+      memory.close();
+    }
   }
 
   private byte @Nullable [] readEnvelopeFromFile(LogFile source, IndexEntry entry) {
@@ -303,18 +308,24 @@ final class RecordLog implements AutoCloseable {
 
   private int acquirePin(long limit) {
     pinCount.incrementAndGet();
-    for (int index = 0; index < MAX_PIN_COUNT; index++) {
+    for (int index = 0; index < MAX_PIN_COUNT && !closed; index++) {
       if (pinLimits.get(index) == 0 && pinLimits.compareAndSet(index, 0, limit)) {
         return index;
       }
     }
-    pinCount.decrementAndGet();
+    decrementPinCount();
     return -1;
   }
 
   private void releasePin(int index) {
     pinLimits.setRelease(index, 0);
-    pinCount.decrementAndGet();
+    decrementPinCount();
+  }
+
+  private void decrementPinCount() {
+    if (pinCount.decrementAndGet() == 0 && closed) {
+      memory.close();
+    }
   }
 
   /** A fully buffered log may overwrite records meanwhile; those fail verification later. */

@@ -1,6 +1,7 @@
 package dev.tidemark.client.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.protocol.Version;
 import java.nio.ByteBuffer;
@@ -13,6 +14,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -90,5 +92,22 @@ class CacheConcurrencyTest {
 
   private static int getDataBytes(long tid) {
     return (int) (tid % 89);
+  }
+
+  @Test
+  void closeFreesTheMemoryOnlyAfterTheLastPin() {
+    ObjectCache cache = ObjectCaches.openInMemory(CacheLimits.ofCapacity(8 << 20));
+    TestVersions.installRange(cache, 1, 2, 1000);
+    PinnedVersion first = cache.pin(1, 1);
+    PinnedVersion second = cache.pin(1, 1);
+    ByteBuffer envelope = second.getEnvelope();
+
+    cache.close();
+    first.close();
+    assertThat(cache.pin(1, 1)).isNull();
+    assertThat(envelope).isEqualTo(ByteBuffer.wrap(TestVersions.createEnvelope(1, 1, 1000)));
+
+    second.close();
+    assertThatThrownBy(envelope::get).isInstanceOf(IllegalStateException.class);
   }
 }
