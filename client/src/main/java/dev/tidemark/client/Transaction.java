@@ -78,6 +78,9 @@ public interface Transaction extends ReadTransaction {
   /**
    * Makes the commit or vote conflict if the object changed after the snapshot. A {@link #commit}
    * without writes takes effect at its snapshot, where this check always holds.
+   *
+   * <p>The root of a map is only its top node, which a write in another node does not change.
+   * {@link MapWriter#checkCurrent} checks keys.
    */
   Transaction checkCurrent(long oid);
 

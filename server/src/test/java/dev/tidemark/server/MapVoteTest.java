@@ -9,6 +9,7 @@ import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.AllocateOids;
 import dev.tidemark.protocol.Message.Conflict;
 import dev.tidemark.protocol.Message.Finish;
+import dev.tidemark.protocol.Message.OidBlock;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.Saved;
 import dev.tidemark.protocol.Message.Vote;
@@ -112,6 +113,20 @@ class MapVoteTest {
 
     assertThat(client.call(new Finish(checking.commitId()))).isInstanceOf(Saved.class);
     assertThat(client.getReply(insert)).isInstanceOf(Saved.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void mapWriteWaitsForAGrantedCheckOfANode(boolean root) {
+    createMap();
+    long nextOid = ((OidBlock) client.call(AllocateOids.QUERY)).firstOid();
+    Vote checking = client.createVote(false, 0, new long[] {root ? ROOT_OID : nextOid - 1});
+    client.call(checking);
+    long update = client.submit(createVote(changes -> putKeys(changes, 0, KEY_COUNT)));
+    assertThat(client.getReply(update)).isNull();
+
+    client.call(new Finish(checking.commitId()));
+    assertThat(client.getReply(update)).isInstanceOf(Saved.class);
   }
 
   /** Few reads are compared without locks, and many under them. */

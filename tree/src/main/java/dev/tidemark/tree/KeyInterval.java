@@ -35,6 +35,11 @@ public record KeyInterval(byte[] lowKey, byte @Nullable [] highKey) {
     return Arrays.copyOf(key, key.length + 1);
   }
 
+  /** Returns an interval that shares no array with this one. */
+  public KeyInterval createCopy() {
+    return new KeyInterval(lowKey.clone(), highKey == null ? null : highKey.clone());
+  }
+
   public boolean isEmpty() {
     return !isBelow(lowKey, highKey);
   }

@@ -199,7 +199,10 @@ public record KeyOperations(byte[] data, int[] offsets) {
    */
   public long computeKeyId(long rootOid, int index) {
     int start = getKeyOffset(index);
-    int end = start + getKeyLength(index);
+    return computeKeyId(rootOid, data, start, start + getKeyLength(index));
+  }
+
+  static long computeKeyId(long rootOid, byte[] data, int start, int end) {
     long hash = HashCommon.murmurHash3(rootOid << Short.SIZE | (end - start));
     long word = 0;
     for (int offset = start; offset < end; offset++) {

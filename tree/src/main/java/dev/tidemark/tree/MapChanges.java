@@ -7,6 +7,7 @@ import dev.tidemark.tree.MapWrite.KeyRead;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -25,16 +26,14 @@ public final class MapChanges {
   /** The read of one key. {@code entry} is the stored one. */
   private record StoredRead(byte[] key, @Nullable TreeEntry entry) {}
 
-  /** Bounds the memory of a long scan. Later entries go without the check for a faulty cache. */
-  private static final int MAX_SCANNED_READS = 1 << 18;
-
   private final int maxNodeBytes;
   private final boolean uncached;
   private final NavigableMap<byte[], Operation> operations = new TreeMap<>(Arrays::compareUnsigned);
   private final List<KeyInterval> checks = new ArrayList<>();
   private final List<StoredRead> storedReads = new ArrayList<>();
   private final List<Consumer<List<KeyInterval>>> cursors = new ArrayList<>();
-  private final List<KeyRead> scannedReads = new ArrayList<>();
+  private final List<OverlayCursor> rangeCursors = new ArrayList<>();
+  private final ScannedEntries scannedEntries = new ScannedEntries();
   private Action action = Action.UPDATE;
   private long sizeBytes;
 
@@ -46,6 +45,10 @@ public final class MapChanges {
     this.uncached = uncached;
     NodeLimits.checkNodeBytes(maxNodeBytes);
     this.maxNodeBytes = maxNodeBytes;
+  }
+
+  public int getMaxNodeBytes() {
+    return maxNodeBytes;
   }
 
   public boolean isUncached() {
@@ -133,7 +136,13 @@ public final class MapChanges {
       EntryCursor storedEntries, KeyInterval interval, boolean descending) {
     OverlayCursor cursor = new OverlayCursor(storedEntries, interval, descending);
     trackReadIntervals(cursor::addReadInterval);
+    rangeCursors.add(cursor);
     return cursor;
+  }
+
+  /** Notes a stored leaf that an intersection has read, for the check for a faulty cache (M2). */
+  public void recordScannedLeaf(TreeNode leaf) {
+    scannedEntries.addLeaf(leaf);
   }
 
   /** Registers a cursor, which adds the intervals on which the entries that it returned depend. */
@@ -171,9 +180,8 @@ public final class MapChanges {
           intervals.add(KeyInterval.ofKey(read.key()));
         }
       }
-      for (KeyRead read : operations.isEmpty() ? List.<KeyRead>of() : scannedReads) {
-        Operation operation = operations.get(read.key());
-        if (operation != null && operation.kind() != Kind.ADD) {
+      for (KeyRead read : listScannedReads()) {
+        if (Objects.requireNonNull(operations.get(read.key())).kind() != Kind.ADD) {
           reads.putIfAbsent(read.key(), read);
         }
       }
@@ -211,6 +219,15 @@ public final class MapChanges {
     }
   }
 
+  private Collection<KeyRead> listScannedReads() {
+    if (operations.isEmpty() || cursors.isEmpty()) {
+      return List.of();
+    }
+    List<KeyInterval> scannedIntervals = new ArrayList<>();
+    rangeCursors.forEach(cursor -> cursor.addReadInterval(scannedIntervals));
+    return scannedEntries.listReads(operations.navigableKeySet(), scannedIntervals);
+  }
+
   private void addOperation(Operation operation) {
     NodeLimits.checkEntry(operation.entry(), maxNodeBytes);
     Operation replaced = operations.put(operation.entry().key(), operation);
@@ -219,7 +236,7 @@ public final class MapChanges {
   }
 
   /** Returns the same keys as ascending, disjoint intervals. */
-  private static List<KeyInterval> mergeIntervals(List<KeyInterval> intervals) {
+  static List<KeyInterval> mergeIntervals(List<KeyInterval> intervals) {
     intervals.removeIf(KeyInterval::isEmpty);
     intervals.sort(Comparator.comparing(KeyInterval::lowKey, Arrays::compareUnsigned));
     List<KeyInterval> merged = new ArrayList<>();
@@ -279,8 +296,8 @@ public final class MapChanges {
 
     private @Nullable TreeEntry readStoredEntry() {
       TreeEntry stored = storedEntries.readNext();
-      if (stored != null && scannedReads.size() < MAX_SCANNED_READS) {
-        scannedReads.add(new KeyRead(stored.key(), TreeEntry.computeChecksum(stored)));
+      if (stored != null) {
+        scannedEntries.addEntry(stored);
       }
       return stored;
     }

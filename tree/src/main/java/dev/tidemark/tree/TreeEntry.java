@@ -63,6 +63,14 @@ public record TreeEntry(byte[] key, byte[] value, long[] referencedOids) {
     return (int) crc.getValue() | 1;
   }
 
+  /** Returns an entry that shares no modifiable array with this one. */
+  public TreeEntry createCopy() {
+    return new TreeEntry(
+        key.clone(),
+        value.length == 0 ? NO_VALUE : value.clone(),
+        referencedOids.length == 0 ? NO_OIDS : referencedOids.clone());
+  }
+
   public int getSizeBytes() {
     return HEADER_BYTES + key.length + value.length + getReferencesLength();
   }

@@ -15,23 +15,33 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongBinaryOperator;
 import java.util.function.LongPredicate;
 
 /** One transaction's operations on all its maps. They are sent as writes of the maps' roots. */
 final class MapWrites {
   private final Long2ObjectOpenHashMap<MapChanges> changesByRoot = new Long2ObjectOpenHashMap<>(0);
 
-  /** For each map that the transaction creates, the {@code readTid} of the object it replaces. */
+  /** For each map that the transaction creates, {@link Write#CREATE} or {@code AS_READ}. */
   private final Long2LongOpenHashMap createdRoots = new Long2LongOpenHashMap(0);
 
   MapChanges getChanges(MapHandle handle) {
-    return changesByRoot.computeIfAbsent(
-        handle.rootOid(), _ -> new MapChanges(handle.maxNodeBytes(), handle.uncached()));
+    MapChanges changes =
+        changesByRoot.computeIfAbsent(
+            handle.rootOid(), _ -> new MapChanges(handle.maxNodeBytes(), handle.uncached()));
+    if (changes.getMaxNodeBytes() != handle.maxNodeBytes()
+        || changes.isUncached() != handle.uncached()) {
+      throw new IllegalArgumentException(
+          "The transaction has opened map %s with maxNodeBytes=%s and uncached=%s, which differs from %s"
+              .formatted(
+                  handle.rootOid(), changes.getMaxNodeBytes(), changes.isUncached(), handle));
+    }
+    return changes;
   }
 
   void createMap(MapHandle handle, long readTid) {
     getChanges(handle).reset(MapWrite.Action.CREATE);
-    createdRoots.put(handle.rootOid(), readTid);
+    createdRoots.putIfAbsent(handle.rootOid(), readTid);
   }
 
   boolean hasWrites() {
@@ -43,17 +53,30 @@ final class MapWrites {
     return changesByRoot.values().stream().anyMatch(MapChanges::hasChecks);
   }
 
-  /** Returns one write for each map that has an operation or a check, in no order. */
-  List<Write> createWrites(boolean serializable) {
+  /** Returns whether the write of the map {@code rootOid} replaces an object, under a condition. */
+  boolean replacesObject(long rootOid) {
+    return createdRoots.containsKey(rootOid);
+  }
+
+  /**
+   * Returns one write for each map that has an operation or a check, in no order.
+   *
+   * @param readTidResolver maps the OID and the condition of a created root to the {@code readTid}
+   *     to send
+   */
+  List<Write> createWrites(boolean serializable, LongBinaryOperator readTidResolver) {
     List<Write> writes = new ArrayList<>(changesByRoot.size());
     for (Long2ObjectMap.Entry<MapChanges> entry : changesByRoot.long2ObjectEntrySet()) {
       long rootOid = entry.getLongKey();
       MapWrite write = entry.getValue().createWrite(serializable);
-      long readTid = createdRoots.getOrDefault(rootOid, Write.BLIND);
+      long readTid =
+          replacesObject(rootOid)
+              ? readTidResolver.applyAsLong(rootOid, createdRoots.get(rootOid))
+              : Write.BLIND;
       if (write == null) {
         continue;
       }
-      if (write.action() != MapWrite.Action.DELETE || !createdRoots.containsKey(rootOid)) {
+      if (write.action() != MapWrite.Action.DELETE || !replacesObject(rootOid)) {
         ObjectKind kind =
             entry.getValue().isUncached() ? ObjectKind.UNCACHED_MAP_WRITE : ObjectKind.MAP_WRITE;
         byte[] envelope = Envelope.encode(kind, write.encode(), AddedReferences.NONE, true);

@@ -1,5 +1,6 @@
 package dev.tidemark.client.core;
 
+import dev.tidemark.client.ConflictException;
 import dev.tidemark.client.MapHandle;
 import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.cache.PinnedVersion;
@@ -38,6 +39,10 @@ public final class WritableSnapshot extends Snapshot {
   private final Long2LongOpenHashMap readTids = new Long2LongOpenHashMap();
   private final Long2ObjectOpenHashMap<Write> writes = new Long2ObjectOpenHashMap<>(4);
   private final Long2LongOpenHashMap checkedTids = new Long2LongOpenHashMap(0);
+
+  /** The checked objects that must also be unchanged since the snapshot, whatever TID they name. */
+  private final LongOpenHashSet snapshotCheckedOids = new LongOpenHashSet(0);
+
   private final MapWrites maps = new MapWrites();
   private long writtenBytes;
   private boolean serializable;
@@ -75,12 +80,14 @@ public final class WritableSnapshot extends Snapshot {
     if (previous == null) {
       checkObjectCount(writes.size() + 1L);
     }
-    writtenBytes = newBytes;
-    if (condition == Write.CREATE && envelope == null) {
+    if (envelope == null && (condition == Write.CREATE || checkedTids.get(oid) == Write.CREATE)) {
+      // Nothing remains to be written, but the object must still never have existed.
+      checkCurrent(oid, mergeConditions(oid, Write.CREATE, condition));
       writes.remove(oid);
     } else {
       writes.put(oid, new Write(oid, condition, envelope));
     }
+    writtenBytes = newBytes;
   }
 
   /** Returns the operations on a map. */
@@ -101,7 +108,7 @@ public final class WritableSnapshot extends Snapshot {
    */
   public void createMap(MapHandle handle, long readTid) {
     checkWritable();
-    maps.createMap(handle, resolveCondition(handle.rootOid(), readTid));
+    maps.createMap(handle, readTid);
   }
 
   /** Adds a read check against {@code readTid}, which may be {@link #AS_READ}. */
@@ -111,6 +118,9 @@ public final class WritableSnapshot extends Snapshot {
       checkObjectCount(checkedTids.size() + 1L);
     }
     checkedTids.put(oid, mergeConditions(oid, checkedTids.get(oid), readTid));
+    if (readTid == AS_READ) {
+      snapshotCheckedOids.add(oid);
+    }
   }
 
   public void setSerializable(boolean enabled) {
@@ -291,19 +301,17 @@ public final class WritableSnapshot extends Snapshot {
     }
     List<Write> sortedWrites = new ArrayList<>(writes.size());
     for (Write write : writes.values()) {
-      long condition = mergeConditions(write.oid(), write.readTid(), checkedTids.get(write.oid()));
       sortedWrites.add(
-          new Write(write.oid(), resolveCondition(write.oid(), condition), write.envelope()));
+          new Write(write.oid(), resolveCondition(write.oid(), write.readTid()), write.envelope()));
     }
     sortedWrites.sort(Comparator.comparingLong(Write::oid));
     boolean sendsChecks = checksRequired || hasWrites();
-    List<Write> mapWrites = sendsChecks ? maps.createWrites(serializable) : List.of();
+    List<Write> mapWrites =
+        sendsChecks ? maps.createWrites(serializable, this::resolveCondition) : List.of();
     long[] checkedOids = sendsChecks ? collectCheckedOids(mapWrites) : new long[0];
     checkObjectCount((long) writes.size() + checkedOids.length);
     long[] resolvedTids = new long[checkedOids.length];
-    Arrays.setAll(
-        resolvedTids,
-        index -> resolveCondition(checkedOids[index], checkedTids.get(checkedOids[index])));
+    Arrays.setAll(resolvedTids, index -> resolveCondition(checkedOids[index], AS_READ));
     votedRequest =
         new CommitRequest(
             point,
@@ -385,12 +393,22 @@ public final class WritableSnapshot extends Snapshot {
     if (serializable) {
       oids.addAll(readTids.keySet());
     }
-    mapWrites.forEach(write -> oids.remove(write.oid()));
+    // Only a write that replaces an object carries its check. Operations on keys do not.
+    mapWrites.stream().mapToLong(Write::oid).filter(maps::replacesObject).forEach(oids::remove);
     return oids.longStream().filter(oid -> !writes.containsKey(oid)).sorted().toArray();
   }
 
-  /** Returns the TID to send; an object that was not read gives {@link Write#BLIND}. */
-  private long resolveCondition(long oid, long condition) {
+  /**
+   * Returns the one TID that expresses {@code writeCondition} and the checks of {@code oid}. An
+   * object that was not read gives {@link Write#BLIND}.
+   */
+  private long resolveCondition(long oid, long writeCondition) {
+    long condition = mergeConditions(oid, writeCondition, checkedTids.get(oid));
+    if (condition > point.tid()
+        && (snapshotCheckedOids.contains(oid) || (serializable && readTids.containsKey(oid)))) {
+      // No version both starts after the snapshot and is the snapshot's.
+      throw new ConflictException(point.tid(), new long[] {oid}, new long[] {condition});
+    }
     if (condition == AS_READ) {
       return readTids.getOrDefault(oid, Write.BLIND);
     }

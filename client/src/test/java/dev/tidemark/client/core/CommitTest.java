@@ -95,8 +95,8 @@ class CommitTest extends ScriptedSession {
     assertThat(vote.writes())
         .extracting(Write::oid, Write::readTid)
         .containsExactly(tuple(X, 5L), tuple(8L, Write.BLIND), tuple(9L, Write.CREATE));
-    assertThat(vote.checkedOids()).containsExactly(Y, 4);
-    assertThat(vote.checkedTids()).containsExactly(6, Write.toExplicit(2));
+    assertThat(vote.checkedOids()).containsExactly(Y, 4, 7);
+    assertThat(vote.checkedTids()).containsExactly(6, Write.toExplicit(2), Write.CREATE);
   }
 
   @Test

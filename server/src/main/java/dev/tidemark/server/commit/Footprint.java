@@ -2,12 +2,14 @@ package dev.tidemark.server.commit;
 
 import dev.tidemark.protocol.ImportMarker;
 import dev.tidemark.protocol.Message.Vote;
+import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.tree.MapWrite;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongFunction;
 
 /**
  * What a vote writes and depends on, in the units in which {@link ConflictIndex} works.
@@ -64,6 +66,21 @@ record Footprint(
     long[] sharedOids = Arrays.copyOf(checkedOids, checkedOids.length + 1);
     sharedOids[checkedOids.length] = ImportMarker.OID;
     return sharedOids;
+  }
+
+  /** See {@link LockSet#withNodeLocks}. */
+  Footprint withNodeLocks(CommitContext context) {
+    if (vote.checkedOids().length == 0) {
+      return this;
+    }
+    // A store that is behind the snapshot cannot tell yet which objects are nodes.
+    LongFunction<ObjectKind> currentKinds =
+        vote.snapshotTid() > context.state().get().getLastTid()
+            ? _ -> ObjectKind.NODE
+            : context.environment().store()::getCurrentKind;
+    LockSet allLocks = locks.withNodeLocks(vote.checkedOids(), currentKinds);
+    return new Footprint(
+        vote, objectWrites, deletedOids, maps, loggedWrites, allLocks, readsVerified);
   }
 
   boolean deletesObject(long oid) {

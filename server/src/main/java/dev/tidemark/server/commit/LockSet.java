@@ -2,8 +2,13 @@ package dev.tidemark.server.commit;
 
 import dev.tidemark.protocol.AddedReferences;
 import dev.tidemark.protocol.Message.Reserve;
+import dev.tidemark.protocol.ObjectKind;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 
 /**
  * The locks of one vote or reservation.
@@ -15,6 +20,10 @@ import java.util.List;
  * <p>A map's key has a lock too, under its ID. Additions share it, and other writes take it
  * exclusively.
  *
+ * <p>A map write changes nodes without locking their OIDs. So the check of a root locks the range
+ * of all its keys, and the check of another node, whose map is unknown here, excludes all map
+ * writes.
+ *
  * @param maps their checked ranges, and the maps that are written whole, are {@link RangeLocks}
  */
 record LockSet(long[] exclusiveIds, long[] sharedIds, List<MapFootprint> maps) {
@@ -23,6 +32,11 @@ record LockSet(long[] exclusiveIds, long[] sharedIds, List<MapFootprint> maps) {
 
   /** Every delete shares this lock, and a vote with more targets takes it exclusively instead. */
   private static final long ALL_DELETES_LOCK = Long.MIN_VALUE;
+
+  /**
+   * Every map write shares this lock, and the check of a node below a root takes it exclusively.
+   */
+  private static final long ALL_NODES_LOCK = Long.MIN_VALUE + 1;
 
   static LockSet createFromReserve(Reserve request, List<MapFootprint> maps) {
     return createFromOids(
@@ -63,7 +77,39 @@ record LockSet(long[] exclusiveIds, long[] sharedIds, List<MapFootprint> maps) {
         (map.isAddition(index) ? sharedIds : exclusiveIds).add(map.keyIds()[index]);
       }
     }
+    if (!maps.isEmpty()) {
+      sharedIds.add(ALL_NODES_LOCK);
+    }
     return new LockSet(exclusiveIds.toLongArray(), sharedIds.toLongArray(), maps);
+  }
+
+  /** Adds the locks that keep map writes from changing the nodes among {@code checkedOids}. */
+  LockSet withNodeLocks(long[] checkedOids, LongFunction<ObjectKind> currentKinds) {
+    LongArrayList rootOids = new LongArrayList();
+    boolean checksLowerNode = false;
+    for (long oid : checkedOids) {
+      ObjectKind kind = currentKinds.apply(oid);
+      if (kind.isRoot()) {
+        rootOids.add(oid);
+      } else {
+        checksLowerNode |= kind != ObjectKind.PLAIN;
+      }
+    }
+    if (checksLowerNode) {
+      return new LockSet(
+          LongStream.concat(LongStream.of(exclusiveIds), LongStream.of(ALL_NODES_LOCK)).toArray(),
+          LongStream.of(sharedIds).filter(lockId -> lockId != ALL_NODES_LOCK).toArray(),
+          maps);
+    }
+    if (rootOids.isEmpty()) {
+      return this;
+    }
+    Map<Long, MapFootprint> mapsByRoot = new LinkedHashMap<>();
+    maps.forEach(map -> mapsByRoot.put(map.rootOid(), map));
+    for (long rootOid : rootOids) {
+      mapsByRoot.compute(rootOid, MapFootprint::createFullRangeCheck);
+    }
+    return new LockSet(exclusiveIds, sharedIds, List.copyOf(mapsByRoot.values()));
   }
 
   boolean isEmpty() {

@@ -3,12 +3,16 @@ package dev.tidemark.server.commit;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Write;
+import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.KeyOperations;
 import dev.tidemark.tree.MapWrite;
+import dev.tidemark.tree.NodeLimits;
 import dev.tidemark.tree.NodeSource;
 import dev.tidemark.tree.TreeEntry;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a vote writes and checks in one map.
@@ -33,6 +37,18 @@ record MapFootprint(long rootOid, boolean uncached, MapWrite write, long[] keyId
       keyIds[index] = operations.computeKeyId(rootOid, index);
     }
     return new MapFootprint(rootOid, uncached, write, keyIds);
+  }
+
+  /** Returns a footprint that checks every key, and has the operations of {@code map}, if any. */
+  static MapFootprint createFullRangeCheck(long rootOid, @Nullable MapFootprint map) {
+    MapWrite write =
+        new MapWrite(
+            map == null ? MapWrite.Action.UPDATE : map.write.action(),
+            NodeLimits.MIN_NODE_BYTES,
+            map == null ? KeyOperations.of(List.of()) : map.write.operations(),
+            List.of(KeyInterval.ALL),
+            List.of());
+    return createFromWrite(rootOid, map != null && map.uncached, write);
   }
 
   boolean writesEveryKey() {

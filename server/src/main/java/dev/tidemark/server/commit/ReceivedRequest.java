@@ -70,7 +70,8 @@ final class ReceivedRequest {
     }
     if (refusal == null && message instanceof Vote vote) {
       footprint =
-          Footprint.createFromVote(vote, maps, ResidentReads.areVerified(vote, maps, context));
+          Footprint.createFromVote(vote, maps, ResidentReads.areVerified(vote, maps, context))
+              .withNodeLocks(context);
     }
     return refusal;
   }

@@ -88,14 +88,8 @@ final class RequestChecks {
     }
     long commitBytes = 0;
     for (Write write : vote.writes()) {
-      if (Arrays.binarySearch(checkedOids, write.oid()) >= 0) {
-        return "Object " + write.oid() + " is both written and checked";
-      }
       byte[] envelope = write.envelope();
-      if (envelope == null) {
-        continue;
-      }
-      if (!Envelope.isIntact(envelope)) {
+      if (envelope != null && !Envelope.isIntact(envelope)) {
         return "Object " + write.oid() + " fails its checksum";
       }
       if (write.isMapWrite()) {
@@ -103,9 +97,18 @@ final class RequestChecks {
         if (error != null) {
           return "The operations on map " + write.oid() + " are malformed: " + error;
         }
-      } else if (Envelope.getKind(envelope) != ObjectKind.PLAIN) {
+      }
+      boolean replacesObject = !write.isMapWrite() || maps.getLast().write().action().isCreate();
+      if (replacesObject && Arrays.binarySearch(checkedOids, write.oid()) >= 0) {
+        return "Object " + write.oid() + " is both written and checked";
+      }
+      if (envelope == null) {
+        continue;
+      }
+      if (!write.isMapWrite() && Envelope.getKind(envelope) != ObjectKind.PLAIN) {
         return "Object " + write.oid() + " is sent as a node, which only servers write";
-      } else if (Compression.getExpandedBytes(envelope) > Limits.MAX_ENVELOPE_BYTES) {
+      } else if (!write.isMapWrite()
+          && Compression.getExpandedBytes(envelope) > Limits.MAX_ENVELOPE_BYTES) {
         return "Object %s exceeds %s bytes, or %s with its reference list"
             .formatted(write.oid(), Limits.MAX_OBJECT_BYTES, Limits.MAX_ENVELOPE_BYTES);
       }

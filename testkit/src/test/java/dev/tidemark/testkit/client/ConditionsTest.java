@@ -1,0 +1,98 @@
+package dev.tidemark.testkit.client;
+
+import static dev.tidemark.testkit.client.Texts.createText;
+import static dev.tidemark.testkit.client.Texts.encode;
+import static dev.tidemark.testkit.client.Texts.readLatestText;
+import static dev.tidemark.testkit.client.Texts.storeText;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.client.ConflictException;
+import dev.tidemark.client.Isolation;
+import dev.tidemark.client.MapHandle;
+import dev.tidemark.client.NodeCache;
+import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.client.Transaction;
+import dev.tidemark.testkit.EmbeddedServer;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each stated condition is checked, whatever else the transaction does with its object. */
+class ConditionsTest {
+  @AutoClose private static final EmbeddedServer SERVER = EmbeddedServer.start();
+
+  @AutoClose private final TidemarkClient client = SERVER.createClientBuilder().connect();
+
+  @ParameterizedTest
+  @ValueSource(strings = {"snapshot", "explicit", "serializable"})
+  void checkOfARootHoldsBesideAnAddition(String checkKind) {
+    MapHandle handle = client.run(transaction -> transaction.createMap(256));
+    try (Transaction first = client.begin();
+        Transaction second = client.begin()) {
+      for (Transaction transaction : List.of(first, second)) {
+        long readTid = transaction.getStartTid(handle.rootOid());
+        switch (checkKind) {
+          case "snapshot" -> transaction.checkCurrent(handle.rootOid());
+          case "explicit" -> transaction.checkCurrent(handle.rootOid(), readTid);
+          default -> transaction.setIsolation(Isolation.SERIALIZABLE);
+        }
+        transaction.openMap(handle, NodeCache.NONE).add(new byte[0], 1);
+      }
+      first.commit();
+      assertThatThrownBy(second::commit).isInstanceOf(ConflictException.class);
+    }
+  }
+
+  @Test
+  void checkHoldsForAnObjectThatIsReplacedWithAMap() {
+    long oid = createText(client, "first");
+    long oldTid = client.read(transaction -> transaction.getStartTid(oid));
+    long newTid = storeText(client, oid, "second");
+    MapHandle handle = new MapHandle(oid, 256);
+
+    assertThatThrownBy(client.begin().replaceWithMap(handle).checkCurrent(oid, oldTid)::commit)
+        .isInstanceOf(ConflictException.class);
+    assertThat(readLatestText(client, oid)).isEqualTo("second");
+    assertThat(client.begin().checkCurrent(oid, newTid).replaceWithMap(handle).commit())
+        .isGreaterThan(newTid);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void neverExistedConditionOutlastsLaterDeletesAndStores(int laterWriteCount) {
+    long existingOid = createText(client, "existing");
+    assertThatThrownBy(() -> commitAlternatingWrites(existingOid, laterWriteCount))
+        .isInstanceOf(ConflictException.class);
+    assertThat(readLatestText(client, existingOid)).isEqualTo("existing");
+
+    long newOid = client.allocateOids(1);
+    commitAlternatingWrites(newOid, laterWriteCount);
+    boolean exists = client.read(transaction -> transaction.exists(newOid));
+    assertThat(exists).isEqualTo(laterWriteCount == 2);
+  }
+
+  @Test
+  void explicitTidDoesNotReplaceTheCheckAgainstTheSnapshot() {
+    long oid = createText(client, "first");
+    Transaction transaction = client.begin().checkCurrent(oid);
+    transaction.storeIfCurrent(oid, storeText(client, oid, "second"), encode("third"));
+
+    assertThatThrownBy(transaction::commit).isInstanceOf(ConflictException.class);
+    assertThat(readLatestText(client, oid)).isEqualTo("second");
+  }
+
+  private void commitAlternatingWrites(long oid, int laterWriteCount) {
+    Transaction transaction = client.begin().storeIfCurrent(oid, 0, encode("draft"));
+    for (int index = 0; index < laterWriteCount; index++) {
+      if (index % 2 == 0) {
+        transaction.delete(oid);
+      } else {
+        transaction.store(oid, encode("overwritten"));
+      }
+    }
+    transaction.commit();
+  }
+}
