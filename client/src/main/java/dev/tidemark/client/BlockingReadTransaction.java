@@ -136,7 +136,7 @@ class BlockingReadTransaction implements ReadTransaction {
   @Override
   public void noteReferences(long oid, long[] referencedOids) {
     if (referencedOids.length >= getMinNotedReferences()) {
-      getReadAhead().addObject(oid, referencedOids);
+      getReadAhead().addObject(oid, referencedOids.clone());
     }
   }
 
@@ -247,7 +247,8 @@ class BlockingReadTransaction implements ReadTransaction {
     if (snapshot.isServing()) {
       return false;
     }
-    Futures.await(core.chooseSnapshot());
+    await(core.chooseSnapshot());
+    var _ = snapshot.isServing(); // Throws if the cache was discarded meanwhile.
     return true;
   }
 

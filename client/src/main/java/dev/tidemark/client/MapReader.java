@@ -10,7 +10,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One map in one transaction, valid while that is open. Nobody modifies an entry's arrays.
+ * One map in one transaction, valid while that is open. Calls copy the arrays of their arguments,
+ * and the caller owns those of a returned entry.
  *
  * <p>A lookup, or a cursor as far as its {@link FetchHint}, takes one round trip if it misses.
  */
@@ -18,10 +19,12 @@ public sealed class MapReader permits MapWriter {
   final MapHandle handle;
   final StoredEntries stored;
   private final SnapshotNodes nodes;
+  private final BlockingReadTransaction transaction;
 
   MapReader(MapHandle handle, SnapshotNodes nodes, BlockingReadTransaction transaction) {
     this.handle = handle;
     this.nodes = nodes;
+    this.transaction = transaction;
     this.stored = new StoredEntries(handle, transaction, nodes);
   }
 
@@ -31,8 +34,8 @@ public sealed class MapReader permits MapWriter {
   }
 
   /** Also fetches the entry's objects; see {@link FetchHint#referenceDepth}. */
-  public @Nullable TreeEntry findEntry(byte[] key, int referenceDepth) {
-    return stored.findEntry(key, FetchHint.checkReferenceDepth(referenceDepth));
+  public final @Nullable TreeEntry findEntry(byte[] key, int referenceDepth) {
+    return copyEntry(findSharedEntry(key.clone(), FetchHint.checkReferenceDepth(referenceDepth)));
   }
 
   /** Returns a lazy cursor over the entries of {@code interval}. */
@@ -41,18 +44,19 @@ public sealed class MapReader permits MapWriter {
   }
 
   /** Also tells the cursor what to fetch with its first round trip. */
-  public EntryCursor openCursor(KeyInterval interval, boolean descending, FetchHint hint) {
-    return stored.openCursor(interval, descending, hint);
+  public final EntryCursor openCursor(KeyInterval interval, boolean descending, FetchHint hint) {
+    return wrapCursor(openSharedCursor(interval.createCopy(), descending, hint));
   }
 
   /**
    * Returns a lazy cursor over each entry {@code prefix + suffix} for which the map also has the
    * key {@code otherPrefix + suffix}. A server evaluates that for an uncached map.
    */
-  public EntryCursor openIntersection(
+  public final EntryCursor openIntersection(
       byte[] prefix, byte[] otherPrefix, KeyInterval suffixes, boolean descending, FetchHint hint) {
-    return stored.openIntersection(
-        new KeyIntersection(prefix, otherPrefix), suffixes, descending, hint);
+    KeyIntersection intersection = new KeyIntersection(prefix.clone(), otherPrefix.clone());
+    return wrapCursor(
+        openSharedIntersection(intersection, suffixes.createCopy(), descending, hint));
   }
 
   /**
@@ -60,11 +64,12 @@ public sealed class MapReader permits MapWriter {
    * few hundred keys of an uncached map.
    */
   public void loadPaths(List<byte[]> keys) {
-    stored.loadKeys(keys);
+    stored.loadKeys(keys.stream().map(byte[]::clone).toList());
   }
 
   /**
-   * Checks the stored tree, and passes each of its nodes to {@code visitor}.
+   * Checks the stored tree, and passes each of its nodes to {@code visitor}. Nodes are shared with
+   * the {@link NodeCache}, and must not be modified.
    *
    * @throws TidemarkException naming the first invalid node
    */
@@ -89,5 +94,32 @@ public sealed class MapReader permits MapWriter {
   /** Returns the number of node and page reads so far, repetitions included. */
   public final int getReadCount() {
     return nodes.getReadCount();
+  }
+
+  // The next three methods may retain their arguments and the entries that they return.
+
+  @Nullable TreeEntry findSharedEntry(byte[] key, int referenceDepth) {
+    return stored.findEntry(key, referenceDepth);
+  }
+
+  EntryCursor openSharedCursor(KeyInterval interval, boolean descending, FetchHint hint) {
+    return stored.openCursor(interval, descending, hint);
+  }
+
+  EntryCursor openSharedIntersection(
+      KeyIntersection intersection, KeyInterval suffixes, boolean descending, FetchHint hint) {
+    return stored.openIntersection(intersection, suffixes, descending, hint, _ -> {});
+  }
+
+  /** Checks the lease for each entry (P5), since most entries need no access to the cache. */
+  private EntryCursor wrapCursor(EntryCursor sharedEntries) {
+    return () -> {
+      transaction.awaitLease();
+      return copyEntry(sharedEntries.readNext());
+    };
+  }
+
+  private static @Nullable TreeEntry copyEntry(@Nullable TreeEntry entry) {
+    return entry == null ? null : entry.createCopy();
   }
 }

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One map in a writing transaction. A write loads nothing: it buffers an operation that the servers
  * apply, and that this transaction's reads see. Two transactions conflict if they write the same
- * key, unless both only add to it.
+ * key, unless both only add to it. A cursor also sees later writes of the keys that it has not
+ * reached.
  */
 public final class MapWriter extends MapReader {
   private final BlockingTransaction transaction;
@@ -28,25 +29,25 @@ public final class MapWriter extends MapReader {
   }
 
   @Override
-  public @Nullable TreeEntry findEntry(byte[] key, int referenceDepth) {
-    return prepareRead().findEntry(key, _ -> super.findEntry(key, referenceDepth));
+  @Nullable TreeEntry findSharedEntry(byte[] key, int referenceDepth) {
+    return prepareRead().findEntry(key, _ -> stored.findEntry(key, referenceDepth));
   }
 
-  /** The cursor also sees later writes of the keys that it has not reached. */
   @Override
-  public EntryCursor openCursor(KeyInterval interval, boolean descending, FetchHint hint) {
+  EntryCursor openSharedCursor(KeyInterval interval, boolean descending, FetchHint hint) {
     return prepareRead()
-        .overlayCursor(super.openCursor(interval, descending, hint), interval, descending);
+        .overlayCursor(stored.openCursor(interval, descending, hint), interval, descending);
   }
 
   @Override
-  public EntryCursor openIntersection(
-      byte[] prefix, byte[] otherPrefix, KeyInterval suffixes, boolean descending, FetchHint hint) {
+  EntryCursor openSharedIntersection(
+      KeyIntersection intersection, KeyInterval suffixes, boolean descending, FetchHint hint) {
     return new IntersectionOverlay(
         prepareRead(),
-        super.openIntersection(prefix, otherPrefix, suffixes, descending, hint),
+        stored.openIntersection(
+            intersection, suffixes, descending, hint, changes::recordScannedLeaf),
         key -> stored.findEntry(key, 0),
-        new KeyIntersection(prefix, otherPrefix),
+        intersection,
         suffixes,
         descending);
   }
@@ -74,17 +75,17 @@ public final class MapWriter extends MapReader {
   }
 
   public void put(TreeEntry entry) {
-    prepareWrite().put(entry);
+    prepareWrite().put(entry.createCopy());
   }
 
   /** Counts as a write of {@code key} even if it is absent. */
   public void remove(byte[] key) {
-    prepareWrite().remove(key);
+    prepareWrite().remove(key.clone());
   }
 
   /** Adds to the {@linkplain TreeEntry#getCount count} of {@code key}. */
   public void add(byte[] key, long delta) {
-    prepareWrite().add(key, delta);
+    prepareWrite().add(key.clone(), delta);
   }
 
   /** Removes every entry, and conflicts with every concurrent write of the map. */
@@ -99,7 +100,7 @@ public final class MapWriter extends MapReader {
 
   /** Makes the commit conflict if a key of {@code interval} is written after the snapshot. */
   public void checkCurrent(KeyInterval interval) {
-    prepareWrite().checkCurrent(interval);
+    prepareWrite().checkCurrent(interval.createCopy());
   }
 
   /** Returns the number of keys that this transaction writes. */

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,15 +87,37 @@ final class StoredEntries {
   }
 
   EntryCursor openCursor(KeyInterval interval, boolean descending, FetchHint hint) {
-    return new QueryCursor(interval, null, descending, hint);
+    return new QueryCursor(interval, null, nodes, descending, hint);
   }
 
+  /** Passes each leaf that the cursor reads from the cache to {@code leafObserver}. */
   EntryCursor openIntersection(
-      KeyIntersection intersection, KeyInterval suffixes, boolean descending, FetchHint hint) {
+      KeyIntersection intersection,
+      KeyInterval suffixes,
+      boolean descending,
+      FetchHint hint,
+      Consumer<TreeNode> leafObserver) {
     if (!isStorable(intersection.prefix()) || !isStorable(intersection.otherPrefix())) {
       return () -> null;
     }
-    return new QueryCursor(intersection.getKeys(suffixes), intersection, descending, hint);
+    NodeSource observedNodes =
+        new NodeSource() {
+          @Override
+          public TreeNode getNode(long oid) {
+            TreeNode node = nodes.getNode(oid);
+            if (node.isLeaf()) {
+              leafObserver.accept(node);
+            }
+            return node;
+          }
+
+          @Override
+          public void prefetchNodes(long[] oids) {
+            nodes.prefetchNodes(oids);
+          }
+        };
+    return new QueryCursor(
+        intersection.getKeys(suffixes), intersection, observedNodes, descending, hint);
   }
 
   /** Makes the lookups of {@code keys} that follow need no round trip. */
@@ -206,6 +229,7 @@ final class StoredEntries {
     QueryCursor(
         KeyInterval interval,
         @Nullable KeyIntersection intersection,
+        NodeSource intersectionNodes,
         boolean descending,
         FetchHint hint) {
       this.intersection = intersection;
@@ -216,7 +240,8 @@ final class StoredEntries {
       entries =
           intersection == null || handle.uncached()
               ? new TreeCursor(this, handle.rootOid(), keys, descending)
-              : new IntersectionCursor(nodes, handle.rootOid(), intersection, keys, descending);
+              : new IntersectionCursor(
+                  intersectionNodes, handle.rootOid(), intersection, keys, descending);
     }
 
     @Override
