@@ -4,12 +4,14 @@ import contextlib
 import io
 import json
 import os
+import re
 import resource
 import shutil
 import signal
 import socket
 import threading
 import time
+from pathlib import Path
 
 import pytest
 from BTrees.Length import Length
@@ -263,6 +265,14 @@ def test_restore_ends_transactions_and_oid_blocks(deployment, restarts_agent, tm
         assert export_file_storage(database.storage, str(tmp_path / "Copy.fs")) == 4
 
 
+def delete_disk_marker(deployment):
+    """Acts like a reboot, without which a standalone server refuses an old disk."""
+    config = (deployment.cluster_directory / "server-0/tidemark.toml").read_text()
+    database_id = re.search('database_id = "(.+)"', config)[1]
+    for marker in Path("/dev/shm").glob(f"tidemark-*/{database_id}-0.marker"):
+        marker.unlink(missing_ok=True)
+
+
 def test_rolled_back_server_and_new_agent_end_an_open_transaction(deployment, tmp_path):
     with open_database(deployment) as database:
         store_values(database, page=PersistentMapping(title="kept"))
@@ -277,6 +287,7 @@ def test_rolled_back_server_and_new_agent_end_an_open_transaction(deployment, tm
         deployment.stop_servers()
         shutil.rmtree(deployment.cluster_directory)
         shutil.copytree(tmp_path / "image", deployment.cluster_directory)
+        delete_disk_marker(deployment)
         deployment.start_servers()
         deployment.start_agent()
         with pytest.raises(UnavailableError, match="rolled back"):

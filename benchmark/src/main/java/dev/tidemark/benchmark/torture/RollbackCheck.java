@@ -6,6 +6,7 @@ import dev.tidemark.benchmark.load.Fleet;
 import dev.tidemark.benchmark.workload.Dataset;
 import dev.tidemark.benchmark.workload.Payloads;
 import dev.tidemark.testkit.LocalCluster;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -21,7 +22,8 @@ final class RollbackCheck {
   private RollbackCheck() {}
 
   /** Returns a description of each client that missed the rollback. */
-  static List<String> run(ProxiedCluster cluster, Driver driver, Dataset dataset) {
+  static List<String> run(ProxiedCluster cluster, Driver driver, Dataset dataset)
+      throws IOException {
     long oid = dataset.getHotNodeOid();
     LocalCluster servers = cluster.getServers();
     List<String> problems = new ArrayList<>();
@@ -34,6 +36,8 @@ final class RollbackCheck {
       }
       servers.killServer(0);
       cluster.restoreDisk(0);
+      // Only after a reboot does the server start on this disk.
+      cluster.deleteMarker(0);
       servers.start();
       // The new history passes the lost TID, so comparing TIDs alone cannot reveal the rollback.
       try (DriverClient fresh = driver.connect("fresh", Fleet.MIN_CACHE_BYTES)) {

@@ -116,7 +116,7 @@ final class ServerDisk {
     marker.killProcess();
     if (powerLoss) {
       log.losePower();
-      marker = new MemoryDisk(0);
+      clearMarker();
     } else {
       log.killProcess();
     }
@@ -127,6 +127,11 @@ final class ServerDisk {
     state.changeLog().simulateCrash(random.nextInt(state.changeLog().getUnsyncedCount() + 1));
     // A preempted task of the dead process still holds the original.
     state = state.createCopy();
+  }
+
+  /** Clears the marker, as a reboot does. */
+  void clearMarker() {
+    marker = new MemoryDisk(0);
   }
 
   Image takeImage() {

@@ -180,6 +180,8 @@ final class SimulatedCluster {
     } else if (standalone && source != null && simulator.random.isHit(0.7)) {
       forkHistory("a rollback", source.state().getLastTid());
       server.getDisk().restoreImage(source.image());
+      // With its marker, the server would refuse to start.
+      server.getDisk().clearMarker();
     } else if (source != null && simulator.random.isHit(0.5)) {
       startNewCluster(Coverage.RESTORE, source);
     } else {

@@ -44,7 +44,7 @@ final class DiskMarker implements AutoCloseable {
   private final MarkerDirectory markerDirectory;
   private final String fileName;
   private final Path logDirectory;
-  private final ByteBuffer header = ByteBuffer.allocateDirect(HEADER_BYTES);
+  private final ByteBuffer fileContent;
 
   /** Null until the directory has been usable once. */
   private volatile @Nullable Path path;
@@ -58,7 +58,9 @@ final class DiskMarker implements AutoCloseable {
     this.markerDirectory = markerDirectory;
     fileName = settings.databaseId() + "-" + settings.memberId() + SUFFIX;
     logDirectory = settings.directory().toAbsolutePath();
-    header.putLong(0, FORMAT_VERSION);
+    byte[] owner = logDirectory.toString().getBytes(StandardCharsets.UTF_8);
+    fileContent = ByteBuffer.allocateDirect(HEADER_BYTES + owner.length);
+    fileContent.putLong(0, FORMAT_VERSION).put(HEADER_BYTES, owner);
     try {
       path = markerDirectory.prepareDirectory().resolve(fileName);
     } catch (IOException e) {
@@ -90,11 +92,8 @@ final class DiskMarker implements AutoCloseable {
     try (var markers = Files.newDirectoryStream(directory, "*" + SUFFIX)) {
       for (Path marker : markers) {
         ByteBuffer content = readMarker(Disk.SYSTEM, marker);
-        if (content != null) {
-          String owner = StandardCharsets.UTF_8.decode(content.position(HEADER_BYTES)).toString();
-          if (Files.notExists(Path.of(owner))) {
-            Files.deleteIfExists(marker);
-          }
+        if (content != null && Files.notExists(decodeLogDirectory(content))) {
+          Files.deleteIfExists(marker);
         }
       }
     }
@@ -126,11 +125,17 @@ final class DiskMarker implements AutoCloseable {
         && content.getLong(24) <= logWriteCounter;
   }
 
-  /** Returns whether a disk with these counters lacks the end of its log and nothing else. */
-  boolean provesLostLogWrite(long incarnation, long stateWriteCounter, long logWriteCounter)
-      throws IOException {
-    return provesDisk(incarnation, stateWriteCounter, Long.MAX_VALUE)
-        && !provesDisk(incarnation, stateWriteCounter, logWriteCounter);
+  /** Returns whether a log that ends at {@code logWriteCounter} lacks a write of this machine. */
+  boolean provesLostLogWrite(long logWriteCounter) throws IOException {
+    ByteBuffer content = readOwnMarker();
+    // A copy in another directory shares the marker's name, but not its writes.
+    return content != null
+        && content.getLong(24) > logWriteCounter
+        && decodeLogDirectory(content).normalize().equals(logDirectory.normalize());
+  }
+
+  private static Path decodeLogDirectory(ByteBuffer content) {
+    return Path.of(StandardCharsets.UTF_8.decode(content.position(HEADER_BYTES)).toString());
   }
 
   /** Returns the index of the last committed membership, which only release 0.1 wrote, or 0. */
@@ -149,7 +154,7 @@ final class DiskMarker implements AutoCloseable {
   synchronized void activate(long incarnation) throws IOException {
     if (!active) {
       active = true;
-      header.putLong(8, incarnation);
+      fileContent.putLong(8, incarnation);
       createFile();
     }
   }
@@ -164,16 +169,13 @@ final class DiskMarker implements AutoCloseable {
 
   private void createFile() throws IOException {
     closeFile();
-    byte[] owner = logDirectory.toString().getBytes(StandardCharsets.UTF_8);
-    ByteBuffer content = ByteBuffer.allocate(HEADER_BYTES + owner.length);
-    content.put(header.clear()).put(owner).flip();
     try {
       Path marker = markerDirectory.prepareDirectory().resolve(fileName);
       path = marker;
       DiskFile created = disk.openFile(marker, OpenFlag.WRITE, OpenFlag.CREATE);
       file = created;
-      created.writeFully(content, 0);
-      created.truncateFile(content.limit());
+      created.writeFully(fileContent.clear(), 0);
+      created.truncateFile(fileContent.limit());
       warned = false;
     } catch (IOException e) {
       abandonFile(e);
@@ -214,10 +216,10 @@ final class DiskMarker implements AutoCloseable {
   }
 
   private void writeCounter(int offset, long counter) throws IOException {
-    header.putLong(offset, counter);
+    fileContent.putLong(offset, counter);
     if (file != null) {
       try {
-        file.writeFully(header.clear(), 0);
+        file.writeFully(fileContent.clear(), 0);
       } catch (IOException e) {
         abandonFile(e);
       }

@@ -24,6 +24,8 @@ public final class DurableLog implements AutoCloseable {
   private static final int MIN_SEGMENT_BYTES = 64 << 10;
   private static final int MAX_SEGMENT_BYTES = 32 << 20;
   private static final long MAX_UNWRITTEN_BYTES = 32 << 20;
+  private static final int MIN_SKIPPED_TERMS = 1 << 16;
+  private static final int MAX_SKIPPED_TERMS = 1 << 20;
 
   /** Holds the files of a damaged log until the other servers have verified this one. */
   private static final String DAMAGED_DIRECTORY = "damaged";
@@ -96,10 +98,12 @@ public final class DurableLog implements AutoCloseable {
       tail.resetTo(createFoundingPoint(checkpoint, settings.initialMembers()));
       diskStatus = DiskStatus.MEMBER;
     }
-    if (standalone && !(isNew && settings.bootstrap()) && !isComplete(scan, checkpoint)) {
+    boolean isFirstStart =
+        isNew && settings.bootstrap() && !marker.provesLostLogWrite(scan.writeCounter());
+    if (standalone && !isFirstStart && !isComplete(scan, checkpoint)) {
       throw new IOException(
-          ("The log in %s is missing or damaged after index %s (the checkpoint is at index %s),"
-                  + " and a standalone server has no peer to repair it. Restore a backup, or run"
+          ("The log in %s is rolled back, missing or damaged after index %s (the checkpoint is at"
+                  + " index %s), and a standalone server has no peer to repair it. Restore a backup, or run"
                   + " 'tidemark member recover' to continue without the later commits")
               .formatted(settings.directory(), tail.getLastIndex(), checkpoint.index()));
     }
@@ -117,6 +121,9 @@ public final class DurableLog implements AutoCloseable {
                 stateFile.getIncarnation(), stateFile.getWriteCounter(), scan.writeCounter());
     trustedAtStart = diskStatus == DiskStatus.TRUSTED;
     verifiedAtStart = proven || trustedAtStart;
+    if (trustedAtStart) {
+      skipTerms();
+    }
     if (!proven) {
       stateFile.saveDiskStatus(
           diskStatus == DiskStatus.TRUSTED ? DiskStatus.MEMBER : diskStatus,
@@ -133,15 +140,20 @@ public final class DurableLog implements AutoCloseable {
     }
   }
 
+  /**
+   * Moves past the terms that a trusted disk may have forgotten. Raft takes entries of equal index
+   * and term for equal, so two histories must share no term, even if both begin with this disk.
+   */
+  private void skipTerms() throws IOException {
+    int term = Math.max(stateFile.getTerm(), tail.getTerm(tail.getLastIndex()));
+    int skippedCount = environment.random().nextInt(MIN_SKIPPED_TERMS, MAX_SKIPPED_TERMS);
+    stateFile.saveVote(Math.addExact(term, skippedCount), StateFile.NO_VOTE);
+  }
+
   /** Returns whether nothing shows that an entry after {@code checkpoint} is lost or damaged. */
   private boolean isComplete(LogScan scan, LogPosition checkpoint) throws IOException {
-    // A log that ends cleanly before the marker's count was rolled back, which an operator may do.
-    boolean hasLostWrite =
-        scan.hasPartialBatch()
-            && marker.provesLostLogWrite(
-                stateFile.getIncarnation(), stateFile.getWriteCounter(), scan.writeCounter());
     return scan.intact()
-        && !hasLostWrite
+        && !marker.provesLostLogWrite(scan.writeCounter())
         && stateFile.getDiskStatus() != DiskStatus.JOINING
         && tail.getLastIndex() >= Math.max(checkpoint.index(), CommitPoint.FOUNDING_INDEX);
   }

@@ -108,11 +108,6 @@ public final class LogReader implements AutoCloseable {
         && cursor.isAtEndOfWrites();
   }
 
-  /** After {@link #readBatch} has found no batch, returns whether a part of one is there. */
-  boolean hasPartialBatch() throws IOException {
-    return cursor != null && cursor.hasPartialBatch();
-  }
-
   /** Returns the write counter after the last batch that was read. */
   long getWriteCounter() {
     return cursor == null ? 0 : cursor.getWriteCounter();

@@ -13,10 +13,9 @@ import org.slf4j.LoggerFactory;
  * The result of reading a log at startup.
  *
  * @param intact whether every entry above the checkpoint that was ever durable has been read
- * @param hasPartialBatch whether a sector of a further write follows the last entry
  * @param writeCounter see {@link Segment#getWriteCounter}
  */
-record LogScan(boolean intact, boolean hasPartialBatch, long writeCounter) {
+record LogScan(boolean intact, long writeCounter) {
   private static final Logger LOG = LoggerFactory.getLogger(LogScan.class);
 
   /**
@@ -33,7 +32,7 @@ record LogScan(boolean intact, boolean hasPartialBatch, long writeCounter) {
       throws IOException {
     SegmentList list = files.getList();
     if (list.segments().isEmpty()) {
-      return new LogScan(false, false, 0);
+      return new LogScan(false, 0);
     }
     // A write that the process did not outlive may be readable and yet not durable.
     try (DiskFile file = files.getDisk().openFile(list.segments().getLast().path())) {
@@ -52,13 +51,12 @@ record LogScan(boolean intact, boolean hasPartialBatch, long writeCounter) {
         if (skipped) {
           readEntries(reader, tail);
         } else if (start == null) {
-          return new LogScan(false, false, 0);
+          return new LogScan(false, 0);
         }
       }
       return new LogScan(
           list.segments().getLast().sequence() >= lastSequence
               && reader.isEndOfLog(tail.getLastIndex() + 1),
-          reader.hasPartialBatch(),
           reader.getWriteCounter());
     }
   }

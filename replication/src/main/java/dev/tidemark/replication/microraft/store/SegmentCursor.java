@@ -86,13 +86,6 @@ final class SegmentCursor implements AutoCloseable {
         && !StampedRecords.hasAllSectors(buffer, segment.getParityBytes(), segment.salt());
   }
 
-  /** Returns whether a sector of some write follows the last intact record. */
-  boolean hasPartialBatch() throws IOException {
-    fillBuffer(nextOffset, MAX_WRITE_BYTES);
-    return segment.findPaddedBytes(buffer, 0) > 0
-        || StampedRecords.hasAnySector(buffer, segment.salt());
-  }
-
   private @Nullable ByteBuf readBody(long offset) throws IOException {
     if (isBuffered(offset, BLOCK_BYTES)) {
       ByteBuf body = segment.findBody(buffer, (int) (offset - bufferOffset));

@@ -79,16 +79,6 @@ final class StampedRecords {
     return false;
   }
 
-  /** Returns whether {@code buffer} holds a sector of some record. */
-  static boolean hasAnySector(ByteBuffer buffer, long salt) {
-    for (int start = 0; start + SECTOR_BYTES <= buffer.limit(); start += SECTOR_BYTES) {
-      if (hasStamp(buffer, start, salt)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   /** Returns whether the sector at {@code start} was written as a part of some record. */
   static boolean hasStamp(ByteBuffer buffer, int start, long salt) {
     long stamp = buffer.getLong(start + PART_BYTES);

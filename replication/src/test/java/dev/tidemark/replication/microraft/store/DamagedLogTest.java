@@ -4,7 +4,6 @@ import static dev.tidemark.protocol.io.Disk.BLOCK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.protocol.io.MemoryDisk;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.Member;
 import java.io.IOException;
@@ -27,11 +26,9 @@ class DamagedLogTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void skipsDamageThatTheCheckpointCovers(int voterCount) throws IOException {
-    writeLog(voterCount);
-    MemoryDisk.Image intact = simulation.disk.takeImage();
     for (long firstIndex = 2; firstIndex <= CHECKPOINT.index(); firstIndex++) {
       for (long lastIndex : List.of(firstIndex, CHECKPOINT.index())) {
-        simulation.disk.restoreImage(intact);
+        writeLog(voterCount);
         destroyRecords(firstIndex, lastIndex);
 
         for (int start = 0; start < 2; start++) {

@@ -121,12 +121,14 @@ class LastRecordTest {
   }
 
   @Test
-  void acceptsSnapshotFromBeforeTheLastWrite() throws IOException {
+  void acceptsSnapshotFromBeforeTheLastWriteOnlyAfterAReboot() throws IOException {
     writeLog(4_900);
     MemoryDisk.Image snapshot = disk.takeImage();
     simulation.commitCommand(100);
     disk.restoreImage(snapshot);
 
+    checkRefusesStart();
+    simulation.rebootMachine();
     checkRecoversLastRecord();
   }
 
