@@ -45,6 +45,7 @@ final class Applier {
 
   private final LogReader reader;
   private volatile boolean stopped;
+  private volatile LogPosition initialPosition;
   private volatile long appliedIndex;
   private volatile long applicableIndex;
 
@@ -64,12 +65,18 @@ final class Applier {
     this.thread = thread;
     this.executor = executor;
     reader = log.createReader();
+    initialPosition = checkpoint;
     appliedIndex = Math.max(checkpoint.index(), CommitPoint.FOUNDING_INDEX);
     stateIndex = new AtomicLong(appliedIndex);
   }
 
   long getAppliedIndex() {
     return appliedIndex;
+  }
+
+  /** Returns the position of the checkpoint or copy from which the state continues. */
+  LogPosition getInitialPosition() {
+    return initialPosition;
   }
 
   /** Returns the index that the state machine's durable state covers. */
@@ -127,10 +134,12 @@ final class Applier {
       if (stopped) {
         return;
       }
-      if (request != null) {
+      // Entries precede a copy, so that it is compared with every commit that this server has.
+      if (appliedIndex < maxIndex && applyBatch(maxIndex) && appliedIndex < maxIndex) {
+        executor.execute(this::runStep);
+      } else if (request != null && !stopped) {
         startCopy(request);
-      } else if ((appliedIndex < maxIndex && applyBatch(maxIndex) && appliedIndex < maxIndex)
-          || requestCount.addAndGet(-seenCount) != 0) {
+      } else if (requestCount.addAndGet(-seenCount) != 0) {
         executor.execute(this::runStep);
       }
     } catch (IOException | RuntimeException | Error e) {
@@ -170,7 +179,7 @@ final class Applier {
   }
 
   private void startCopy(CopyRequest request) {
-    if (getStateIndex() >= request.minimumIndex()) {
+    if (appliedIndex >= request.minimumIndex()) {
       finishCopy();
       return;
     }
@@ -180,6 +189,7 @@ final class Applier {
             .whenComplete(
                 (position, failure) -> {
                   if (failure == null) {
+                    initialPosition = position;
                     appliedIndex = position.index();
                     onCheckpoint(position.index());
                     thread.execute(this::finishCopy);

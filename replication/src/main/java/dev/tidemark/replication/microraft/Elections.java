@@ -1,5 +1,6 @@
 package dev.tidemark.replication.microraft;
 
+import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.Consensus.Role;
 import dev.tidemark.replication.microraft.peer.PeerMessage;
@@ -10,7 +11,10 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Passes votes between the network and the {@link Consensus}, through the {@link RejoinGate}. It
@@ -18,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * to the Raft thread.
  */
 final class Elections {
+  private static final Logger LOG = LoggerFactory.getLogger(Elections.class);
   private static final int MAX_BACKOFF_DOUBLINGS = 3;
 
   /**
@@ -31,6 +36,7 @@ final class Elections {
   private final long baseTimeoutNanos;
   private final long transferTimeoutNanos;
   private final DiskFence fence;
+  private final Supplier<LogPosition> statePosition;
 
   /** The process of each voter that granted its latest pre-vote, and so precedes the candidacy. */
   private final Map<Integer, Long> processIdsByVoter = new HashMap<>();
@@ -40,8 +46,15 @@ final class Elections {
   private int undecidedElectionCount;
   private long quietUntilNanos;
   private long transferEndNanos;
+  private boolean reportedShortLog;
 
-  Elections(RaftContext context, int selfId, DiskFence fence, Duration electionTimeout) {
+  Elections(
+      RaftContext context,
+      int selfId,
+      DiskFence fence,
+      Supplier<LogPosition> statePosition,
+      Duration electionTimeout) {
+    this.statePosition = statePosition;
     this.selfId = selfId;
     quietUntilNanos = context.getNanos();
     transferEndNanos = quietUntilNanos;
@@ -102,6 +115,9 @@ final class Elections {
         awaitTransfer();
       }
     }
+    if (endsBeforeState(request)) {
+      return;
+    }
     long loggedNonce = context.getLog().getLatestNonces().getNonce(target.id());
     long assignedNonce =
         request.preVote() ? PeerMessage.VERIFIED : context.getGate().getAssignedNonce();
@@ -111,7 +127,31 @@ final class Elections {
         .sendMessage(target, request.withNonces(loggedNonce, assignedNonce, processId));
   }
 
+  /**
+   * Returns whether the candidate's log lacks the committed entry at which this server's state
+   * began. Raft compares only logs, and this server's may end before that entry. Such a leader
+   * would reuse indexes that the state covers.
+   */
+  private boolean endsBeforeState(VoteRequest request) {
+    LogPosition position = statePosition.get();
+    boolean isShort =
+        request.lastTerm() < position.term()
+            || (request.lastTerm() == position.term() && request.lastIndex() < position.index());
+    if (isShort && !reportedShortLog) {
+      reportedShortLog = true;
+      LOG.warn(
+          "Member {} has applied index {}, and waits for a candidate whose log has it. If no"
+              + " such log is left, run 'tidemark member recover' on this server",
+          selfId,
+          position.index());
+    }
+    return isShort;
+  }
+
   void sendReply(Member target, int term, boolean preVote, boolean granted) {
+    if (granted && endsBeforeState(Objects.requireNonNull(handledRequest))) {
+      return;
+    }
     if (granted && !preVote) {
       onVoteCast();
     }

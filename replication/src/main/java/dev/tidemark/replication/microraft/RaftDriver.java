@@ -2,7 +2,9 @@ package dev.tidemark.replication.microraft;
 
 import dev.tidemark.protocol.Invariant;
 import dev.tidemark.replication.ClusterKind;
+import dev.tidemark.replication.DivergedLogException;
 import dev.tidemark.replication.LogListener;
+import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.MemberRemovedException;
@@ -11,7 +13,6 @@ import dev.tidemark.replication.microraft.peer.PeerMessage;
 import dev.tidemark.replication.microraft.peer.PeerMessage.*;
 import dev.tidemark.replication.microraft.peer.PeerMessage.Health;
 import dev.tidemark.replication.microraft.peer.PeerNetwork;
-import dev.tidemark.replication.microraft.store.Batch;
 import dev.tidemark.replication.microraft.store.CommitPoint;
 import dev.tidemark.replication.microraft.store.DurableLog;
 import dev.tidemark.replication.microraft.store.StateFile.DiskStatus;
@@ -81,7 +82,13 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
         new RejoinGate(settings.memberId(), verified ? PeerMessage.VERIFIED : fence.createNonce());
     network = new PeerNetwork(settings, environment.transport(), environment.raftScheduler(), this);
     handover = new Handover(this, applier, listener, settings.memberId());
-    elections = new Elections(this, settings.memberId(), fence, settings.electionTimeout());
+    elections =
+        new Elections(
+            this,
+            settings.memberId(),
+            fence,
+            applier::getInitialPosition,
+            settings.electionTimeout());
     acknowledger = new Acknowledger(this, applier);
     LibraryStore store = new LibraryStore(log, fence, isStandalone(), thread::fail);
     consensus = new MicroRaftConsensus(this, settings, clock, elections, acknowledger, store);
@@ -158,7 +165,7 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
       case VoteReply reply -> elections.onReply(sender, reply);
       case TimeoutNow request -> consensus.handleMessage(sender, request);
       case Append append -> {
-        checkHistory(sender, append);
+        checkHistory(append);
         acknowledger.recordSerial(append);
         if (append.degraded()) {
           handover.markDegraded();
@@ -187,19 +194,14 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
    * Stops a server whose committed entries contradict the leader's, which only 'trust-disk' or the
    * loss of a majority's disks can cause. The library would acknowledge them unchecked.
    */
-  private void checkHistory(Member sender, Append append) throws IOException {
+  private void checkHistory(Append append) throws IOException {
     CommitPoint point = log.getTail().getCommitPoint();
-    Batch batch = append.batch();
-    boolean contradicts =
-        batch.previousIndex() == point.index()
-            ? batch.previousTerm() != point.term()
-            : batch.previousIndex() < point.index() && batch.previousTerm() > point.term();
-    if (contradicts && append.term() >= consensus.getTerm()) {
-      throw new IOException(
-          ("The entries committed through index %s contradict the log of the primary, member %s. Move"
-                  + " this server's data aside and start it empty. To read the commits that only it"
-                  + " holds, see 'Recovering diverged commits' in docs/operations.md")
-              .formatted(point.index(), sender.id()));
+    // The state may be ahead of the log: entries are applied before they are durable, or copied.
+    for (LogPosition committed :
+        List.of(new LogPosition(point.term(), point.index()), applier.getInitialPosition())) {
+      if (append.term() >= consensus.getTerm() && append.batch().contradictsEntry(committed)) {
+        throw new DivergedLogException(committed.index());
+      }
     }
   }
 

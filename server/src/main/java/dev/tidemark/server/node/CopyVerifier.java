@@ -3,6 +3,7 @@ package dev.tidemark.server.node;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.transport.ControlException;
+import dev.tidemark.replication.DivergedLogException;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.copy.CopyReceiver;
@@ -10,6 +11,7 @@ import dev.tidemark.server.copy.RemoteRepairSource;
 import dev.tidemark.server.copy.RepairRequest;
 import dev.tidemark.server.copy.RepairSource;
 import dev.tidemark.server.copy.RepairingStore;
+import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.ChangeLogFiles;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ObjectStore;
@@ -25,8 +27,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a store copy from spreading the damage of its source. A record that no server can supply
- * stays damaged in the copy, since a refusal would block every replacement of a member.
+ * Keeps a store copy from spreading the damage of its source, and from replacing commits that it
+ * lacks. A record that no server can supply stays damaged in the copy, since a refusal would block
+ * every replacement of a member.
  */
 final class CopyVerifier implements CopyReceiver.Verifier {
   private static final Logger LOGGER = LoggerFactory.getLogger(CopyVerifier.class);
@@ -45,7 +48,12 @@ final class CopyVerifier implements CopyReceiver.Verifier {
       throws IOException {
     LOGGER.info("Verifying the copy");
     StateDirectory copy = new StateDirectory(directory);
-    var _ = copy.readCheckpoint(node.config().get(Settings.DATABASE_ID));
+    ReplicatedState ownState = replica.get().getCore().getState();
+    if (!copy.readCheckpoint(node.config().get(Settings.DATABASE_ID)).continuesState(ownState)) {
+      DivergedLogException failure = new DivergedLogException(ownState.getPosition().index());
+      node.failureHandler().accept(failure);
+      throw failure;
+    }
     var _ = new ChangeLogFiles(copy.getChangesDirectory());
     long[] damagedOids =
         StoreVerifier.inspectStore(copy.getObjectsDirectory(), cancellationCheck).damagedOids();

@@ -197,6 +197,12 @@ public final class ReplicatedState {
     throw new IllegalArgumentException("TID " + tid + " precedes the first epoch");
   }
 
+  /** Returns whether this state has every commit of {@code earlier}, which has a lower index. */
+  public boolean continuesState(ReplicatedState earlier) {
+    return earlier.epochs.isEmpty()
+        || verifyCache(earlier.getHistoryPosition(earlier.lastTid)) == Verdict.RESUME;
+  }
+
   /**
    * Decides whether a cache at {@code cache} belongs to this history. Only a state that is
    * confirmed to be current may decide it: a lagging one would condemn a valid cache.

@@ -1,5 +1,6 @@
 package dev.tidemark.testkit.simulation;
 
+import dev.tidemark.protocol.Invariant;
 import dev.tidemark.replication.LogListener;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.LogSettings;
@@ -181,6 +182,9 @@ final class ServerIncarnation implements LogListener {
 
   private LogPosition installCopy(StoredState copy) {
     simulator.count(Coverage.STORE_COPY);
+    // A real server stops if this is false, which no tolerated fault may cause.
+    Invariant.check(
+        copy.readCheckpoint().continuesState(core.getState()), "the copy continues the state");
     disk.setState(copy);
     core = createCore();
     core.start();

@@ -1,5 +1,6 @@
 package dev.tidemark.replication.microraft.store;
 
+import dev.tidemark.replication.LogPosition;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 
@@ -26,6 +27,16 @@ public record Batch(long previousIndex, int previousTerm, long commitIndex, List
     return index == previousIndex
         ? previousTerm
         : entries.get((int) (index - previousIndex - 1)).term();
+  }
+
+  /**
+   * Returns whether the log that this batch is part of cannot have an entry at {@code position}.
+   */
+  public boolean contradictsEntry(LogPosition position) {
+    if (position.index() > getLastIndex()) {
+      return getTerm(getLastIndex()) > position.term();
+    }
+    return position.index() >= previousIndex && getTerm(position.index()) != position.term();
   }
 
   public int getEncodedBytes() {

@@ -1,0 +1,105 @@
+package dev.tidemark.operations.member;
+
+import static dev.tidemark.operations.member.TestCluster.runMember;
+import static dev.tidemark.server.command.ExitCode.SUCCESS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.client.ReadTransaction;
+import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.client.Transaction;
+import dev.tidemark.protocol.io.FileTrees;
+import dev.tidemark.testkit.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A member returns with a commit that the other members' trusted disks lack. */
+class DivergedMemberTest {
+  /** A starting server purges nothing for 3.2 s. */
+  private static final Duration PURGE_DELAY = Duration.ofSeconds(5);
+
+  @TempDir Path directory;
+  @TempDir Path snapshots;
+
+  @Test
+  void storeCopyDoesNotReplaceItsCommit() throws IOException, InterruptedException {
+    try (LocalCluster cluster = TestCluster.configure(directory).create().start()) {
+      cluster.stop();
+      for (int index : List.of(0, 1)) {
+        String source = cluster.getDataDirectory(index).toString();
+        Process copy = new ProcessBuilder("cp", "-a", source, snapshots + "/" + index).start();
+        assertThat(copy.waitFor()).isZero();
+      }
+      byte[] value = {1, 2, 3};
+      long oid;
+      try (TidemarkClient client = connectClient(cluster.start().getClientAddress(2))) {
+        oid = client.run((Transaction tx) -> tx.create(value));
+      }
+      List.of(2, 0, 1).forEach(cluster::stopServer);
+      for (int index : List.of(0, 1)) {
+        FileTrees.deleteTree(cluster.getDataDirectory(index));
+        Files.move(snapshots.resolve("" + index), cluster.getDataDirectory(index));
+        runOverride("trust-disk", cluster, index);
+        cluster.startServer(index);
+      }
+      writeUntilLogIsPurged(cluster);
+      // A primary would still have the entries in memory.
+      cluster.stop();
+      List.of(0, 1).forEach(cluster::startServer);
+      List.of(0, 1).forEach(cluster::awaitServing);
+
+      assertThatThrownBy(() -> TestCluster.restartServer(cluster, 2))
+          .hasMessageContaining("contradict");
+      assertThatThrownBy(() -> TestCluster.restartServer(cluster, 2))
+          .hasMessageContaining("contradict");
+      assertThat(TestCluster.readLog(cluster, 2)).contains("Verifying the copy");
+
+      cluster.stop();
+      runOverride("recover", cluster, 2);
+      TestCluster.restartServer(cluster, 2);
+      try (TidemarkClient client = connectClient(cluster.getClientAddress(2));
+          ReadTransaction tx = client.beginRead()) {
+        assertThat(tx.load(oid)).isEqualTo(value);
+      }
+    }
+  }
+
+  private static void writeUntilLogIsPurged(LocalCluster cluster) {
+    cluster.awaitServing(0);
+    cluster.awaitServing(1);
+    byte[] data = new byte[128 << 10];
+    new Random(1).nextBytes(data);
+    try (TidemarkClient client = connectClient(cluster.getServers())) {
+      long endNanos = System.nanoTime() + PURGE_DELAY.toNanos();
+      TestCluster.waitUntil(
+          "the purge delay has passed",
+          () -> {
+            long _ = client.run((Transaction tx) -> tx.create(data));
+            return System.nanoTime() - endNanos > 0;
+          });
+      // Later segments reuse the purged files.
+      for (int count = 0; count < 20; count++) {
+        long _ = client.run((Transaction tx) -> tx.create(data));
+      }
+    }
+  }
+
+  private static void runOverride(String command, LocalCluster cluster, int index) {
+    Path config = cluster.getDirectory().getConfigFile(index);
+    runMember(SUCCESS, command, "--config", config, "--accept-data-loss");
+  }
+
+  private static TidemarkClient connectClient(String servers) {
+    return TidemarkClient.builder()
+        .servers(servers)
+        .inMemoryCache()
+        .unavailableTimeout(Duration.ofMinutes(1))
+        .connect();
+  }
+}

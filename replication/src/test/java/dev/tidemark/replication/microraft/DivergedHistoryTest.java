@@ -1,0 +1,145 @@
+package dev.tidemark.replication.microraft;
+
+import static dev.tidemark.replication.LogCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.replication.LogCluster.Node;
+import dev.tidemark.replication.LogCluster.State;
+import dev.tidemark.replication.microraft.FaultyCluster.Backup;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** After the loss of a majority's commits, a server with evidence of them joins no new history. */
+class DivergedHistoryTest {
+  private static final long NEW_HISTORY_VALUE = -1;
+
+  @TempDir Path directory;
+  private final Map<Node, Backup> oldDisks = new HashMap<>();
+  private FaultyCluster cluster;
+  private Node witness;
+  private List<Node> others;
+  private State abandonedState;
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void standaloneServerRefusesALogThatEndsBeforeItsMarker() throws IOException {
+    commitAfterDiskSnapshots(1);
+    cluster.restoreBackup(witness, oldDisks.get(witness));
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> witness.start(false)).hasMessageContaining("member recover");
+    }
+    cluster.restoreBackup(witness, FaultyCluster.EMPTY_DISK);
+    assertThatThrownBy(() -> witness.start(true)).hasMessageContaining("member recover");
+  }
+
+  @Test
+  void trustedDisksReuseNoTermOfTheAbandonedHistory() throws IOException {
+    commitAfterDiskSnapshots(3);
+    for (int restartCount = 0; restartCount < 3; restartCount++) {
+      extendAbandonedHistory();
+    }
+    assertThat(startNewHistory()).isGreaterThan(abandonedState.position().term());
+    assertWitnessStops();
+  }
+
+  @Test
+  void checkpointBeyondTheLogIsComparedWithTheLeadersLog() throws IOException {
+    commitAfterDiskSnapshots(3);
+    startNewHistory();
+    cluster.restoreBackup(witness, new Backup(oldDisks.get(witness).files(), abandonedState));
+    assertWitnessStops();
+  }
+
+  @Test
+  void checkpointBeyondEveryLogPreventsAnElection() throws IOException {
+    commitAfterDiskSnapshots(3);
+    Backup currentDisk = cluster.takeBackup(others.getFirst());
+    cluster.restoreBackup(witness, new Backup(oldDisks.get(witness).files(), abandonedState));
+    cluster.restoreBackup(others.getFirst(), oldDisks.get(others.getFirst()));
+    cluster.restoreBackup(others.getLast(), FaultyCluster.EMPTY_DISK);
+    cluster.getNodes().forEach(node -> node.start(false));
+    cluster.assertNoLeaderAmong(
+        cluster.getNodes(), FaultyCluster.ELECTION_TIMEOUT.multipliedBy(12));
+
+    others.getFirst().stop();
+    cluster.restoreBackup(others.getFirst(), currentDisk);
+    others.getFirst().start(false);
+    cluster.commit();
+    cluster.waitUntilCaughtUp();
+  }
+
+  /** Leaves every server stopped, with commits that {@link #oldDisks} lack. */
+  private void commitAfterDiskSnapshots(int voterCount) throws IOException {
+    cluster = new FaultyCluster(directory, voterCount);
+    witness = cluster.getNodes().getFirst();
+    others = cluster.getNodes().subList(1, voterCount);
+    commitAndStop();
+    for (Node node : cluster.getNodes()) {
+      oldDisks.put(node, cluster.takeBackup(node));
+    }
+    extendAbandonedHistory();
+  }
+
+  private void extendAbandonedHistory() {
+    cluster.getNodes().forEach(node -> node.start(false));
+    commitAndStop();
+    abandonedState = witness.getState();
+  }
+
+  private void commitAndStop() {
+    // Each write of a log records the commit index of the round before it.
+    for (int round = 0; round < 2; round++) {
+      cluster.commit();
+      cluster.waitUntilCaughtUp();
+      long index = witness.getState().position().index();
+      for (Node node : cluster.getNodes()) {
+        waitUntil(
+            "the entries are durable",
+            () -> ((MicroRaftLog) node.getLog()).getDurableLog().getDurableIndex() >= index);
+      }
+    }
+    cluster.getNodes().forEach(Node::stop);
+  }
+
+  /** Returns the term in which the other servers' log has passed the abandoned one. */
+  private long startNewHistory() throws IOException {
+    for (Node node : others) {
+      cluster.restoreBackup(node, oldDisks.get(node));
+      MicroRaftLog.trustDisk(cluster.getSettings(node));
+      node.start(false);
+    }
+    waitUntil(
+        "the new history is longer",
+        () -> {
+          Node leader = cluster.waitForLeader();
+          byte[] entry = ByteBuffer.allocate(Long.BYTES).putLong(NEW_HISTORY_VALUE).array();
+          leader.getLog().append(leader.getLedTerm(), entry);
+          return others.getFirst().getState().position().index()
+              > abandonedState.position().index();
+        });
+    return others.getFirst().getState().position().term();
+  }
+
+  private void assertWitnessStops() {
+    witness.start(false);
+    waitUntil(
+        "the server stops or follows",
+        () ->
+            !cluster.getFailures().isEmpty()
+                || witness.getState().values().contains(NEW_HISTORY_VALUE));
+    assertThat(witness.getState().values()).doesNotContain(NEW_HISTORY_VALUE);
+    assertThat(cluster.getFailures().removeFirst()).hasMessageContaining("contradict");
+  }
+}
