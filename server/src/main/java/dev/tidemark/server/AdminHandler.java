@@ -13,4 +13,9 @@ public interface AdminHandler {
    * AdminReply} or a {@link Refused}.
    */
   CompletableFuture<Message> handle(Role role, AdminRequest request);
+
+  /** Returns the memory to reserve before {@code command} starts, or 0 to start it at once. */
+  default long estimateReplyBytes(String command) {
+    return 0;
+  }
 }

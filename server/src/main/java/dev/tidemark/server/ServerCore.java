@@ -14,7 +14,7 @@ import dev.tidemark.server.commit.PrimaryRouter;
 import dev.tidemark.server.session.Barriers;
 import dev.tidemark.server.session.CatchUpReader;
 import dev.tidemark.server.session.ClientStatus;
-import dev.tidemark.server.session.ReplyMemory;
+import dev.tidemark.server.session.SessionBudgets;
 import dev.tidemark.server.session.SessionContext;
 import dev.tidemark.server.session.SessionGroup;
 import dev.tidemark.server.session.SuccessorTable;
@@ -109,7 +109,7 @@ public final class ServerCore {
             barriers,
             router,
             () -> draining,
-            ReplyMemory.createSharedBudget(),
+            new SessionBudgets(settings.heapBytes()),
             new SuccessorTable(),
             new AtomicInteger(),
             counters);

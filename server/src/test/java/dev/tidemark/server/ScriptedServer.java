@@ -2,6 +2,7 @@ package dev.tidemark.server;
 
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.Invariant;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Hello;
@@ -42,6 +43,7 @@ final class ScriptedServer {
 
   final ManualScheduler scheduler = new ManualScheduler();
   final NodeCachingStore store = new NodeCachingStore(new MemoryObjectStore());
+  final MemoryChangeLog changeLog = new MemoryChangeLog(0);
   final ServerCore core;
   final List<ReplicatedState> checkpoints = new ArrayList<>();
   long freeBytes = 1L << 40;
@@ -52,19 +54,32 @@ final class ScriptedServer {
   private long commitCount;
   private boolean committing = true;
 
+  /** While it is not null, it receives the reads of the change log instead of the scheduler. */
+  Queue<Runnable> heldCatchUpTasks;
+
   ScriptedServer() {
+    this(ServerSettings.DEFAULTS.heapBytes(), ServerSettings.DEFAULTS.changeTailBytes());
+  }
+
+  ScriptedServer(long heapBytes, int changeTailBytes) {
     ServerEnvironment environment =
         new ServerEnvironment(
             0,
             store,
-            new MemoryChangeLog(0),
+            changeLog,
             new Log(),
             checkpoints::add,
             () -> new DiskSpace(freeBytes, 1L << 41),
             null,
             scheduler,
             scheduler,
-            scheduler,
+            task -> {
+              if (heldCatchUpTasks == null) {
+                scheduler.execute(task);
+              } else {
+                heldCatchUpTasks.add(task);
+              }
+            },
             scheduler,
             () -> wallTime,
             new SplittableRandom(1),
@@ -74,12 +89,32 @@ final class ScriptedServer {
             });
     core =
         new ServerCore(
-            ServerSettings.DEFAULTS.withHistoryRetention(Duration.ofHours(1)),
+            createSettings(heapBytes, changeTailBytes).withHistoryRetention(Duration.ofHours(1)),
             environment,
             ReplicatedState.createEmpty(new UUID(1, 2)));
     core.start();
     core.onLeaderChanged(term, SELF);
     runDueTasks();
+  }
+
+  private static ServerSettings createSettings(long heapBytes, int changeTailBytes) {
+    ServerSettings defaults = ServerSettings.DEFAULTS;
+    return new ServerSettings(
+        defaults.historyRetention(),
+        defaults.maxSnapshotAge(),
+        defaults.pinGrace(),
+        defaults.exactChangeRetention(),
+        defaults.summaryRetention(),
+        defaults.commitIdLifetime(),
+        defaults.voteTimeout(),
+        defaults.reservationTimeout(),
+        defaults.maxFanOutDelay(),
+        defaults.checkpointInterval(),
+        defaults.checkpointBytes(),
+        defaults.minFreeBytes(),
+        changeTailBytes,
+        defaults.maxInlineCommitBytes(),
+        heapBytes);
   }
 
   void runDueTasks() {
@@ -111,7 +146,12 @@ final class ScriptedServer {
   }
 
   Client connect() {
-    return new Client();
+    return connectAt(null);
+  }
+
+  /** Connects a client whose cache is valid up to {@code position}. */
+  Client connectAt(HistoryPosition position) {
+    return new Client(position);
   }
 
   private void commitEntries() {
@@ -133,10 +173,14 @@ final class ScriptedServer {
     private boolean writable = true;
     private boolean closed;
     long watermark;
+
+    /** The socket is full after this many more parts of a summary. */
+    int writablePartCount = Integer.MAX_VALUE;
+
     Runnable onPong = () -> {};
 
-    private Client() {
-      submit(new Hello("test", null));
+    private Client(HistoryPosition position) {
+      submit(new Hello("test", position));
     }
 
     long submit(Message request) {
@@ -215,6 +259,11 @@ final class ScriptedServer {
         case Invalidations batch -> {
           Invariant.check(batch.previousTid() == watermark, "the stream has no gap");
           watermark = batch.lastTid();
+        }
+        case Message.ChangeSummary part -> {
+          Invariant.check(part.previousTid() == watermark, "the stream has no gap");
+          watermark = part.last() ? part.lastTid() : watermark;
+          writable &= --writablePartCount > 0;
         }
         case PrimaryReply reply ->
             Invariant.check(reply.requiredTid() <= watermark, "a reply follows its invalidation");

@@ -18,11 +18,26 @@ import org.jspecify.annotations.Nullable;
  */
 public interface ChangeLog extends AutoCloseable {
   /**
-   * A superset of the OIDs that changed after some TID, up to {@code lastTid}.
-   *
-   * @param parts shared arrays of at most 256 KiB, each as in {@link Message.ChangeSummary#oids}
+   * A position in a superset of the OIDs that changed after some TID, up to {@link #lastTid}. It is
+   * immutable and holds none of the OIDs.
    */
-  record Summary(long lastTid, List<byte[]> parts) {}
+  interface Summary {
+    long lastTid();
+
+    /**
+     * Returns the next parts: at least one, and usually at most 2 MiB. Returns null if their data
+     * has been discarded or is damaged; a new summary then avoids that data.
+     */
+    @Nullable List<SummaryPart> readParts();
+  }
+
+  /**
+   * One part of a {@link Summary}.
+   *
+   * @param oids a shared array of at most 32 KiB, as in {@link Message.ChangeSummary#oids}
+   * @param remainder the position after this part, or null if it is the last
+   */
+  record SummaryPart(byte[] oids, @Nullable Summary remainder) {}
 
   /**
    * One commit of the log.
@@ -64,7 +79,8 @@ public interface ChangeLog extends AutoCloseable {
 
   /**
    * Returns a summary with {@code afterTid < lastTid <= maxTid} if the exact records are gone or
-   * much larger. Returns null if the caller should {@link #read}, or if nothing is retained.
+   * much larger. Returns null if the caller should {@link #read}, or if nothing is retained. It
+   * never waits for the disk.
    */
   @Nullable Summary readSummary(long afterTid, long maxTid);
 

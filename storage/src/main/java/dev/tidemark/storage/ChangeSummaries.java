@@ -1,11 +1,12 @@
 package dev.tidemark.storage;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.tidemark.protocol.InvalidationRecords;
 import dev.tidemark.protocol.Message.Invalidations;
 import dev.tidemark.protocol.OidSet;
 import dev.tidemark.storage.ChangeLog.Summary;
+import dev.tidemark.storage.SummaryReader.Records;
+import dev.tidemark.storage.SummaryReader.Section;
+import dev.tidemark.storage.SummaryReader.Union;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,29 +18,18 @@ import org.jspecify.annotations.Nullable;
  * <p>A client gets four unions. The head runs from exactly its watermark to the end of that bucket,
  * so that the summary names no unchanged object while exact records exist. The middle runs to a
  * coarse boundary, and the body from there to the tail, which has the newest buckets of the finest
- * tier. Clients that left at about the same time share one cached copy of each, and a new bucket
+ * tier. Clients that left at about the same time share the cached slices of each, and a new bucket
  * leaves the body, by far the largest, as it is.
  */
 final class ChangeSummaries {
-  private static final int READ_BYTES = 256 << 10;
-  private static final long CACHE_BYTES = 128 << 20;
-
   /** Head and middle cover at most about this fraction of the record bytes. */
   private static final int HEAD_FRACTION = 32;
-
-  /** The union of {@code ranges}; the first counts only above {@code afterTid}, if possible. */
-  private record Union(long afterTid, List<SummaryRange> ranges) {}
 
   private final ChangeLog log;
   private final SummaryStorage storage;
   private final SummaryTiers tiers;
   private final long minimumRecordBytes;
-  private final Cache<Union, @Nullable List<byte[]>> unions =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
-          .maximumWeight(CACHE_BYTES)
-          .<Union, List<byte[]>>weigher((key, parts) -> getWeight(key, parts))
-          .build();
+  private final SummaryReader reader;
 
   /**
    * Opens the summaries in {@code storage}.
@@ -52,6 +42,7 @@ final class ChangeSummaries {
     this.storage = storage;
     this.minimumRecordBytes = minimumRecordBytes;
     tiers = new SummaryTiers(bucketShift);
+    reader = new SummaryReader(log, storage, this::discardMissingRange);
     storage.listRanges().forEach(tiers::addRange);
   }
 
@@ -62,41 +53,41 @@ final class ChangeSummaries {
   /** Discards the summaries of records that a crash has removed from the log. */
   void discardAfter(long lastTid) {
     tiers.removeRanges(lastTid, Long.MAX_VALUE).forEach(storage::deleteRange);
-    unions.invalidateAll();
+    reader.clearCache();
   }
 
   @Nullable Summary readSummary(long afterTid, long maxTid) {
-    while (true) {
-      List<SummaryRange> cover = tiers.findCover(afterTid, maxTid);
-      long recordBytes = sumRecordBytes(cover);
-      if (cover.isEmpty()) {
-        return null;
-      }
-      long missedBytes = recordBytes - getExcess(afterTid, cover.getFirst());
-      if (afterTid >= log.getExactFloorTid() && missedBytes < minimumRecordBytes) {
-        return null;
-      }
-      int headCount = 1;
-      while (headCount < cover.size()
-          && sumRecordBytes(cover.subList(0, headCount + 1)) <= recordBytes / HEAD_FRACTION) {
-        headCount++;
-      }
-      int tailIndex = cover.size();
-      while (tailIndex > headCount && cover.get(tailIndex - 1).tier() == 0) {
-        tailIndex--;
-      }
-      List<byte[]> head = getUnion(afterTid, cover.subList(0, 1));
-      List<byte[]> middle = getUnion(cover.getFirst().lastTid(), cover.subList(1, headCount));
-      List<byte[]> body =
-          getUnion(cover.get(headCount - 1).lastTid(), cover.subList(headCount, tailIndex));
-      List<byte[]> tail =
-          getUnion(cover.get(tailIndex - 1).lastTid(), cover.subList(tailIndex, cover.size()));
-      if (head != null && middle != null && body != null && tail != null) {
-        List<byte[]> parts = Stream.of(head, middle, body, tail).flatMap(List::stream).toList();
-        return new Summary(
-            cover.getLast().lastTid(), parts.isEmpty() ? List.of(new byte[Long.BYTES]) : parts);
-      }
+    List<SummaryRange> cover = tiers.findCover(afterTid, maxTid);
+    if (cover.isEmpty()) {
+      return null;
     }
+    SummaryRange first = cover.getFirst();
+    long recordBytes = sumRecordBytes(cover);
+    boolean hasRecords = afterTid >= log.getExactFloorTid();
+    if (hasRecords && recordBytes - getExcess(afterTid, first) < minimumRecordBytes) {
+      return null;
+    }
+    int headCount = 1;
+    while (headCount < cover.size()
+        && sumRecordBytes(cover.subList(0, headCount + 1)) <= recordBytes / HEAD_FRACTION) {
+      headCount++;
+    }
+    int tailIndex = cover.size();
+    while (tailIndex > headCount && cover.get(tailIndex - 1).tier() == 0) {
+      tailIndex--;
+    }
+    List<Section> sections = new ArrayList<>();
+    sections.add(
+        hasRecords && first.afterTid() < afterTid
+            ? new Records(afterTid, first.lastTid())
+            : new Union(List.of(first)));
+    Stream.of(
+            cover.subList(1, headCount),
+            cover.subList(headCount, tailIndex),
+            cover.subList(tailIndex, cover.size()))
+        .filter(ranges -> !ranges.isEmpty())
+        .forEach(ranges -> sections.add(new Union(List.copyOf(ranges))));
+    return reader.createSummary(cover.getLast().lastTid(), sections);
   }
 
   /** Returns an upper bound of the record bytes of {@code range} up to {@code afterTid}. */
@@ -104,45 +95,10 @@ final class ChangeSummaries {
     return range.afterTid() < afterTid ? range.recordBytes() : 0;
   }
 
-  private @Nullable List<byte[]> getUnion(long afterTid, List<SummaryRange> ranges) {
-    return unions.get(new Union(afterTid, List.copyOf(ranges)), this::computeUnion);
-  }
-
-  /** Returns null if a range has disappeared, in which case it is no longer in the catalog. */
-  private @Nullable List<byte[]> computeUnion(Union union) {
-    OidSet oids = new OidSet();
-    for (SummaryRange range : union.ranges()) {
-      if (range.afterTid() < union.afterTid()
-          && addRecords(union.afterTid(), range.lastTid(), oids) != null) {
-        continue;
-      }
-      List<byte[]> parts = storage.readParts(range);
-      if (parts == null) {
-        if (tiers.containsRange(range)) {
-          discardThrough(range.lastTid());
-        }
-        return null;
-      }
-      parts.forEach(oids::addPart);
-    }
-    return oids.serializeParts();
-  }
-
-  /** Adds the OIDs in {@code (afterTid, maxTid]}. Returns null if those records are discarded. */
-  private @Nullable SummaryRange addRecords(long afterTid, long maxTid, OidSet oids) {
-    long tid = afterTid;
-    long recordBytes = 0;
-    while (true) {
-      Invalidations batch = log.read(tid, maxTid, READ_BYTES);
-      if (batch == null) {
-        return null;
-      }
-      if (batch.records().length == 0) {
-        return new SummaryRange(0, afterTid, tid, recordBytes);
-      }
-      InvalidationRecords.decode(batch.records(), (_, oid) -> oids.addOid(oid));
-      recordBytes += batch.records().length;
-      tid = batch.lastTid();
+  /** Removes a range whose set is deleted or damaged from the catalog, with all older ones. */
+  private void discardMissingRange(SummaryRange range) {
+    if (tiers.containsRange(range)) {
+      discardThrough(range.lastTid());
     }
   }
 
@@ -180,7 +136,7 @@ final class ChangeSummaries {
       }
     }
     OidSet oids = new OidSet();
-    SummaryRange range = addRecords(afterTid, maxTid, oids);
+    SummaryRange range = reader.addRecords(new Records(afterTid, maxTid), Long.MAX_VALUE, oids);
     if (range != null) {
       storeRange(range, oids.serializeParts());
     }
@@ -192,11 +148,12 @@ final class ChangeSummaries {
         !input.isEmpty();
         input = tiers.findMergeInput(tier)) {
       long afterTid = input.getFirst().afterTid();
-      List<byte[]> parts = computeUnion(new Union(afterTid, input));
-      if (parts != null) {
+      try {
         storeRange(
             new SummaryRange(tier, afterTid, input.getLast().lastTid(), sumRecordBytes(input)),
-            parts);
+            new SummaryUnion(storage, input).serializeParts());
+      } catch (SummaryUnion.MissingRangeException e) {
+        discardMissingRange(e.range);
       }
     }
   }
@@ -212,9 +169,5 @@ final class ChangeSummaries {
 
   private static long sumRecordBytes(List<SummaryRange> ranges) {
     return ranges.stream().mapToLong(SummaryRange::recordBytes).sum();
-  }
-
-  private static int getWeight(Union key, List<byte[]> parts) {
-    return 256 + 8 * key.ranges().size() + parts.stream().mapToInt(part -> part.length).sum();
   }
 }

@@ -4,8 +4,10 @@ import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.Invariant;
 import dev.tidemark.protocol.Message.Invalidations;
+import dev.tidemark.protocol.OidSet;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +27,18 @@ public final class MemoryChangeLog implements ChangeLog {
   /** {@code bytes} holds the invalidation and then the commit record. */
   private record StoredRecord(@Nullable CommitId commitId, byte[] bytes, int invalidationLength) {}
 
+  private record MemoryPart(byte[] bytes) implements SummaryStorage.StoredPart {
+    @Override
+    public long getFirstOid() {
+      return OidSet.getFirstOid(bytes);
+    }
+
+    @Override
+    public byte[] readBytes() {
+      return bytes;
+    }
+  }
+
   private record SummaryMap(Map<SummaryRange, List<byte[]>> sets) implements SummaryStorage {
     @Override
     public List<SummaryRange> listRanges() {
@@ -37,8 +51,9 @@ public final class MemoryChangeLog implements ChangeLog {
     }
 
     @Override
-    public @Nullable List<byte[]> readParts(SummaryRange range) {
-      return sets.get(range);
+    public @Nullable List<StoredPart> listParts(SummaryRange range) {
+      List<byte[]> parts = sets.get(range);
+      return parts == null ? null : parts.stream().<StoredPart>map(MemoryPart::new).toList();
     }
 
     @Override
@@ -62,7 +77,7 @@ public final class MemoryChangeLog implements ChangeLog {
   private MemoryChangeLog(long initialTid, Map<SummaryRange, List<byte[]>> sets) {
     floorTid = initialTid;
     syncedTid = initialTid;
-    summaryMap = new SummaryMap(new LinkedHashMap<>(sets));
+    summaryMap = new SummaryMap(Collections.synchronizedMap(new LinkedHashMap<>(sets)));
     summaries = new ChangeSummaries(this, summaryMap, BUCKET_SHIFT, MINIMUM_SUMMARIZED_BYTES);
   }
 

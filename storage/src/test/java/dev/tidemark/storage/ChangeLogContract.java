@@ -8,6 +8,7 @@ import dev.tidemark.protocol.InvalidationRecords;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message.Invalidations;
 import dev.tidemark.storage.ChangeLog.Summary;
+import dev.tidemark.storage.ChangeLog.SummaryPart;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -86,15 +87,41 @@ abstract class ChangeLogContract {
     return oids;
   }
 
+  /** Returns the parts of {@code summary}, or null if some are gone. */
+  static List<byte[]> readAllParts(Summary summary) {
+    return readAllParts(summary, Integer.MAX_VALUE);
+  }
+
+  /** Takes at most {@code maxPartsPerRead} of each read, as a slow client's session does. */
+  private static List<byte[]> readAllParts(Summary summary, int maxPartsPerRead) {
+    List<byte[]> arrays = new ArrayList<>();
+    for (Summary remainder = summary; remainder != null; ) {
+      List<SummaryPart> parts = remainder.readParts();
+      if (parts == null) {
+        return null;
+      }
+      assertThat(parts.stream().mapToInt(part -> part.oids().length).sum()).isLessThan(4 << 20);
+      for (SummaryPart part : parts.subList(0, Math.min(parts.size(), maxPartsPerRead))) {
+        arrays.add(part.oids());
+        remainder = part.remainder();
+      }
+    }
+    return arrays;
+  }
+
   static Set<Long> decodeSummary(Summary summary) throws IOException {
     Set<Long> oids = new HashSet<>();
-    for (byte[] part : summary.parts()) {
-      assertThat(part.length).isLessThanOrEqualTo(256 << 10);
-      Roaring64NavigableMap bitmap = new Roaring64NavigableMap();
-      bitmap.deserializePortable(new DataInputStream(new ByteArrayInputStream(part)));
-      bitmap.forEach(oids::add);
+    for (byte[] part : readAllParts(summary)) {
+      assertThat(part.length).isLessThanOrEqualTo(32 << 10);
+      decodePart(part).forEach(oids::add);
     }
     return oids;
+  }
+
+  private static Roaring64NavigableMap decodePart(byte[] part) throws IOException {
+    Roaring64NavigableMap bitmap = new Roaring64NavigableMap();
+    bitmap.deserializePortable(new DataInputStream(new ByteArrayInputStream(part)));
+    return bitmap;
   }
 
   /** Checks that {@code source} returns exactly the commits from {@code afterTid} to its end. */
@@ -221,7 +248,37 @@ abstract class ChangeLogContract {
     log.compact(tid, 0);
     Summary summary = log.readSummary(INITIAL_TID, tid);
     assertThat(decodeSummary(summary).size()).isEqualTo(oids.length);
-    assertThat(log.readSummary(INITIAL_TID, tid).parts().get(2)).isSameAs(summary.parts().get(2));
+    assertThat(readAllParts(log.readSummary(INITIAL_TID, tid)).get(2))
+        .isSameAs(readAllParts(summary).get(2));
+  }
+
+  @Test
+  void largeSummaryIsReadInBoundedSlicesAndResumesAfterAnyPart() throws IOException {
+    Roaring64NavigableMap expected = new Roaring64NavigableMap();
+    long afterTid = (INITIAL_TID | ((1L << 19) - 1)) + 1;
+    long tid = afterTid;
+    for (int commit = 0; commit < 40; commit++) {
+      // The OIDs lie on both sides of 2^32. The first bucket has 15 commits, and the others one.
+      long[] oids =
+          random.longs(80_000, 4_250_000_000L, 4_350_000_000L).sorted().distinct().toArray();
+      log.append(
+          tid, getCommitId(tid), InvalidationRecords.encodeCommit(tid, oids), getRecord(tid));
+      if (tid > afterTid) {
+        expected.add(oids);
+      }
+      tid += commit < 14 ? 1 : 1 << 16;
+    }
+    log.append(
+        tid, null, InvalidationRecords.encodeEpochStart(tid, new UUID(1, 2)), CommitRecord.EMPTY);
+    log.compact(0, 0);
+
+    for (int maxPartsPerRead : new int[] {5, Integer.MAX_VALUE}) {
+      Roaring64NavigableMap actual = new Roaring64NavigableMap();
+      for (byte[] part : readAllParts(log.readSummary(afterTid, tid), maxPartsPerRead)) {
+        actual.or(decodePart(part));
+      }
+      assertThat(Arrays.mismatch(actual.toArray(), expected.toArray())).isEqualTo(-1);
+    }
   }
 
   @Test
@@ -242,7 +299,7 @@ abstract class ChangeLogContract {
       log.compact(tid, 0);
       Summary summary = log.readSummary(INITIAL_TID, tid);
       assertThat(decodeSummary(summary)).isEqualTo(getChangedOids(INITIAL_TID, tid));
-      summaries.add(summary.parts());
+      summaries.add(readAllParts(summary));
     }
     Comparator<byte[]> bySize = Comparator.comparingInt(part -> part.length);
     assertThat(Collections.max(summaries.getLast(), bySize))
@@ -256,7 +313,7 @@ abstract class ChangeLogContract {
         tid, null, InvalidationRecords.encodeEpochStart(tid, new UUID(1, 2)), CommitRecord.EMPTY);
     log.compact(tid, 0);
     Summary summary = log.readSummary(INITIAL_TID, tid);
-    assertThat(summary.parts()).hasSize(1);
+    assertThat(readAllParts(summary)).hasSize(1);
     assertThat(decodeSummary(summary)).isEmpty();
   }
 

@@ -133,13 +133,22 @@ final class FileChangeLogTest extends ChangeLogContract {
       TestFiles.flipByte(file, 40);
     }
     long afterTid = INITIAL_TID + 100_000;
-    Summary summary = log.readSummary(afterTid, Long.MAX_VALUE);
+    Summary summary = findIntactSummary(afterTid, Long.MAX_VALUE);
     assertThat(decodeSummary(summary).containsAll(getChangedOids(afterTid, log.getLastTid())))
         .isTrue();
     for (Path file : listFiles(directory.resolve("log"), ".summary")) {
       TestFiles.flipByte(file, 41);
     }
-    assertThat(log.readSummary(afterTid + 1, Long.MAX_VALUE)).isNull();
+    // Another maxTid needs a union that is not cached.
+    assertThat(findIntactSummary(afterTid + 1, log.getLastTid() - 600_000)).isNull();
     assertThat(log.getSummaryFloorTid()).isGreaterThan(afterTid + 1);
+  }
+
+  /** A read that finds damage discards it, and the client then gets a new summary. */
+  private Summary findIntactSummary(long afterTid, long maxTid) {
+    Summary summary = log.readSummary(afterTid, maxTid);
+    return summary == null || readAllParts(summary) != null
+        ? summary
+        : findIntactSummary(afterTid, maxTid);
   }
 }

@@ -96,7 +96,12 @@ public final class ChangeLogBenchmark {
     for (long tid = watermark; tid < log.getLastTid(); ) {
       ChangeLog.Summary summary = log.readSummary(tid, Long.MAX_VALUE);
       if (summary != null) {
-        byteCount += summary.parts().stream().mapToLong(part -> part.length).sum();
+        for (ChangeLog.Summary remainder = summary; remainder != null; ) {
+          for (ChangeLog.SummaryPart part : Objects.requireNonNull(remainder.readParts())) {
+            byteCount += part.oids().length;
+            remainder = part.remainder();
+          }
+        }
         tid = summary.lastTid();
       } else {
         Invalidations batch = Objects.requireNonNull(log.read(tid, Long.MAX_VALUE, 256 << 10));

@@ -84,13 +84,22 @@ public interface Disk {
 
   /** Durably creates or replaces {@code path}. A crash leaves either the old or the new content. */
   default void replaceFile(Path path, byte[] content) throws IOException {
+    replaceFile(path, List.of(content));
+  }
+
+  /** Like {@link #replaceFile(Path, byte[])}, with the concatenation of {@code arrays}. */
+  default void replaceFile(Path path, List<byte[]> arrays) throws IOException {
     Path temporaryPath = path.resolveSibling(path.getFileName() + DurableFiles.TEMPORARY_SUFFIX);
     FullDisks.writeWhenSpace(
         path,
         () -> {
           try (DiskFile file = openFile(temporaryPath, OpenFlag.WRITE, OpenFlag.CREATE)) {
             file.truncateFile(0);
-            file.writeFully(ByteBuffer.wrap(content), 0);
+            long offset = 0;
+            for (byte[] array : arrays) {
+              file.writeFully(ByteBuffer.wrap(array), offset);
+              offset += array.length;
+            }
             file.syncFile();
           }
           renameDurably(temporaryPath, path);

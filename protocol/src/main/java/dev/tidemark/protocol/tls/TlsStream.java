@@ -19,24 +19,43 @@ public final class TlsStream implements ByteChannel {
   private static final byte ALERT_RECORD_TYPE = 21;
   private static final byte HANDSHAKE_RECORD_TYPE = 22;
 
+  /** The engine queues a reply to each key update, however many wait for room in the channel. */
+  private static final int MAX_UNANSWERED_RECORDS = 16;
+
   private final ByteChannel channel;
   private final SSLEngine engine;
   private final ByteBuffer emptyBuffer = ByteBuffer.allocate(0);
 
-  // Between calls, each buffer holds its unconsumed bytes from its position to its limit.
-  private final ByteBuffer encryptedInput;
-  private final ByteBuffer encryptedOutput;
-  private final ByteBuffer decryptedInput;
+  private final int packetBytes;
+  private final int plaintextBytes;
+
+  // Between calls, each buffer holds its unconsumed bytes from its position to its limit. It gets
+  // its full size when it is used.
+  private ByteBuffer encryptedInput = ByteBuffer.allocate(0);
+  private ByteBuffer encryptedOutput = ByteBuffer.allocate(0);
+  private ByteBuffer decryptedInput = ByteBuffer.allocate(0);
   private boolean firstByteChecked;
+  private boolean engineFailed;
+  private int unansweredRecordCount;
 
   public TlsStream(ByteChannel channel, SSLEngine engine) throws SSLException {
     this.channel = channel;
     this.engine = engine;
-    SSLSession session = engine.getSession();
-    encryptedInput = ByteBuffer.allocate(session.getPacketBufferSize()).flip();
-    encryptedOutput = ByteBuffer.allocate(session.getPacketBufferSize()).flip();
-    decryptedInput = ByteBuffer.allocate(session.getApplicationBufferSize()).flip();
+    packetBytes = engine.getSession().getPacketBufferSize();
+    plaintextBytes = engine.getSession().getApplicationBufferSize();
     engine.beginHandshake();
+  }
+
+  /** Returns the size of the buffers. */
+  public int getHeldBytes() {
+    return encryptedInput.capacity() + encryptedOutput.capacity() + decryptedInput.capacity();
+  }
+
+  /** Shrinks the buffers to their contents. */
+  public void trimBuffers() {
+    encryptedInput = ByteBuffers.trimBuffer(encryptedInput);
+    encryptedOutput = ByteBuffers.trimBuffer(encryptedOutput);
+    decryptedInput = ByteBuffers.trimBuffer(decryptedInput);
   }
 
   public SSLSession getSession() {
@@ -92,6 +111,9 @@ public final class TlsStream implements ByteChannel {
   @Override
   public void close() throws IOException {
     try (channel) {
+      if (engineFailed) {
+        return;
+      }
       engine.closeOutbound();
       boolean progress = true;
       while (progress && flushOutput()) {
@@ -102,6 +124,7 @@ public final class TlsStream implements ByteChannel {
 
   private int readChannel() throws IOException {
     int readCount;
+    encryptedInput = ByteBuffers.resizeBuffer(encryptedInput, packetBytes);
     try {
       readCount = channel.read(encryptedInput.compact());
     } finally {
@@ -123,21 +146,31 @@ public final class TlsStream implements ByteChannel {
     if (!encryptedInput.hasRemaining()) {
       return false;
     }
+    boolean replyBlocked =
+        hasPendingOutput() && engine.getHandshakeStatus() == HandshakeStatus.NEED_WRAP;
+    decryptedInput = ByteBuffers.resizeBuffer(decryptedInput, plaintextBytes);
     SSLEngineResult result;
     try {
       result = engine.unwrap(encryptedInput, decryptedInput.clear());
     } finally {
       decryptedInput.flip();
     }
-    if (result.getStatus() == Status.BUFFER_OVERFLOW
-        || encryptedInput.remaining() == encryptedInput.capacity()) {
-      throw new SSLException("a record exceeds " + encryptedInput.capacity() + " bytes");
+    if (result.getStatus() == Status.BUFFER_OVERFLOW || encryptedInput.remaining() == packetBytes) {
+      throw new SSLException("a record exceeds " + packetBytes + " bytes");
+    }
+    if (!replyBlocked) {
+      unansweredRecordCount = 0;
+    } else if (result.bytesConsumed() > 0
+        && result.bytesProduced() == 0
+        && ++unansweredRecordCount > MAX_UNANSWERED_RECORDS) {
+      throw new SSLException("the remote end sends handshake messages but reads no reply");
     }
     return result.bytesConsumed() > 0;
   }
 
   /** Returns whether a record was produced. Requires {@code encryptedOutput} to be empty. */
   private boolean encryptRecord(ByteBuffer source) throws SSLException {
+    encryptedOutput = ByteBuffers.resizeBuffer(encryptedOutput, packetBytes);
     try {
       return engine.wrap(source, encryptedOutput.clear()).bytesProduced() > 0;
     } finally {
@@ -149,7 +182,7 @@ public final class TlsStream implements ByteChannel {
     while (true) {
       HandshakeStatus status = engine.getHandshakeStatus();
       if (status == HandshakeStatus.NEED_TASK) {
-        engine.getDelegatedTask().run();
+        runDelegatedTask();
       } else if (status == HandshakeStatus.NEED_WRAP
           && flushOutput()
           && encryptRecord(emptyBuffer)) {
@@ -157,6 +190,19 @@ public final class TlsStream implements ByteChannel {
       } else {
         return;
       }
+    }
+  }
+
+  /**
+   * The task parses the remote certificate, whose nesting can overflow the stack. The engine does
+   * not handle an {@link Error}, and is unusable afterwards.
+   */
+  private void runDelegatedTask() throws SSLException {
+    try {
+      engine.getDelegatedTask().run();
+    } catch (RuntimeException | StackOverflowError failure) {
+      engineFailed = true;
+      throw new SSLException("the handshake failed", failure);
     }
   }
 

@@ -16,7 +16,10 @@ public interface Connection {
 
   void flush();
 
-  /** Returns whether the unsent bytes, chunked messages included, are below the buffer's limit. */
+  /**
+   * Returns whether the unsent bytes, chunked messages included, are below the buffer's limit. The
+   * limit is lower while a server's connections are short of memory.
+   */
   boolean isWritable();
 
   /**
@@ -42,6 +45,9 @@ public interface Connection {
   default long getSentBytes() {
     return 0;
   }
+
+  /** Reports the memory of the requests that wait for {@link #isWritable}. */
+  default void setQueuedRequestBytes(long byteCount) {}
 
   /** Stops or resumes delivery of messages, and with it reading from the socket. */
   void setReading(boolean reading);

@@ -1,6 +1,7 @@
 package dev.tidemark.protocol.transport;
 
 import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.HeapShare;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Goodbye;
 import dev.tidemark.protocol.tls.TlsCredentials;
@@ -13,7 +14,10 @@ import java.net.InetSocketAddress;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -51,9 +55,8 @@ public final class ServerTransport implements Connector, AutoCloseable {
   private final ExecutorService resolverExecutor =
       Executors.newCachedThreadPool(task -> DaemonThreads.createThread("tidemark-resolver", task));
 
-  /** Decoding copies a message once, so reassembly may take a third of the heap. */
-  private final ReassemblyBudget budget =
-      new ReassemblyBudget(Runtime.getRuntime().maxMemory() / 3);
+  private final ReassemblyBudget budget = new ReassemblyBudget(HeapShare.UPLOADS.getBytes());
+  private final Map<ServerEventLoop, BufferBudget> bufferBudgets = new HashMap<>();
 
   /** Creates a transport that never polls, and logs the exceptions of scheduler tasks. */
   public ServerTransport(String threadName, int threadCount) {
@@ -89,6 +92,8 @@ public final class ServerTransport implements Connector, AutoCloseable {
     try {
       for (int index = 0; index < threadCount; index++) {
         loops.add(new ServerEventLoop(threadName + "-" + index, pollNanos, failureHandler));
+        bufferBudgets.put(
+            loops.getLast(), new BufferBudget(HeapShare.CONNECTIONS.getBytes() / threadCount));
       }
     } catch (IOException failure) {
       close();
@@ -184,9 +189,10 @@ public final class ServerTransport implements Connector, AutoCloseable {
             admission.acceptor(),
             reason -> {
               admission.permits().release();
-              logTlsRefusal(remoteAddress, reason);
+              logRefusal(remoteAddress, reason);
             },
             admission.stallTimeout());
+    connection.setBudget(Objects.requireNonNull(bufferBudgets.get(loop)));
     TlsCredentials credentials = admission.credentials();
     try {
       // The certificate files can block, so they stay off the event loop.
@@ -208,10 +214,11 @@ public final class ServerTransport implements Connector, AutoCloseable {
   }
 
   /** Logs at most one line in an interval, because anyone can cause a refusal. */
-  private void logTlsRefusal(String remoteAddress, String reason) {
+  private void logRefusal(String remoteAddress, String reason) {
     long dueNanos = nextRefusalLogNanos.get();
     long nowNanos = System.nanoTime();
-    if (reason.startsWith(ConnectionHandler.TLS_FAILURE_PREFIX)
+    if ((reason.startsWith(ConnectionHandler.TLS_FAILURE_PREFIX)
+            || reason.equals(SocketConnection.EVICTION_REASON))
         && nowNanos - dueNanos >= 0
         && nextRefusalLogNanos.compareAndSet(dueNanos, nowNanos + REFUSAL_LOG_INTERVAL_NANOS)) {
       LOGGER.warn(

@@ -6,6 +6,7 @@ import dev.tidemark.protocol.Message.Goodbye;
 import dev.tidemark.protocol.Units;
 import dev.tidemark.protocol.tls.CertificateRoles;
 import dev.tidemark.protocol.tls.TlsStream;
+import dev.tidemark.protocol.wire.ByteBuffers;
 import dev.tidemark.protocol.wire.FrameReader;
 import dev.tidemark.protocol.wire.FrameWriter;
 import dev.tidemark.protocol.wire.MalformedFrameException;
@@ -33,6 +34,9 @@ import org.slf4j.LoggerFactory;
 public final class SocketConnection implements Connection {
   private static final Logger LOGGER = LoggerFactory.getLogger(SocketConnection.class);
 
+  static final String EVICTION_REASON =
+      "The buffers of all connections exceed their share of the heap, and this one has stalled longest";
+
   private static final int HIGH_WATER_BYTES = 256 << 10;
   private static final int LOW_WATER_BYTES = 128 << 10;
 
@@ -41,6 +45,9 @@ public final class SocketConnection implements Connection {
 
   private static final int INITIAL_INPUT_BYTES = 4 << 10;
   private static final int MAX_RETAINED_INPUT_BYTES = 128 << 10;
+
+  /** A TLS engine's state during a handshake, with one partly received message of 32 KiB. */
+  private static final int HANDSHAKE_BYTES = 48 << 10;
 
   /** After so many bytes, the scheduler's other work comes first. */
   private static final int MAX_INPUT_BYTES_PER_TURN = 512 << 10;
@@ -66,11 +73,12 @@ public final class SocketConnection implements Connection {
   private volatile @Nullable PolledSocket socket;
   private @Nullable TlsStream tls;
   private @Nullable ConnectionHandler handler;
+  private BufferBudget.@Nullable Account account;
   private Role remoteRole = Role.READ;
   private @Nullable String closeReason;
 
   /** Holds the undelivered bytes from its position to its limit. */
-  private ByteBuffer input = ByteBuffer.allocate(INITIAL_INPUT_BYTES).flip();
+  private ByteBuffer input = ByteBuffer.allocate(0);
 
   private boolean preambleReceived;
   private boolean reading = true;
@@ -80,11 +88,16 @@ public final class SocketConnection implements Connection {
   private boolean stallCheckScheduled;
 
   private boolean socketFull;
+
+  /** Whether the socket became full while the {@link BufferBudget} was under pressure. */
+  private boolean congested;
+
   private boolean writeFailed;
   private boolean writableEventPending;
   private boolean resumeScheduled;
   private long resumeScheduledNanos;
 
+  private long queuedRequestBytes;
   private long receivedBytes;
   private long sentBytes;
   private boolean readInterest;
@@ -112,6 +125,11 @@ public final class SocketConnection implements Connection {
     this.stallTimeoutNanos = stallTimeout.toNanos();
   }
 
+  /** Charges this connection's memory to {@code budget}. Call it before {@link #start}. */
+  void setBudget(BufferBudget budget) {
+    account = budget.openAccount(new Buffers());
+  }
+
   /** Takes over a connected socket that has no interest set, with TLS unless the engine is null. */
   public void start(PolledSocket connected, @Nullable SSLEngine engine) {
     socket = connected;
@@ -136,6 +154,7 @@ public final class SocketConnection implements Connection {
     writeInterest = false;
     if (socketFull) {
       socketFull = false;
+      congested = false;
       writeFrames();
       scheduleResume();
     }
@@ -155,7 +174,7 @@ public final class SocketConnection implements Connection {
       if (socket != null) {
         getChannel().close();
       }
-    } catch (IOException _) {
+    } catch (IOException | RuntimeException _) {
       // Only the last alert of TLS is lost.
     }
     scheduler.execute(() -> reportClosed(reason));
@@ -185,6 +204,7 @@ public final class SocketConnection implements Connection {
     if (writer.getBufferedBytes() >= MAX_UNFLUSHED_BYTES) {
       writeFrames();
       updateInterest();
+      updateCharge();
     }
     writableEventPending |= !isWritable();
   }
@@ -203,12 +223,13 @@ public final class SocketConnection implements Connection {
     writeFrames();
     writableEventPending |= !isWritable();
     updateInterest();
+    updateCharge();
     scheduleResume();
   }
 
   @Override
   public boolean isWritable() {
-    return getUnsentBytes() < HIGH_WATER_BYTES;
+    return getUnsentBytes() < HIGH_WATER_BYTES && !congested;
   }
 
   @Override
@@ -229,6 +250,11 @@ public final class SocketConnection implements Connection {
   @Override
   public long getSentBytes() {
     return sentBytes;
+  }
+
+  @Override
+  public void setQueuedRequestBytes(long byteCount) {
+    queuedRequestBytes = byteCount;
   }
 
   @Override
@@ -290,9 +316,7 @@ public final class SocketConnection implements Connection {
       closeWithGoodbye(failure.getCode(), describeFailure(failure));
     } catch (RuntimeException | Error failure) {
       // A frame may have been consumed without effect, so the stream must not continue.
-      closeWithGoodbye(ErrorCode.UNAVAILABLE, "Unexpected " + failure.getClass().getSimpleName());
-      LOGGER.error(
-          "Closed the connection with {} after an unexpected failure", remoteAddress, failure);
+      closeAfterFailure(failure);
     }
     // The handshake may have ended, or have produced output.
     if (tls != null && (!preambleReceived || tls.hasPendingOutput())) {
@@ -302,6 +326,7 @@ public final class SocketConnection implements Connection {
       stallCheckScheduled = true;
       scheduleStallCheck(reader.getChunkCount(), 0);
     }
+    updateCharge();
   }
 
   static String describeFailure(Throwable failure) {
@@ -349,7 +374,7 @@ public final class SocketConnection implements Connection {
     int capacity = input.capacity();
     if (input.remaining() == capacity
         || (input.limit() == capacity && capacity < MAX_RETAINED_INPUT_BYTES)) {
-      input = ByteBuffer.allocate(2 * capacity).put(input);
+      input = ByteBuffer.allocate(Math.max(INITIAL_INPUT_BYTES, 2 * capacity)).put(input);
     } else if (input.position() == 0) {
       input.position(input.limit()).limit(capacity);
     } else {
@@ -414,7 +439,9 @@ public final class SocketConnection implements Connection {
         sentBytes += writer.drainTo(getChannel());
         socketFull = writer.getBufferedBytes() > 0;
       }
-    } catch (SSLException failure) {
+      congested = socketFull && account != null && account.isUnderPressure();
+      writableEventPending |= congested;
+    } catch (SSLException | RuntimeException failure) {
       abort(describeFailure(failure));
     } catch (IOException failure) {
       // The remote end may have sent its reason before it closed.
@@ -453,7 +480,10 @@ public final class SocketConnection implements Connection {
   }
 
   private boolean isWritableEventDue() {
-    return writableEventPending && closeReason == null && getUnsentBytes() < LOW_WATER_BYTES;
+    return writableEventPending
+        && !congested
+        && closeReason == null
+        && getUnsentBytes() < LOW_WATER_BYTES;
   }
 
   private void resumeWriting() {
@@ -465,8 +495,37 @@ public final class SocketConnection implements Connection {
     }
     if (isWritableEventDue() && handler != null) {
       writableEventPending = false;
-      handler.onWritable();
+      try {
+        handler.onWritable();
+      } catch (RuntimeException | Error failure) {
+        closeAfterFailure(failure);
+      }
     }
+  }
+
+  private void closeAfterFailure(Throwable failure) {
+    closeWithGoodbye(ErrorCode.UNAVAILABLE, "Unexpected " + failure.getClass().getSimpleName());
+    LOGGER.error(
+        "Closed the connection with {} after an unexpected failure", remoteAddress, failure);
+  }
+
+  private void updateCharge() {
+    if (account != null) {
+      // Requests from a client that reads no reply are no progress.
+      account.updateCharge(getHeldBytes(), socketFull ? sentBytes : sentBytes + receivedBytes);
+    }
+  }
+
+  private long getHeldBytes() {
+    if (closeReason != null) {
+      return 0;
+    }
+    long tlsBytes =
+        tls == null ? 0 : tls.getHeldBytes() + (preambleReceived ? 0L : HANDSHAKE_BYTES);
+    return input.capacity()
+        + writer.getHeldBytes()
+        + tlsBytes
+        + (socketFull ? queuedRequestBytes : 0);
   }
 
   /** Keeps a sender that stops in the middle of a large message from holding its memory. */
@@ -500,13 +559,38 @@ public final class SocketConnection implements Connection {
   }
 
   private void reportClosed(String reason) {
+    discardBuffers();
+    updateCharge();
+    closeListener.accept(reason);
+    if (handler != null) {
+      handler.onClosed(reason);
+      // Timers keep this connection reachable for a while.
+      handler = null;
+    }
+  }
+
+  private void discardBuffers() {
     input = ByteBuffer.allocate(0);
     tls = null;
     reader.discard();
     writer.discard();
-    closeListener.accept(reason);
-    if (handler != null) {
-      handler.onClosed(reason);
+  }
+
+  private final class Buffers implements BufferBudget.Holder {
+    @Override
+    public long trimBuffers() {
+      input = ByteBuffers.trimBuffer(input);
+      writer.trimBuffer();
+      if (tls != null) {
+        tls.trimBuffers();
+      }
+      return getHeldBytes();
+    }
+
+    @Override
+    public void evictConnection() {
+      abort(EVICTION_REASON);
+      discardBuffers();
     }
   }
 }

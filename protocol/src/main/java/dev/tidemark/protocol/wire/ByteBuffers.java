@@ -14,4 +14,16 @@ public final class ByteBuffers {
     source.position(source.position() + byteCount);
     return byteCount;
   }
+
+  /** Returns a buffer of {@code capacity} with the remaining bytes of {@code buffer}. */
+  public static ByteBuffer resizeBuffer(ByteBuffer buffer, int capacity) {
+    return buffer.capacity() == capacity
+        ? buffer
+        : ByteBuffer.allocate(capacity).put(buffer).flip();
+  }
+
+  /** Returns a buffer that has room for only the remaining bytes of {@code buffer}. */
+  public static ByteBuffer trimBuffer(ByteBuffer buffer) {
+    return resizeBuffer(buffer, buffer.remaining());
+  }
 }

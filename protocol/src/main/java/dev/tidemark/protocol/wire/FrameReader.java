@@ -122,11 +122,12 @@ public final class FrameReader {
       return null;
     }
     FieldReader message = new FieldReader(chunks);
-    releaseBytes(message.getRemainingBytes());
+    int messageBytes = message.getRemainingBytes();
     try {
       return MessageDecoder.decode(MessageDecoder.decodeType(message), message);
     } finally {
       chunks.clear();
+      releaseBytes(messageBytes);
     }
   }
 

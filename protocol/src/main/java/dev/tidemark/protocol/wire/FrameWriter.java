@@ -17,10 +17,14 @@ public final class FrameWriter {
   /** A larger buffer is dropped when it is empty. A chunk beside some frames fits this size. */
   private static final int MAX_RETAINED_BYTES = 192 << 10;
 
+  /** The sender of a larger message charges it to a budget of its own. */
+  private static final int MAX_COUNTED_MESSAGE_BYTES = 512 << 10;
+
   private final FieldWriter fields = new FieldWriter();
   private final @Nullable ChunkedMessage[] lanes = new ChunkedMessage[Frames.LANE_COUNT];
   private final ArrayDeque<ChunkedMessage> waitingForLane = new ArrayDeque<>();
   private long chunkedBytes;
+  private long countedMessageBytes;
   private int nextLane;
 
   /** The bytes at the start of the buffer that have been sent. */
@@ -37,6 +41,7 @@ public final class FrameWriter {
       ChunkedMessage chunked = new ChunkedMessage(requestId, bulk);
       waitingForLane.add(chunked);
       chunkedBytes += chunked.getRemainingBytes();
+      countedMessageBytes += getCountedBytes(chunked);
       return;
     }
     int frameIndex = beginFrame(requestId);
@@ -60,6 +65,7 @@ public final class FrameWriter {
     message.transferTo(fields.reserveBytes(byteCount), byteCount);
     endFrame(frameIndex);
     chunkedBytes -= byteCount;
+    countedMessageBytes -= last ? getCountedBytes(message) : 0;
     lanes[lane] = last ? null : message;
   }
 
@@ -71,6 +77,18 @@ public final class FrameWriter {
   /** Returns the bytes of large messages that are not framed yet. */
   public long getChunkedBytes() {
     return chunkedBytes;
+  }
+
+  /** Returns the size of the buffer and of the smaller chunked messages. */
+  public long getHeldBytes() {
+    return fields.buffer.capacity() + countedMessageBytes;
+  }
+
+  /** Shrinks the buffer to the unsent frames. */
+  public void trimBuffer() {
+    ByteBuffer unsent = ByteBuffers.trimBuffer(fields.buffer.flip().position(sentBytes));
+    fields.buffer = unsent.position(unsent.limit());
+    sentBytes = 0;
   }
 
   /** Removes as many of the buffered bytes as {@code channel} accepts, and returns that number. */
@@ -109,6 +127,11 @@ public final class FrameWriter {
     waitingForLane.clear();
     Arrays.fill(lanes, null);
     chunkedBytes = 0;
+    countedMessageBytes = 0;
+  }
+
+  private static int getCountedBytes(ChunkedMessage message) {
+    return message.totalBytes <= MAX_COUNTED_MESSAGE_BYTES ? message.totalBytes : 0;
   }
 
   /** Takes the next message unless the lanes together would exceed the receiver's bound. */

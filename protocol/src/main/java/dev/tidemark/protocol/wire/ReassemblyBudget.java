@@ -5,7 +5,7 @@ import dev.tidemark.protocol.Units;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Bounds the memory that many connections hold in partly received messages. The last quarter is
+ * Bounds the memory that many connections hold in partly received messages. The last eighth is
  * reserved for connections that hold little, so that huge uploads do not stop ordinary commits.
  * Thread-safe.
  */
@@ -31,7 +31,7 @@ public final class ReassemblyBudget {
   /** Takes {@code byteCount} for a connection that already holds {@code heldBytes}. */
   void acquire(int byteCount, long heldBytes) {
     long limitBytes =
-        heldBytes < SMALL_HOLDER_BYTES ? capacityBytes : capacityBytes - capacityBytes / 4;
+        heldBytes < SMALL_HOLDER_BYTES ? capacityBytes : capacityBytes - capacityBytes / 8;
     if (usedBytes.addAndGet(byteCount) > limitBytes) {
       release(byteCount);
       throw new MalformedFrameException(

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class HistoryCommands {
   private static final String LOCATE = "history.locate";
 
+  /** What a page of commits usually takes at most. Its actual size counts once it is read. */
+  private static final int PAGE_MEMORY_BYTES = 8 << 20;
+
   /**
    * Asks for the position of {@code tid}.
    *
@@ -38,6 +41,7 @@ public final class HistoryCommands {
     commands.register(
         CommitPages.COMMAND,
         Role.ADMIN,
+        PAGE_MEMORY_BYTES,
         body -> {
           CommitPages.Request request = Json.decode(body, CommitPages.Request.class);
           Replica current = replica.get();
@@ -47,6 +51,7 @@ public final class HistoryCommands {
     commands.register(
         CommitListing.COMMAND,
         Role.READ,
+        PAGE_MEMORY_BYTES,
         body -> {
           CommitListing.Request request = Json.decode(body, CommitListing.Request.class);
           Replica current = replica.get();

@@ -25,6 +25,9 @@ public final class ServerConfig {
   /** What every collector reports at least for -Xmx256m. */
   private static final long MIN_HEAP_BYTES = 220L << 20;
 
+  /** The default tail fits the smallest heap. */
+  private static final int HEAP_BYTES_PER_TAIL_BYTE = 25;
+
   public static final String FILE_NAME = "tidemark.toml";
 
   private final Path file;
@@ -166,6 +169,7 @@ public final class ServerConfig {
   }
 
   public ServerSettings createServerSettings() {
+    long heapBytes = Runtime.getRuntime().maxMemory();
     return new ServerSettings(
         get(Settings.HISTORY_RETENTION),
         get(Settings.MAX_SNAPSHOT_AGE),
@@ -179,9 +183,10 @@ public final class ServerConfig {
         get(Settings.CHECKPOINT_INTERVAL),
         get(Settings.CHECKPOINT_SIZE),
         get(Settings.MIN_FREE_SPACE),
-        Math.toIntExact(get(Settings.CHANGE_TAIL_SIZE)),
+        Math.toIntExact(
+            Math.min(get(Settings.CHANGE_TAIL_SIZE), heapBytes / HEAP_BYTES_PER_TAIL_BYTE)),
         ServerSettings.DEFAULTS.maxInlineCommitBytes(),
-        Runtime.getRuntime().maxMemory());
+        heapBytes);
   }
 
   public LogSettings createLogSettings(

@@ -32,7 +32,7 @@ public final class AdminCommands implements AdminHandler {
     byte[] run(byte[] body) throws Exception;
   }
 
-  private record Registration(Role requiredRole, Action action) {}
+  private record Registration(Role requiredRole, long replyBytes, Action action) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(AdminCommands.class);
   private static final int MAX_CONCURRENT_CALLS = 256;
@@ -42,9 +42,20 @@ public final class AdminCommands implements AdminHandler {
   private final Semaphore permits = new Semaphore(MAX_CONCURRENT_CALLS);
 
   public void register(String command, Role requiredRole, Action action) {
+    register(command, requiredRole, 0, action);
+  }
+
+  /** Registers a command that waits for {@code replyBytes} of memory before it starts. */
+  public void register(String command, Role requiredRole, long replyBytes, Action action) {
     Invariant.check(
-        registrations.put(command, new Registration(requiredRole, action)) == null,
+        registrations.put(command, new Registration(requiredRole, replyBytes, action)) == null,
         "command names are unique");
+  }
+
+  @Override
+  public long estimateReplyBytes(String command) {
+    Registration registration = registrations.get(command);
+    return registration == null ? 0 : registration.replyBytes();
   }
 
   @Override

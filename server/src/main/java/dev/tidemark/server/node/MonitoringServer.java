@@ -10,15 +10,19 @@ import dev.tidemark.protocol.transport.Addresses;
 import dev.tidemark.server.ServerCore;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Serves {@code /metrics}, {@code /health/live} and {@code /health/ready} over HTTP. With TLS it
  * requires a certificate of any role. Each request runs on a virtual thread.
  */
 final class MonitoringServer implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MonitoringServer.class);
   private static final String PLAIN_TEXT = "text/plain; version=0.0.4; charset=utf-8";
 
   static {
@@ -44,7 +48,15 @@ final class MonitoringServer implements AutoCloseable {
     server.bind(Addresses.resolve(address), 0);
     metrics = new ServerMetrics(status, core, credentials);
     server.createContext("/", this::handleRequest);
-    server.setExecutor(Thread::startVirtualThread);
+    // The JDK's server rethrows an Error, such as the stack overflow from a deeply nested
+    // certificate, and closes that connection at maxReqTime. The default handler stops the server.
+    ThreadFactory threads =
+        Thread.ofVirtual()
+            .uncaughtExceptionHandler(
+                (_, failure) ->
+                    LOGGER.warn("A request on {} failed: {}", address, failure.toString()))
+            .factory();
+    server.setExecutor(request -> threads.newThread(request).start());
     server.start();
   }
 

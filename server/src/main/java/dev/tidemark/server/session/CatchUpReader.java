@@ -1,18 +1,15 @@
 package dev.tidemark.server.session;
 
 import dev.tidemark.protocol.InvalidationRecords;
-import dev.tidemark.protocol.Message;
-import dev.tidemark.protocol.Message.ChangeSummary;
 import dev.tidemark.protocol.Message.Invalidations;
 import dev.tidemark.server.ServerCounters;
 import dev.tidemark.server.state.ChangeTail;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.DamagedRecordException;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,27 +42,35 @@ public final class CatchUpReader {
   }
 
   /**
-   * Returns the next stream messages after {@code afterTid}: one batch, the parts of one summary,
-   * or nothing if they are no longer retained.
+   * Returns the summary after {@code afterTid}, or null to use exact records. It does not block.
    */
-  List<Message> read(long afterTid, boolean summaryAllowed) {
-    long maxTid = tail.getLastTid();
-    try {
-      ChangeLog.Summary summary = summaryAllowed ? changeLog.readSummary(afterTid, maxTid) : null;
-      if (summary != null) {
-        return toMessages(afterTid, summary);
-      }
-      Invalidations batch = changeLog.read(afterTid, maxTid, BATCH_BYTES);
-      if (batch == null) {
-        return List.of();
-      }
+  ChangeLog.@Nullable Summary findSummary(long afterTid) {
+    return changeLog.readSummary(afterTid, tail.getLastTid());
+  }
+
+  /** Returns the next batch after {@code afterTid}, or null if it is no longer retained. */
+  @Nullable Invalidations readBatch(long afterTid) {
+    Invalidations batch =
+        readIfIntact(afterTid, () -> changeLog.read(afterTid, tail.getLastTid(), BATCH_BYTES));
+    if (batch != null) {
       counters.catchUpBytes.add(batch.records().length);
-      return List.of(batch);
+    }
+    return batch;
+  }
+
+  /** Returns the next parts of the summary after {@code afterTid}, or null if they are gone. */
+  @Nullable List<ChangeLog.SummaryPart> readParts(long afterTid, ChangeLog.Summary summary) {
+    return readIfIntact(afterTid, summary::readParts);
+  }
+
+  private <T> @Nullable T readIfIntact(long afterTid, Supplier<@Nullable T> read) {
+    try {
+      return read.get();
     } catch (DamagedRecordException e) {
       LOG.error("The change log is damaged after TID {}; older caches will be reset", afterTid, e);
       counters.damagedRecords.increment();
-      damagedThroughTid = maxTid;
-      return List.of();
+      damagedThroughTid = tail.getLastTid();
+      return null;
     }
   }
 
@@ -86,16 +91,5 @@ public final class CatchUpReader {
       counters.damagedRecords.increment();
       return tid;
     }
-  }
-
-  private List<Message> toMessages(long afterTid, ChangeLog.Summary summary) {
-    UUID epochId = state.get().getHistoryPosition(summary.lastTid()).epochId();
-    List<Message> messages = new ArrayList<>();
-    for (byte[] part : summary.parts()) {
-      boolean last = messages.size() + 1 == summary.parts().size();
-      messages.add(new ChangeSummary(afterTid, summary.lastTid(), epochId, part, last));
-      counters.catchUpBytes.add(part.length);
-    }
-    return messages;
   }
 }

@@ -36,9 +36,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -106,19 +104,23 @@ final class ClientSession extends Session {
           connection.send(requestId, refusal);
         }
       }
-      case ListOids request -> answerOn(context.loadExecutor(), requestId, () -> listOids(request));
-      case Audit audit ->
-          answerOn(
+      case ListOids request ->
+          memory.addRead(
+              ReplyMemory.UNCOUNTED_BYTES,
               context.loadExecutor(),
-              requestId,
-              () -> CacheAudit.run(audit, hello.clientName(), context, sentTid));
+              () -> listOids(request),
+              openRead(requestId, 0));
+      case Audit audit -> {
+        long requestBytes = (long) audit.oids().length * CacheAudit.REQUEST_BYTES_PER_OID;
+        new CacheAudit(
+                audit, hello.clientName(), context, memory, openRead(requestId, requestBytes))
+            .startAudit(sentTid);
+      }
       case ReadChanges(long afterTid) ->
-          answerOn(context.catchUpExecutor(), requestId, () -> readChanges(afterTid));
+          answerFromChangeLog(requestId, () -> readChanges(afterTid));
       case FindTid(long minimumTid) ->
-          answerOn(
-              context.catchUpExecutor(),
-              requestId,
-              () -> new FoundTid(context.catchUpReader().findTid(minimumTid)));
+          answerFromChangeLog(
+              requestId, () -> new FoundTid(context.catchUpReader().findTid(minimumTid)));
       case Barrier _ -> closeOnUnexpected(message);
       case Vote vote when vote.snapshotTid() > sentTid || vote.commitId().baseTid() > sentTid ->
           connection.send(
@@ -171,16 +173,19 @@ final class ClientSession extends Session {
     }
   }
 
-  private void answerOn(Executor executor, long requestId, Supplier<Message> task) {
-    Consumer<Message> reply = openRequest(requestId);
-    executor.execute(() -> reply.accept(task.get()));
+  private void answerFromChangeLog(long requestId, Supplier<Message> task) {
+    MemoryBudget budget = context.budgets().smallReplies;
+    memory.addAsyncRead(
+        budget,
+        budget.getChangeReadBytes(),
+        callback -> context.catchUpExecutor().execute(() -> callback.accept(task.get())),
+        openRead(requestId, 0));
   }
 
   private Message readChanges(long afterTid) {
-    for (Message message : context.catchUpReader().read(afterTid, false)) {
-      if (message instanceof Invalidations batch) {
-        return new Changes(batch);
-      }
+    Invalidations batch = context.catchUpReader().readBatch(afterTid);
+    if (batch != null) {
+      return new Changes(batch);
     }
     return new Refused(
         ErrorCode.CHANGES_EXPIRED, "The changes after TID " + afterTid + " are not retained");
@@ -259,6 +264,21 @@ final class ClientSession extends Session {
     if (getNanos() - waitingSinceNanos >= delayNanos && connection.isOrderedWritable()) {
       connection.send(0, new KeepAlive());
       connection.flush();
+    }
+  }
+
+  /** Keeps a client that waits for a read of the change log from giving up on this server. */
+  void sendProgressIfReading() {
+    if (cursor != null) {
+      cursor.sendProgressIfReading();
+    }
+  }
+
+  @Override
+  public void onClosed(String reason) {
+    super.onClosed(reason);
+    if (cursor != null) {
+      cursor.close();
     }
   }
 

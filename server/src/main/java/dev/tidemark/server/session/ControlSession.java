@@ -15,6 +15,8 @@ final class ControlSession extends Session {
   /** A standby multiplexes all its clients; the router bounds their bytes. */
   private static final int MAX_OPEN_REQUESTS = 65_536;
 
+  private static final int MAX_COMMAND_BODY_BYTES = 32 << 10;
+
   ControlSession(Connection connection, SessionContext context, JobQueue jobs) {
     super(connection, context, jobs, MAX_OPEN_REQUESTS);
   }
@@ -34,8 +36,29 @@ final class ControlSession extends Session {
           sendReply(requestId, new Refused(ErrorCode.UNAVAILABLE, "This server is not current"));
         }
       }
-      case AdminRequest request -> runCommand(request, openRequest(requestId));
+      case AdminRequest request -> startCommand(requestId, request);
       default -> closeOnUnexpected(message);
+    }
+  }
+
+  private void startCommand(long requestId, AdminRequest request) {
+    int bodyBytes = request.body().length;
+    long replyBytes = context.environment().adminHandler().estimateReplyBytes(request.command());
+    if (bodyBytes > MAX_COMMAND_BODY_BYTES) {
+      sendReply(
+          requestId,
+          new Refused(
+              ErrorCode.INVALID_REQUEST,
+              "The command's body has %s bytes; the limit is %s"
+                  .formatted(bodyBytes, MAX_COMMAND_BODY_BYTES)));
+    } else if (replyBytes == 0) {
+      runCommand(request, openRequest(requestId));
+    } else {
+      memory.addAsyncRead(
+          context.budgets().commandReplies,
+          replyBytes,
+          callback -> runCommand(request, callback),
+          openRead(requestId, bodyBytes));
     }
   }
 

@@ -69,7 +69,14 @@ final class FetchTask implements ReadTask {
     } catch (IllegalArgumentException e) {
       return new Refused(ErrorCode.INVALID_REQUEST, String.valueOf(e.getMessage()));
     }
-    loads.addTask(requestId, request.snapshotTid(), maxTid, new FetchTask(request, query, context));
+    int requestBytes =
+        request.oids().length * Long.BYTES + (request.query() == null ? 0 : request.query().length);
+    loads.addTask(
+        requestId,
+        request.snapshotTid(),
+        maxTid,
+        requestBytes,
+        new FetchTask(request, query, context));
     return null;
   }
 

@@ -5,11 +5,8 @@ import dev.tidemark.protocol.Message.ChangeSummary;
 import dev.tidemark.protocol.Message.Invalidations;
 import dev.tidemark.protocol.Message.Pong;
 import dev.tidemark.protocol.transport.Connection;
-import java.util.ArrayDeque;
 import java.util.Comparator;
-import java.util.List;
 import java.util.PriorityQueue;
-import java.util.Queue;
 
 /**
  * One connection's position in the change log, and the replies that must follow a TID (I6). The
@@ -25,15 +22,13 @@ final class InvalidationCursor {
   private final SessionContext context;
   private final JobQueue jobs;
   private final Runnable onProgress;
-  private final Queue<Message> readFromDisk = new ArrayDeque<>();
+  private final CatchUpStream catchUp;
   private final PriorityQueue<Deferred> deferred =
       new PriorityQueue<>(
           Comparator.comparingLong(Deferred::requiredTid).thenComparingLong(Deferred::order));
   private long deferredCount;
   private volatile long sentTid;
-  private boolean readingDisk;
   private boolean summariesAllowed = true;
-  private boolean expired;
   private boolean socketFull;
   private boolean awaitingTurn;
 
@@ -48,6 +43,7 @@ final class InvalidationCursor {
     this.jobs = jobs;
     this.sentTid = startTid;
     this.onProgress = onProgress;
+    this.catchUp = new CatchUpStream(connection, context, onProgress);
   }
 
   /** Any thread may call it. */
@@ -64,12 +60,12 @@ final class InvalidationCursor {
    * commit.
    */
   boolean isBlocked() {
-    return socketFull || readingDisk || awaitingTurn;
+    return socketFull || catchUp.isReading() || awaitingTurn;
   }
 
   /** Returns whether the change log no longer holds the cursor's next record. */
   boolean isExpired() {
-    return expired;
+    return catchUp.isExpired();
   }
 
   /** Queues {@code message} behind the invalidation of {@code requiredTid}. */
@@ -82,18 +78,19 @@ final class InvalidationCursor {
    */
   void advance() {
     long lastTid = context.tail().getLastTid();
-    socketFull = !connection.isOrderedWritable();
-    if (!socketFull && !awaitingTurn && readFromDisk.isEmpty()) {
+    socketFull = !catchUp.canSend();
+    if (!socketFull && !awaitingTurn && !catchUp.hasMessage()) {
       sendNextBatch();
     }
-    if (!isBlocked() && !expired && (sentTid < lastTid || !readFromDisk.isEmpty())) {
+    if (!isBlocked() && !isExpired() && (sentTid < lastTid || catchUp.hasMessage())) {
       awaitingTurn = true;
       jobs.addStep(JobQueue.Kind.CATCH_UP, this::takeTurn);
     }
     // A pong must not split a summary, nor precede one that is being read.
     while (!deferred.isEmpty()
         && deferred.element().requiredTid() <= sentTid
-        && !(summariesAllowed && (readingDisk || !readFromDisk.isEmpty()))) {
+        && !(summariesAllowed
+            && (catchUp.isInSummary() || catchUp.isReading() || catchUp.hasMessage()))) {
       Deferred reply = deferred.remove();
       summariesAllowed &= !(reply.message() instanceof Pong);
       Message versions = ContendedVersions.findVersions(reply.message(), context);
@@ -104,51 +101,45 @@ final class InvalidationCursor {
     }
   }
 
+  /** Shows the client that its wait for memory or for the disk is no failure of this server. */
+  void sendProgressIfReading() {
+    if (catchUp.isReading() && connection.isWritable()) {
+      connection.send(0, catchUp.createProgressMessage());
+      connection.flush();
+    }
+  }
+
+  void close() {
+    catchUp.close();
+  }
+
   private void takeTurn() {
     awaitingTurn = false;
-    if (connection.isOrderedWritable()) {
+    if (catchUp.canSend()) {
       sendNextBatch();
     }
     onProgress.run();
   }
 
   private void sendNextBatch() {
-    Message next = readFromDisk.poll();
-    if (next == null) {
-      if (readingDisk || expired || sentTid >= context.tail().getLastTid()) {
-        return;
+    if (catchUp.hasMessage()) {
+      sendMessage(catchUp.takeMessage());
+    } else if (!catchUp.isReading() && !isExpired() && sentTid < context.tail().getLastTid()) {
+      Message batch = catchUp.isInSummary() ? null : context.tail().read(sentTid, BATCH_BYTES);
+      if (batch == null) {
+        catchUp.requestRead(sentTid, summariesAllowed);
+      } else {
+        sendMessage(batch);
       }
-      next = context.tail().read(sentTid, BATCH_BYTES);
     }
-    if (next == null) {
-      readDisk();
-      return;
-    }
-    connection.send(0, next);
-    if (next instanceof Invalidations batch) {
+  }
+
+  private void sendMessage(Message message) {
+    connection.send(0, message);
+    if (message instanceof Invalidations batch) {
       sentTid = batch.lastTid();
-    } else if (next instanceof ChangeSummary summary && summary.last()) {
+    } else if (message instanceof ChangeSummary summary && summary.last()) {
       sentTid = summary.lastTid();
     }
-  }
-
-  private void readDisk() {
-    readingDisk = true;
-    long afterTid = sentTid;
-    boolean summaryAllowed = summariesAllowed;
-    context
-        .catchUpExecutor()
-        .execute(
-            () -> {
-              List<Message> messages = context.catchUpReader().read(afterTid, summaryAllowed);
-              connection.getScheduler().execute(() -> completeDiskRead(messages));
-            });
-  }
-
-  private void completeDiskRead(List<Message> messages) {
-    readingDisk = false;
-    expired = messages.isEmpty();
-    readFromDisk.addAll(messages);
-    onProgress.run();
   }
 }

@@ -32,13 +32,14 @@ final class LoadQueue {
   private static final Logger LOG = LoggerFactory.getLogger(LoadQueue.class);
   private static final int REPLY_BYTES = 32 << 10;
   private static final int VERSION_HEADER_BYTES = 3 * Long.BYTES;
+  private static final int REQUEST_OVERHEAD_BYTES = 64;
   private static final int MAX_DISK_READS = 16;
   private static final int MAX_QUEUED_OIDS = 4 * Limits.MAX_REQUEST_OIDS;
 
   /** A task's reply may be as large as those of this many disk reads. */
   private static final int DISK_READS_PER_TASK = 4;
 
-  /** What a queued task counts toward {@link #MAX_QUEUED_OIDS}. */
+  /** The least that a queued task counts toward {@link #MAX_QUEUED_OIDS}. */
   private static final int OIDS_PER_TASK = Limits.MAX_REQUEST_OIDS / 64;
 
   /** Either loads {@link #oids}, or runs a {@link #task}. */
@@ -47,27 +48,25 @@ final class LoadQueue {
     final long snapshotTid;
     final long[] oids;
     final @Nullable ReadTask task;
+
+    /** What it counts toward {@link #MAX_QUEUED_OIDS}. */
+    final int weight;
+
     int nextIndex;
     boolean refused;
 
-    Request(long id, long snapshotTid, long[] oids, @Nullable ReadTask task) {
+    Request(long id, long snapshotTid, long[] oids, @Nullable ReadTask task, int weight) {
       this.id = id;
       this.snapshotTid = snapshotTid;
       this.oids = oids;
       this.task = task;
+      this.weight = weight;
     }
 
     boolean hasNext() {
       return !refused && nextIndex < oids.length;
     }
-
-    int getWeight() {
-      return task == null ? oids.length : OIDS_PER_TASK;
-    }
   }
-
-  /** A disk read that has found its version to be large. */
-  private record LargeRead(Request request, long oid, long versionBytes) {}
 
   private final Connection connection;
   private final SessionContext context;
@@ -76,7 +75,6 @@ final class LoadQueue {
   private final Runnable flush;
   private final Runnable onProgress;
   private final Queue<Request> requests = new ArrayDeque<>();
-  private final Queue<LargeRead> readsAwaitingMemory = new ArrayDeque<>();
   private final ReplyMemory memory;
   private int queuedOidCount;
   private int diskReadCount;
@@ -87,6 +85,7 @@ final class LoadQueue {
       Connection connection,
       SessionContext context,
       JobQueue jobs,
+      ReplyMemory memory,
       Runnable flush,
       Runnable onProgress) {
     this.connection = connection;
@@ -95,7 +94,7 @@ final class LoadQueue {
     this.jobs = jobs;
     this.flush = flush;
     this.onProgress = onProgress;
-    this.memory = new ReplyMemory(connection, context.replyBudget(), onProgress);
+    this.memory = memory;
   }
 
   /** Returns what is wrong with a request for {@code oids}, or null. */
@@ -128,22 +127,33 @@ final class LoadQueue {
       connection.send(requestId, error);
       return;
     }
-    addRequest(new Request(requestId, load.snapshotTid(), load.oids(), null));
+    addRequest(new Request(requestId, load.snapshotTid(), load.oids(), null, load.oids().length));
     context.counters().loads.add(load.oids().length);
   }
 
   /** Queues a task that reads at {@code snapshotTid}, which may be at most {@code maxTid}. */
-  void addTask(long requestId, long snapshotTid, long maxTid, ReadTask task) {
+  void addTask(long requestId, long snapshotTid, long maxTid, int requestBytes, ReadTask task) {
     if (snapshotTid > maxTid) {
       connection.send(requestId, refuseSnapshot(snapshotTid, maxTid));
     } else {
-      addRequest(new Request(requestId, snapshotTid, new long[0], task));
+      addRequest(
+          new Request(
+              requestId,
+              snapshotTid,
+              new long[0],
+              task,
+              Math.max(OIDS_PER_TASK, requestBytes / Long.BYTES)));
     }
   }
 
   private void addRequest(Request request) {
     requests.add(request);
-    queuedOidCount += request.getWeight();
+    queuedOidCount += request.weight;
+  }
+
+  /** Returns the heap that the queued requests take. */
+  long getQueuedBytes() {
+    return (long) queuedOidCount * Long.BYTES + (long) requests.size() * REQUEST_OVERHEAD_BYTES;
   }
 
   boolean isFull() {
@@ -154,8 +164,6 @@ final class LoadQueue {
    * Answers as much as the socket and one step of the {@link JobQueue} allow. The caller flushes.
    */
   void advance() {
-    memory.releaseIfSent();
-    startLargeReads();
     if (!canRead()) {
       return;
     }
@@ -171,7 +179,7 @@ final class LoadQueue {
         // Requests take turns, so a single load waits for one reply of each batch, not for all.
         requests.add(request);
       } else {
-        queuedOidCount -= request.getWeight();
+        queuedOidCount -= request.weight;
       }
     } while (canRead() && !hasPassed(deadlineNanos));
     if (canRead() && !stepQueued) {
@@ -187,10 +195,6 @@ final class LoadQueue {
 
   private boolean canRead() {
     return !requests.isEmpty() && diskReadCount < MAX_DISK_READS && connection.isWritable();
-  }
-
-  void close() {
-    memory.release();
   }
 
   private boolean hasPassed(long deadlineNanos) {
@@ -277,10 +281,10 @@ final class LoadQueue {
             () -> {
               long versionBytes = estimateLoadBytes(oid, request.snapshotTid);
               if (versionBytes <= ReplyMemory.UNCOUNTED_BYTES) {
-                readVersion(request, oid, false);
+                Message reply = loadBlocking(oid, request.snapshotTid);
+                connection.getScheduler().execute(() -> completeDiskRead(request, reply));
               } else {
-                LargeRead read = new LargeRead(request, oid, versionBytes);
-                connection.getScheduler().execute(() -> awaitMemory(read));
+                connection.getScheduler().execute(() -> awaitMemory(request, oid, versionBytes));
               }
             });
   }
@@ -293,24 +297,13 @@ final class LoadQueue {
     }
   }
 
-  private void awaitMemory(LargeRead read) {
-    readsAwaitingMemory.add(read);
+  private void awaitMemory(Request request, long oid, long versionBytes) {
+    memory.addRead(
+        versionBytes,
+        context.loadExecutor(),
+        () -> loadBlocking(oid, request.snapshotTid),
+        reply -> completeDiskRead(request, reply));
     onProgress.run();
-  }
-
-  private void startLargeReads() {
-    while (!readsAwaitingMemory.isEmpty()
-        && connection.isWritable()
-        && memory.tryBeginRead(readsAwaitingMemory.element().versionBytes())) {
-      LargeRead read = readsAwaitingMemory.remove();
-      context.loadExecutor().execute(() -> readVersion(read.request(), read.oid(), true));
-    }
-  }
-
-  /** Runs on the load executor. */
-  private void readVersion(Request request, long oid, boolean large) {
-    Message reply = loadBlocking(oid, request.snapshotTid);
-    connection.getScheduler().execute(() -> completeDiskRead(request, reply, large));
   }
 
   private Message loadBlocking(long oid, long snapshotTid) {
@@ -327,11 +320,8 @@ final class LoadQueue {
     return new Refused(ErrorCode.DAMAGED_RECORD, "Cannot read " + subject + ": " + failure);
   }
 
-  private void completeDiskRead(Request request, Message reply, boolean large) {
+  private void completeDiskRead(Request request, Message reply) {
     diskReadCount--;
-    if (large) {
-      memory.endRead();
-    }
     send(request, reply);
     onProgress.run();
   }

@@ -15,11 +15,18 @@ import java.util.function.Consumer;
  * scheduler owns it.
  */
 abstract sealed class Session implements ConnectionHandler permits ClientSession, ControlSession {
+  /** The heap of an open read, besides the arrays of its request. */
+  private static final int READ_OVERHEAD_BYTES = 128;
+
+  private static final int MAX_OPEN_READ_BYTES = 512 << 10;
+
   final Connection connection;
   final SessionContext context;
+  final ReplyMemory memory;
   final LoadQueue loads;
   private final int maxOpenRequests;
   private int openRequestCount;
+  private long openReadBytes;
   private boolean reading = true;
   private boolean flushScheduled;
   private boolean closed;
@@ -28,7 +35,8 @@ abstract sealed class Session implements ConnectionHandler permits ClientSession
     this.connection = connection;
     this.context = context;
     this.maxOpenRequests = maxOpenRequests;
-    this.loads = new LoadQueue(connection, context, jobs, this::flush, this::flushSoon);
+    this.memory = new ReplyMemory(connection, context.budgets(), this::flushSoon);
+    this.loads = new LoadQueue(connection, context, jobs, memory, this::flush, this::flushSoon);
   }
 
   /** Sends the subclass's pending messages, and returns how many replies it still holds. */
@@ -50,6 +58,15 @@ abstract sealed class Session implements ConnectionHandler permits ClientSession
                 });
   }
 
+  /** Returns the callback with which {@link #memory} answers a request of {@code requestBytes}. */
+  final Consumer<Message> openRead(long requestId, long requestBytes) {
+    openReadBytes += READ_OVERHEAD_BYTES + requestBytes;
+    return reply -> {
+      openReadBytes -= READ_OVERHEAD_BYTES + requestBytes;
+      connection.send(requestId, reply);
+    };
+  }
+
   /** Returns whether the remote end has {@code role}, and refuses the request if it has not. */
   final boolean checkRole(long requestId, Role role) {
     boolean permitted = connection.getRemoteRole().includes(role);
@@ -68,11 +85,14 @@ abstract sealed class Session implements ConnectionHandler permits ClientSession
     if (closed) {
       return;
     }
+    memory.startReads();
     loads.advance();
     int heldReplyCount = advance();
+    connection.setQueuedRequestBytes(loads.getQueuedBytes() + openReadBytes);
     connection.flush();
     boolean hasCapacity =
         !loads.isFull()
+            && openReadBytes < MAX_OPEN_READ_BYTES
             && openRequestCount + heldReplyCount < maxOpenRequests
             && connection.isOrderedWritable();
     if (hasCapacity != reading) {
@@ -119,8 +139,8 @@ abstract sealed class Session implements ConnectionHandler permits ClientSession
   }
 
   @Override
-  public final void onClosed(String reason) {
+  public void onClosed(String reason) {
     closed = true;
-    loads.close();
+    memory.close();
   }
 }

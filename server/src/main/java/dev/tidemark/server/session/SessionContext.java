@@ -27,7 +27,7 @@ public record SessionContext(
     Barriers barriers,
     PrimaryRouter router,
     BooleanSupplier draining,
-    ReplyMemory.SharedBudget replyBudget,
+    SessionBudgets budgets,
     SuccessorTable successors,
     AtomicInteger clientCount,
     ServerCounters counters) {

@@ -149,6 +149,7 @@ public final class SessionGroup {
       }
     }
     awaitingBarrier.forEach(client -> client.sendKeepAliveIfWaiting(TICK_NANOS / 2));
+    clients.forEach(ClientSession::sendProgressIfReading);
     pinnedTid =
         clients.stream().mapToLong(ClientSession::getPinnedTid).min().orElse(Long.MAX_VALUE);
     neededTid =

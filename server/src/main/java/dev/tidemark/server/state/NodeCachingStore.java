@@ -1,6 +1,7 @@
 package dev.tidemark.server.state;
 
 import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.HeapShare;
 import dev.tidemark.protocol.Invariant;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;
@@ -49,9 +50,9 @@ public final class NodeCachingStore extends ForwardingObjectStore {
 
   private volatile long evaluatedTid;
 
-  /** Uses up to a quarter of the heap. */
+  /** Uses up to {@link HeapShare#NODE_CACHE}. */
   public NodeCachingStore(ObjectStore store) {
-    this(store, Runtime.getRuntime().maxMemory() / 4);
+    this(store, HeapShare.NODE_CACHE.getBytes());
   }
 
   public NodeCachingStore(ObjectStore store, long capacityBytes) {

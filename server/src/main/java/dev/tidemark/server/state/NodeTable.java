@@ -2,7 +2,9 @@ package dev.tidemark.server.state;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,9 @@ final class NodeTable {
 
   /** The entries that link to the one they replaced, oldest first. */
   private final Deque<CachedNode> successors = new ArrayDeque<>();
+
+  /** The {@link #successors} that have left the table. They count as superseded. */
+  private final Set<CachedNode> removedSuccessors = new HashSet<>();
 
   private volatile AtomicReferenceArray<@Nullable CachedNode> slots =
       new AtomicReferenceArray<>(16);
@@ -93,6 +98,10 @@ final class NodeTable {
     }
     entryCount--;
     sizeBytes -= removed.getWeightBytes();
+    if (removed.previous != null) {
+      removedSuccessors.add(removed);
+      supersededBytes += removed.getWeightBytes();
+    }
     int mask = array.length() - 1;
     for (int index = getNextIndex(array, freeIndex); ; index = getNextIndex(array, index)) {
       CachedNode node = array.getPlain(index);
@@ -117,11 +126,7 @@ final class NodeTable {
   }
 
   void evictNodes() {
-    while (supersededBytes > Math.min(MAX_SUPERSEDED_BYTES, capacityBytes / 8)) {
-      CachedNode successor = successors.remove();
-      supersededBytes -= Objects.requireNonNull(successor.previous).getWeightBytes();
-      successor.previous = null;
-    }
+    dropSupersededNodes();
     while (getSizeBytes() > capacityBytes) {
       // An odd stride visits every slot, but does not leave the table empty behind it and full
       // ahead.
@@ -131,6 +136,18 @@ final class NodeTable {
         node.referenced = false;
       } else if (node != null) {
         removeNode(node.oid);
+        dropSupersededNodes();
+      }
+    }
+  }
+
+  private void dropSupersededNodes() {
+    while (supersededBytes > Math.min(MAX_SUPERSEDED_BYTES, capacityBytes / 8)) {
+      CachedNode successor = successors.remove();
+      supersededBytes -= Objects.requireNonNull(successor.previous).getWeightBytes();
+      successor.previous = null;
+      if (!removedSuccessors.isEmpty() && removedSuccessors.remove(successor)) {
+        supersededBytes -= successor.getWeightBytes();
       }
     }
   }

@@ -1,0 +1,273 @@
+package dev.tidemark.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.Message.Audit;
+import dev.tidemark.protocol.Message.AuditResult;
+import dev.tidemark.protocol.Message.Degraded;
+import dev.tidemark.protocol.Message.Hello;
+import dev.tidemark.protocol.Message.KeepAlive;
+import dev.tidemark.protocol.Message.Load;
+import dev.tidemark.protocol.Message.Loaded;
+import dev.tidemark.protocol.Message.Welcome;
+import dev.tidemark.protocol.tls.TlsCredentials;
+import dev.tidemark.protocol.tls.TlsStream;
+import dev.tidemark.protocol.transport.Addresses;
+import dev.tidemark.protocol.transport.ControlClient;
+import dev.tidemark.protocol.transport.FreePorts;
+import dev.tidemark.protocol.transport.Role;
+import dev.tidemark.protocol.wire.FrameReader;
+import dev.tidemark.protocol.wire.FrameWriter;
+import dev.tidemark.protocol.wire.Frames;
+import dev.tidemark.protocol.wire.ReassemblyBudget;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Function;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManager;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A TLS server with the smallest heap survives peers without a certificate or with the read role.
+ */
+class HeapBudgetsTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  private static final String METRICS_ADDRESS = FreePorts.findAddress();
+
+  @TempDir static Path directory;
+  private static LocalCluster cluster;
+  private static TlsCredentials readerCredentials;
+
+  private final List<Socket> sockets = new ArrayList<>();
+
+  @BeforeAll
+  static void startServer() {
+    cluster =
+        LocalCluster.builder(directory)
+            .serverCount(1)
+            .tls(true)
+            .setting("network.metrics_listen", METRICS_ADDRESS)
+            .setting("storage.min_free_space", "0")
+            .jvmOptions(_ -> List.of("-Xmx256m"))
+            .create()
+            .start();
+    readerCredentials = TlsCredentials.load(cluster.getCertificates(Role.READ));
+  }
+
+  @AfterAll
+  static void stopServer() {
+    cluster.close();
+  }
+
+  @AfterEach
+  void closeSocketsThenCheckCommit() throws IOException {
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+    assertThat(cluster.getLogFile(0)).content().doesNotContain("OutOfMemoryError");
+    assertThat(createObject(new byte[1]).snapshotTid()).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nestedCertificateClosesOnlyItsConnection(boolean metricsPort) throws Exception {
+    SSLContext context = SSLContext.getInstance(TlsCredentials.PROTOCOL);
+    context.init(
+        NestedCertificate.createKeyManagers(),
+        new TrustManager[] {readerCredentials.getTrustManager(Role.READ)},
+        null);
+    // Unlike an SSLSocket, an engine puts the next handshake message into the certificate's record.
+    SSLEngine engine = context.createSSLEngine();
+    engine.setUseClientMode(true);
+    try (SocketChannel channel =
+        SocketChannel.open(
+            Addresses.resolve(metricsPort ? METRICS_ADDRESS : cluster.getServers()))) {
+      channel.configureBlocking(false);
+      TlsStream stream = new TlsStream(channel, engine);
+      // The metrics port logs the failure, and closes the connection only after 10 s.
+      await()
+          .atMost(TIMEOUT)
+          .pollInSameThread()
+          .until(
+              () ->
+                  hasEnded(stream)
+                      || (metricsPort
+                          && Files.readString(cluster.getLogFile(0))
+                              .contains("A request on " + METRICS_ADDRESS + " failed")));
+    }
+  }
+
+  @Test
+  void unfinishedHandshakesShareOneBudget() throws IOException {
+    for (int index = 0; index < 5_000; index++) {
+      // The first byte of a handshake record.
+      openSocket().getOutputStream().write(22);
+    }
+    // This connection is accepted after the others.
+    await().atMost(TIMEOUT).until(() -> cluster.findStatus(0).isPresent());
+  }
+
+  @Test
+  void unreadKeyUpdatesCloseTheirConnection() throws IOException {
+    SSLSocket socket = new Reader().socket;
+    assertThatIOException()
+        .isThrownBy(
+            () -> {
+              for (int count = 0; count < 10_000_000; count++) {
+                socket.startHandshake();
+              }
+            });
+  }
+
+  @Test
+  void largeCommandBodyIsRefused() {
+    try (ControlClient client =
+        ControlClient.connect(cluster.getServers(), readerCredentials, TIMEOUT)) {
+      assertThatThrownBy(() -> client.runCommand("status", new byte[20 << 20]))
+          .hasMessageContaining("the limit is 32768");
+    }
+  }
+
+  @Test
+  void largeLoadsTakeTurns() throws IOException {
+    byte[] data = new byte[25 << 20];
+    new SplittableRandom(1).nextBytes(data);
+    Load load = createObject(data);
+
+    assertThat(
+            callConcurrently(
+                12, load, reply -> ((Loaded) reply).versions().getFirst().envelope().length))
+        .allMatch(length -> length > data.length);
+  }
+
+  /** A wrong checksum makes the server compare the expanded form too. */
+  @Test
+  void auditsOfLargeObjectsTakeTurns() throws IOException {
+    Load load = createObject(new byte[30 << 20]);
+    Audit audit =
+        new Audit(load.snapshotTid(), load.oids(), new long[] {load.snapshotTid()}, new int[1]);
+
+    assertThat(callConcurrently(32, audit, reply -> ((AuditResult) reply).mismatchedOids()[0]))
+        .containsOnly(load.oids()[0]);
+  }
+
+  /** Sends {@code request} on {@code readerCount} connections, and maps their replies. */
+  private <T> List<T> callConcurrently(
+      int readerCount, Message request, Function<Message, T> mapper) throws IOException {
+    List<Reader> readers = new ArrayList<>();
+    for (int index = 0; index < readerCount; index++) {
+      readers.add(new Reader());
+    }
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      List<Future<T>> results =
+          readers.stream()
+              .map(reader -> executor.submit(() -> mapper.apply(reader.call(request))))
+              .toList();
+      results.forEach(result -> assertThat(result).succeedsWithin(TIMEOUT));
+      return results.stream().map(Future::resultNow).toList();
+    }
+  }
+
+  private static boolean hasEnded(TlsStream stream) {
+    try {
+      return stream.read(ByteBuffer.allocate(64)) < 0;
+    } catch (IOException _) {
+      return true;
+    }
+  }
+
+  /** Returns the request that loads the new object. */
+  private static Load createObject(byte[] data) {
+    try (TidemarkClient client =
+        TidemarkClient.builder()
+            .servers(cluster.getServers())
+            .certificates(cluster.getCertificates(Role.WRITE))
+            .inMemoryCache()
+            .cacheSizeBytes(1 << 20)
+            .unavailableTimeout(TIMEOUT)
+            .commitTimeout(TIMEOUT)
+            .connect()) {
+      long oid = client.run(transaction -> transaction.create(data));
+      return new Load(client.getLastTid(), new long[] {oid});
+    }
+  }
+
+  private Socket openSocket() throws IOException {
+    Socket socket = new Socket();
+    sockets.add(socket);
+    socket.setSoTimeout((int) TIMEOUT.toMillis());
+    socket.setReceiveBufferSize(256 << 10);
+    socket.connect(Addresses.resolve(cluster.getServers()));
+    return socket;
+  }
+
+  /** A client session with the read role, on a blocking socket. */
+  private final class Reader {
+    final SSLSocket socket;
+    private final DataInputStream input;
+    private final FrameWriter writer = new FrameWriter();
+    private final FrameReader reader =
+        new FrameReader(Frames.MAX_FRAME_BYTES_TO_CLIENT, new ReassemblyBudget(Long.MAX_VALUE));
+
+    Reader() throws IOException {
+      Socket plain = openSocket();
+      socket =
+          (SSLSocket)
+              readerCredentials
+                  .createJdkContext()
+                  .getSocketFactory()
+                  .createSocket(plain, "127.0.0.1", plain.getPort(), true);
+      input = new DataInputStream(socket.getInputStream());
+      byte[] preamble = writer.takeBytes();
+      socket.getOutputStream().write(preamble);
+      assertThat(input.readNBytes(preamble.length)).isEqualTo(preamble);
+      writer.write(0, new Hello("reader", null));
+      socket.getOutputStream().write(writer.takeBytes());
+      assertThat(readMessage()).isInstanceOf(Welcome.class);
+    }
+
+    Message call(Message request) throws IOException {
+      writer.write(1, request);
+      socket.getOutputStream().write(writer.takeBytes());
+      return readMessage();
+    }
+
+    private Message readMessage() throws IOException {
+      while (true) {
+        int length = input.readInt();
+        ByteBuffer frame = ByteBuffer.allocate(Integer.BYTES + length).putInt(0, length);
+        input.readFully(frame.array(), Integer.BYTES, length);
+        Message message = reader.read(frame);
+        if (message != null && !(message instanceof KeepAlive || message instanceof Degraded)) {
+          return message;
+        }
+      }
+    }
+  }
+}
