@@ -1,9 +1,6 @@
 package dev.tidemark.protocol.transport;
 
-import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.HeapShare;
-import dev.tidemark.protocol.Message;
-import dev.tidemark.protocol.Message.Goodbye;
 import dev.tidemark.protocol.tls.TlsCredentials;
 import dev.tidemark.protocol.wire.FrameReader;
 import dev.tidemark.protocol.wire.Frames;
@@ -25,6 +22,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -44,7 +42,8 @@ public final class ServerTransport implements Connector, AutoCloseable {
   /** So many connections above the limit may wait to be told the reason. Others just close. */
   static final int MAX_EXCESS_CONNECTIONS = 16;
 
-  private static final Duration EXCESS_CONNECTION_TIMEOUT = Duration.ofSeconds(2);
+  /** So many connections of other members are served above the limit. */
+  private static final int MAX_EXCESS_MEMBER_CONNECTIONS = 64;
 
   private final String threadName;
   private final Duration stallTimeout;
@@ -132,7 +131,7 @@ public final class ServerTransport implements Connector, AutoCloseable {
 
   /**
    * Like {@link #listen(String, Function)}, with mutual TLS unless {@code credentials} is null.
-   * Connections beyond {@code maxConnections} are refused.
+   * Connections beyond {@code maxConnections} are refused, unless they come from other members.
    */
   public SocketListener listen(
       String address,
@@ -140,13 +139,20 @@ public final class ServerTransport implements Connector, AutoCloseable {
       int maxConnections,
       Function<Connection, ConnectionHandler> acceptor) {
     Admission regular =
-        new Admission(new Semaphore(maxConnections), credentials, acceptor, stallTimeout);
+        new Admission(
+            new Semaphore(maxConnections),
+            credentials,
+            (connection, _) -> acceptor.apply(connection),
+            stallTimeout);
+    Semaphore memberPermits = new Semaphore(MAX_EXCESS_MEMBER_CONNECTIONS);
     Admission excess =
         new Admission(
             new Semaphore(MAX_EXCESS_CONNECTIONS),
             credentials,
-            connection -> new ExcessHandler(connection, maxConnections),
-            EXCESS_CONNECTION_TIMEOUT);
+            (connection, permit) ->
+                new ExcessHandler(
+                    connection, maxConnections, () -> permit.tryExchange(memberPermits), acceptor),
+            ExcessHandler.TIMEOUT);
     SocketListener listener =
         new SocketListener(
             address,
@@ -181,14 +187,15 @@ public final class ServerTransport implements Connector, AutoCloseable {
     ServerEventLoop loop = getNextLoop();
     String remoteAddress =
         Addresses.format((InetSocketAddress) channel.socket().getRemoteSocketAddress());
+    Permit permit = new Permit(admission.permits());
     SocketConnection connection =
         new SocketConnection(
             loop,
             remoteAddress,
             new FrameReader(Frames.MAX_FRAME_BYTES_TO_SERVER, budget),
-            admission.acceptor(),
+            accepted -> admission.acceptor().apply(accepted, permit),
             reason -> {
-              admission.permits().release();
+              permit.releasePermit();
               logRefusal(remoteAddress, reason);
             },
             admission.stallTimeout());
@@ -200,7 +207,7 @@ public final class ServerTransport implements Connector, AutoCloseable {
       PolledSocket socket = loop.adopt(channel, connection::handleReadiness);
       loop.execute(() -> connection.start(socket, engine));
     } catch (IOException _) {
-      admission.permits().release(); // The transport or the connection is already closed.
+      permit.releasePermit(); // The transport or the connection is already closed.
     }
     return true;
   }
@@ -229,32 +236,29 @@ public final class ServerTransport implements Connector, AutoCloseable {
   private record Admission(
       Semaphore permits,
       @Nullable TlsCredentials credentials,
-      Function<Connection, ConnectionHandler> acceptor,
+      BiFunction<Connection, Permit, ConnectionHandler> acceptor,
       Duration stallTimeout) {}
 
-  /** Refuses after the first message, because a close with unread input resets the connection. */
-  private static final class ExcessHandler implements ConnectionHandler {
-    private final Connection connection;
-    private final int maxConnections;
+  /** The permit that one connection holds. The connection's scheduler owns it. */
+  private static final class Permit {
+    private Semaphore source;
 
-    ExcessHandler(Connection connection, int maxConnections) {
-      this.connection = connection;
-      this.maxConnections = maxConnections;
-      connection.getScheduler().schedule(EXCESS_CONNECTION_TIMEOUT.toNanos(), connection::close);
+    Permit(Semaphore source) {
+      this.source = source;
     }
 
-    @Override
-    public void onMessage(long requestId, Message message) {
-      connection.send(
-          0,
-          new Goodbye(
-              ErrorCode.UNAVAILABLE,
-              "The server is at its connection limit of %s; raise network.max_connections or its limit of open files"
-                  .formatted(maxConnections)));
-      connection.close();
+    /** Replaces this permit with one of {@code newSource}, if that has one. */
+    boolean tryExchange(Semaphore newSource) {
+      boolean acquired = newSource.tryAcquire();
+      if (acquired) {
+        releasePermit();
+        source = newSource;
+      }
+      return acquired;
     }
 
-    @Override
-    public void onClosed(String reason) {}
+    void releasePermit() {
+      source.release();
+    }
   }
 }

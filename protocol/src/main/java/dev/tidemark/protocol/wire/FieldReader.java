@@ -3,6 +3,7 @@ package dev.tidemark.protocol.wire;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.HistoryPosition;
 import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.Queue;
@@ -82,7 +83,13 @@ final class FieldReader {
   }
 
   String getString() {
-    return new String(readArray(getCount(1, MAX_STRING_BYTES)), StandardCharsets.UTF_8);
+    ByteBuffer bytes = ByteBuffer.wrap(getBytes(MAX_STRING_BYTES));
+    try {
+      // Replacement characters would make a forwarded string longer than the limit.
+      return StandardCharsets.UTF_8.newDecoder().decode(bytes).toString();
+    } catch (CharacterCodingException _) {
+      throw new MalformedFrameException("A string is not valid UTF-8");
+    }
   }
 
   long[] getLongs(int maxCount) {

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.AdminReply;
 import dev.tidemark.protocol.Message.KeepAlive;
+import dev.tidemark.protocol.wire.FrameWriter;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -16,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -138,6 +141,41 @@ class ServerTransportTest {
         .atMost(TIMEOUT)
         .ignoreException(ControlException.class)
         .untilAsserted(useNewConnection::run);
+  }
+
+  @Test
+  void anotherMemberIsServedBeyondTheLimit() {
+    String limited =
+        "127.0.0.1:" + transport.listen("127.0.0.1:0", null, 1, EchoHandler::new).getPort();
+    try (ControlClient first = ControlClient.connect(limited, TIMEOUT)) {
+      first.runCommand("echo", new byte[0]);
+      // Like a standby, it tries again if its hello took longer than an excess connection may.
+      await()
+          .atMost(TIMEOUT)
+          .ignoreException(ControlException.class)
+          .untilAsserted(
+              () -> {
+                try (ControlClient member =
+                    ControlClient.connect(limited, new UUID(1, 2), null, TIMEOUT)) {
+                  assertThat(member.runCommand("echo", new byte[] {1})).containsExactly(1);
+                }
+              });
+    }
+  }
+
+  @Test
+  void invalidUtf8ClosesItsConnection() throws IOException {
+    FrameWriter writer = new FrameWriter();
+    writer.write(1, new Message.Refused(ErrorCode.UNAVAILABLE, "x"));
+    byte[] bytes = writer.takeBytes();
+    bytes[bytes.length - 1] = (byte) 0xff;
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), listener.getPort())) {
+      socket.getOutputStream().write(bytes);
+      socket.shutdownOutput();
+      assertThat(socket.getInputStream())
+          .asString(StandardCharsets.ISO_8859_1)
+          .contains("A string is not valid UTF-8");
+    }
   }
 
   @Test
