@@ -18,8 +18,10 @@ import dev.tidemark.protocol.transport.Role;
 import dev.tidemark.server.config.CertificateAuthority;
 import dev.tidemark.server.node.ServerStatus;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.SocketException;
+import java.net.SocketTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -171,10 +173,24 @@ class AccessControlTest {
       await().atMost(TIMEOUT).until(() -> isAdmitted(port, newCertificates));
     }
     assertThat(isAdmitted(Port.CLIENT, cluster.getCertificates(Role.READ))).isTrue();
+    SSLContext resumingContext = createContext(newCertificates);
+    assertThat(isContextAdmitted(Port.PEER, resumingContext)).isTrue();
 
     Files.writeString(trustedFile, original);
     for (Port port : Port.values()) {
       await().atMost(TIMEOUT).until(() -> !isAdmitted(port, newCertificates));
+    }
+    await().atMost(TIMEOUT).until(() -> isSilentPeerRefused(resumingContext));
+  }
+
+  /** The peer port keeps an admitted connection open for several seconds without input. */
+  private static boolean isSilentPeerRefused(SSLContext context) {
+    try (SSLSocket socket = openSocket(Port.PEER, context)) {
+      socket.setSoTimeout(1_000);
+      socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+      return true;
+    } catch (IOException failure) {
+      return !(failure instanceof SocketTimeoutException);
     }
   }
 
@@ -191,7 +207,8 @@ class AccessControlTest {
           .atMost(TIMEOUT)
           .untilAsserted(
               () -> {
-                try (SSLSocket socket = openSocket(port, cluster.getCertificates(Role.ADMIN))) {
+                try (SSLSocket socket =
+                    openSocket(port, createContext(cluster.getCertificates(Role.ADMIN)))) {
                   assertThat(socket.getSession().getPeerPrincipal().getName())
                       .contains("CN=renewed");
                 }
@@ -240,7 +257,11 @@ class AccessControlTest {
    */
   private static boolean isAdmitted(Port port, Path certificates)
       throws IOException, GeneralSecurityException {
-    try (SSLSocket socket = openSocket(port, certificates)) {
+    return isContextAdmitted(port, createContext(certificates));
+  }
+
+  private static boolean isContextAdmitted(Port port, SSLContext context) throws IOException {
+    try (SSLSocket socket = openSocket(port, context)) {
       socket
           .getOutputStream()
           .write("GET /health/live HTTP/1.0\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
@@ -251,15 +272,7 @@ class AccessControlTest {
     }
   }
 
-  private static SSLSocket openSocket(Port port, Path certificates)
-      throws IOException, GeneralSecurityException {
-    InetSocketAddress address =
-        Addresses.resolve(
-            switch (port) {
-              case CLIENT -> cluster.getListenAddress(0, LocalCluster.PortKind.CLIENT);
-              case PEER -> cluster.getListenAddress(0, LocalCluster.PortKind.PEER);
-              case METRICS -> METRICS_ADDRESSES.getFirst();
-            });
+  private static SSLContext createContext(Path certificates) throws GeneralSecurityException {
     SSLContext context = SSLContext.getInstance(TlsCredentials.PROTOCOL);
     context.init(
         certificates == null
@@ -269,6 +282,17 @@ class AccessControlTest {
           TlsCredentials.load(cluster.getCertificates(Role.READ)).getTrustManager(Role.READ)
         },
         null);
+    return context;
+  }
+
+  private static SSLSocket openSocket(Port port, SSLContext context) throws IOException {
+    InetSocketAddress address =
+        Addresses.resolve(
+            switch (port) {
+              case CLIENT -> cluster.getListenAddress(0, LocalCluster.PortKind.CLIENT);
+              case PEER -> cluster.getListenAddress(0, LocalCluster.PortKind.PEER);
+              case METRICS -> METRICS_ADDRESSES.getFirst();
+            });
     SSLSocket socket =
         (SSLSocket)
             context.getSocketFactory().createSocket(address.getAddress(), address.getPort());

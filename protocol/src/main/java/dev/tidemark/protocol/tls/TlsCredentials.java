@@ -4,6 +4,7 @@ import dev.tidemark.protocol.transport.Role;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.KeyException;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -40,6 +41,7 @@ public final class TlsCredentials {
   private long lastReloadNanos = System.nanoTime();
   private String lastReloadError = "";
   private @Nullable SSLContext engineContext;
+  private boolean replicationKeyRequired;
 
   private TlsCredentials(Path directory, TlsMaterial material) {
     this.directory = directory;
@@ -59,6 +61,16 @@ public final class TlsCredentials {
       throw new IllegalArgumentException(
           "Cannot use the certificates in " + directory + ": " + failure.getMessage(), failure);
     }
+  }
+
+  /**
+   * Makes reloads keep the previous files if the replication port cannot use the new key.
+   *
+   * @throws KeyException if it cannot use the current key
+   */
+  public synchronized void requireReplicationKey() throws KeyException {
+    material.checkReplicationKey();
+    replicationKeyRequired = true;
   }
 
   /** Returns the role in this identity's own certificate. */
@@ -142,7 +154,11 @@ public final class TlsCredentials {
     try {
       TlsMaterial.PemFiles files = TlsMaterial.readFiles(directory);
       if (!files.equals(material.files())) {
-        material = TlsMaterial.parse(files);
+        TlsMaterial reloaded = TlsMaterial.parse(files);
+        if (replicationKeyRequired) {
+          reloaded.checkReplicationKey();
+        }
+        material = reloaded;
         // A new context forgets the sessions that the old authorities admitted.
         engineContext = null;
         LOGGER.info("Reloaded the certificates in {}", directory);

@@ -13,6 +13,7 @@ import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.ECKey;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedTrustManager;
 
@@ -59,6 +60,16 @@ record TlsMaterial(
         key,
         CertificateRoles.parseRole(chain[0]),
         (X509ExtendedTrustManager) factory.getTrustManagers()[0]);
+  }
+
+  /** BoringSSL, which serves the replication port, neither offers nor accepts P-521 signatures. */
+  void checkReplicationKey() throws KeyException {
+    if (key instanceof ECKey ecKey && ecKey.getParams().getOrder().bitLength() > 384) {
+      throw new KeyException(
+          "replication does not support the curve of "
+              + TlsCredentials.KEY_FILE
+              + "; expected P-256, P-384 or an RSA key");
+    }
   }
 
   private static String readFile(Path directory, String name) throws IOException {

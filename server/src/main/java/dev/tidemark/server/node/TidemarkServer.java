@@ -28,6 +28,7 @@ import java.lang.management.ManagementFactory;
 import java.net.BindException;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.security.KeyException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -87,6 +88,9 @@ public final class TidemarkServer implements AutoCloseable {
     TlsCredentials credentials = loadCredentials(config);
     try {
       DataDirectory directory = resources.add(DataDirectory.open(config));
+      if (credentials != null && directory.getClusterKind() != ClusterKind.STANDALONE) {
+        requireReplicationKey(config, credentials);
+      }
       spaceWaits = FullDisks.registerDirectory(directory.getPath(), Libc.listDiskFullMessages());
       resources.add(spaceWaits);
       FileMonitor fileMonitor = resources.add(new FileMonitor(directory));
@@ -219,6 +223,18 @@ public final class TidemarkServer implements AutoCloseable {
           "The certificate in " + directory + " expired at " + credentials.getExpiry());
     }
     return credentials;
+  }
+
+  private static void requireReplicationKey(ServerConfig config, TlsCredentials credentials) {
+    try {
+      credentials.requireReplicationKey();
+    } catch (KeyException refused) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "Cannot use the certificates in %s: %s"
+              .formatted(config.findCertificateDirectory().orElseThrow(), refused.getMessage()),
+          refused);
+    }
   }
 
   /** Leaves file descriptors for the store and the log, whose failure would stop the server. */

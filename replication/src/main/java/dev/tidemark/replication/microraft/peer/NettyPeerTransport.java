@@ -30,12 +30,15 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /** TCP connections, with TLS if the settings have credentials, on one event loop of their own. */
@@ -153,7 +156,7 @@ public final class NettyPeerTransport implements PeerTransport, Scheduler, AutoC
     return resolved;
   }
 
-  private static ChannelInitializer<Channel> createInitializer(
+  private ChannelInitializer<Channel> createInitializer(
       Supplier<FrameHandler> handlerFactory,
       @Nullable SslContext tls,
       @Nullable SilentConnections limit) {
@@ -168,7 +171,13 @@ public final class NettyPeerTransport implements PeerTransport, Scheduler, AutoC
         FrameHandler handler = handlerFactory.get();
         channel.pipeline().addLast(new InputObserver(handler));
         if (tls != null) {
-          channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+          SslHandler tlsHandler = tls.newHandler(channel.alloc());
+          channel.pipeline().addLast(tlsHandler);
+          if (tls.isServer()) {
+            var trustManager =
+                (X509TrustManager) Objects.requireNonNull(settings.tls()).trustManager();
+            channel.pipeline().addLast(new TrustCheck(tlsHandler.engine(), trustManager));
+          }
         }
         channel.pipeline().addLast(PeerCodec.createFrameDecoder());
         if (limit != null) {
