@@ -21,9 +21,13 @@ public final class ChecksummedFiles {
 
   /** Durably replaces {@code file} with the remaining bytes of {@code content}. */
   public static void writeFile(Path file, int format, ByteBuffer content) throws IOException {
+    DurableFiles.replaceFile(file, encodeFile(format, content));
+  }
+
+  public static byte[] encodeFile(int format, ByteBuffer content) {
     ByteBuffer buffer = ByteBuffer.allocate(HEADER_BYTES + content.remaining());
     buffer.putInt(0).putInt(format).put(content).putInt(0, computeChecksum(buffer.array()));
-    DurableFiles.replaceFile(file, buffer.array());
+    return buffer.array();
   }
 
   /**
@@ -37,10 +41,16 @@ public final class ChecksummedFiles {
 
   /** Reads a file whose content has the same layout from {@code oldestFormat} to {@code format}. */
   public static ByteBuffer readFile(Path file, int oldestFormat, int format) throws IOException {
-    ByteBuffer buffer = ByteBuffer.wrap(StoreFiles.readFile(Disk.SYSTEM, file));
-    if (buffer.remaining() < HEADER_BYTES || buffer.getInt() != computeChecksum(buffer.array())) {
+    return decodeFile(file, StoreFiles.readFile(Disk.SYSTEM, file), oldestFormat, format);
+  }
+
+  /** Like {@link #readFile(Path, int, int)}, for {@code bytes} that were read from {@code file}. */
+  public static ByteBuffer decodeFile(Path file, byte[] bytes, int oldestFormat, int format)
+      throws IOException {
+    if (!isIntact(bytes)) {
       throw new DamagedRecordException("File " + file + " fails its checksum");
     }
+    ByteBuffer buffer = ByteBuffer.wrap(bytes).position(Integer.BYTES);
     int storedFormat = buffer.getInt();
     if (storedFormat < oldestFormat || storedFormat > format) {
       throw new IOException(
@@ -48,6 +58,11 @@ public final class ChecksummedFiles {
               .formatted(file, storedFormat, format));
     }
     return buffer.slice();
+  }
+
+  static boolean isIntact(byte[] bytes) {
+    return bytes.length >= HEADER_BYTES
+        && ByteBuffer.wrap(bytes).getInt() == computeChecksum(bytes);
   }
 
   /** Returns the CRC32C of all but the first four bytes, which are reserved for the result. */

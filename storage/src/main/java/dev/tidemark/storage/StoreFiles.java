@@ -1,6 +1,7 @@
 package dev.tidemark.storage;
 
 import dev.tidemark.protocol.io.Disk;
+import dev.tidemark.protocol.io.Disk.OpenFlag;
 import dev.tidemark.protocol.io.DiskFile;
 import dev.tidemark.protocol.io.DurableFiles;
 import dev.tidemark.protocol.io.FileWatch;
@@ -17,6 +18,8 @@ import org.slf4j.LoggerFactory;
 /** File operations that the object store and the change log share. */
 public final class StoreFiles {
   private static final Logger logger = LoggerFactory.getLogger(StoreFiles.class);
+
+  private static final int COPY_BUFFER_BYTES = 1 << 20;
 
   private StoreFiles() {}
 
@@ -89,21 +92,42 @@ public final class StoreFiles {
    */
   public static byte[] readZeroFilled(Disk disk, Path path, long offset, int length)
       throws IOException {
-    byte[] bytes = new byte[length];
     try (DiskFile file = disk.openFile(path)) {
-      if (ChangeBlock.tryRead(file, ByteBuffer.wrap(bytes), offset)) {
-        return bytes;
-      }
-      for (int start = 0; start < length; start += Disk.BLOCK_BYTES) {
-        int end = Math.min(length, start + Disk.BLOCK_BYTES);
-        if (!ChangeBlock.tryRead(
-            file, ByteBuffer.wrap(bytes).slice(start, end - start), offset + start)) {
-          logger.error(
-              "Cannot read {} at offset {}; the block is copied as zeros", path, offset + start);
-          Arrays.fill(bytes, start, end, (byte) 0);
-        }
+      return readZeroFilled(file, path, offset, length);
+    }
+  }
+
+  private static byte[] readZeroFilled(DiskFile file, Path path, long offset, int length)
+      throws IOException {
+    byte[] bytes = new byte[length];
+    if (ChangeBlock.tryRead(file, ByteBuffer.wrap(bytes), offset)) {
+      return bytes;
+    }
+    for (int start = 0; start < length; start += Disk.BLOCK_BYTES) {
+      int end = Math.min(length, start + Disk.BLOCK_BYTES);
+      if (!ChangeBlock.tryRead(
+          file, ByteBuffer.wrap(bytes).slice(start, end - start), offset + start)) {
+        logger.error(
+            "Cannot read {} at offset {}; the block is copied as zeros", path, offset + start);
+        Arrays.fill(bytes, start, end, (byte) 0);
       }
     }
     return bytes;
+  }
+
+  /**
+   * Copies {@code source} as {@link #readZeroFilled} reads it, and syncs {@code target} but not its
+   * directory.
+   */
+  public static void copyZeroFilled(Disk disk, Path source, Path target) throws IOException {
+    try (DiskFile input = disk.openFile(source);
+        DiskFile output = disk.openFile(target, OpenFlag.WRITE, OpenFlag.CREATE)) {
+      long sizeBytes = input.getSizeBytes();
+      for (long offset = 0; offset < sizeBytes; offset += COPY_BUFFER_BYTES) {
+        int length = (int) Math.min(COPY_BUFFER_BYTES, sizeBytes - offset);
+        output.writeFully(ByteBuffer.wrap(readZeroFilled(input, source, offset, length)), offset);
+      }
+      output.syncFile();
+    }
   }
 }

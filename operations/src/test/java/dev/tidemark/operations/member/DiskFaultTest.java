@@ -21,6 +21,7 @@ import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.node.ClusterDirectory;
 import dev.tidemark.server.node.ServerStatus;
+import dev.tidemark.storage.MirroredFiles;
 import dev.tidemark.testkit.EmbeddedServer;
 import dev.tidemark.testkit.LocalCluster;
 import java.io.IOException;
@@ -67,7 +68,7 @@ class DiskFaultTest {
       checkObjects(cluster, target, oids);
 
       cluster.killServer(target);
-      Files.writeString(data.resolve("state/checkpoint"), "damaged");
+      damageBothCopies(data.resolve("state/checkpoint"));
       restartServer(cluster, target);
       assertThat(readLog(cluster, target)).contains("Moved the damaged state");
       checkObjects(cluster, target, oids);
@@ -201,7 +202,7 @@ class DiskFaultTest {
     try (LocalCluster cluster = TestCluster.configure(directory).serverCount(1).create().start()) {
       cluster.stop();
       Path checkpoint = cluster.getDataDirectory(0).resolve("state/checkpoint");
-      Files.writeString(checkpoint, "damaged");
+      damageBothCopies(checkpoint);
       assertThatThrownBy(cluster::start)
           .isInstanceOfSatisfying(
               CommandException.class,
@@ -345,6 +346,11 @@ class DiskFaultTest {
   static void damageObject(LocalCluster cluster, int serverIndex, int objectIndex)
       throws IOException {
     damageFiles(cluster.getDataDirectory(serverIndex).resolve("state/objects"), objectIndex);
+  }
+
+  private static void damageBothCopies(Path file) throws IOException {
+    Files.writeString(file, "damaged");
+    Files.writeString(MirroredFiles.getMirror(file), "damaged");
   }
 
   private static void damageFiles(Path root, int objectIndex) throws IOException {

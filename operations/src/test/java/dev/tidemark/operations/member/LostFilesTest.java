@@ -87,6 +87,25 @@ class LostFilesTest {
   }
 
   @Test
+  void standaloneServerWritesDeletedOpenSegmentAgainBeforeItStops() {
+    EmbeddedServer server = startServer();
+    long oid;
+    try {
+      oid = createObject(server.getAddress());
+      server.getServer().getCore().takeCheckpoint();
+      assertThat(deleteSegments(getDataDirectory().resolve("state/objects"))).isTrue();
+
+      checkFailure(server, ".segment", "was deleted or renamed");
+    } finally {
+      closeFailedServer(server);
+    }
+
+    try (EmbeddedServer restarted = startServer()) {
+      checkObject(restarted.getAddress(), oid);
+    }
+  }
+
+  @Test
   void standaloneServerSavesItsCommitsInCheckpointWhenItsLogIsDeleted() throws IOException {
     try (LocalCluster cluster =
         TestCluster.configure(directory)

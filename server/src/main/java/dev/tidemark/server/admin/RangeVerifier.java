@@ -19,6 +19,9 @@ public final class RangeVerifier {
   public static final String COMMAND = "verify.range";
   private static final int MAX_OID_COUNT = 8192;
 
+  /** A range ends after this many uncompressed bytes, so that its reply precedes the timeout. */
+  private static final long MAX_RANGE_BYTES = 64 << 20;
+
   /** Asks for the first objects in {@code [firstOid, endOid)}. */
   public record Request(long snapshotTid, long firstOid, long endOid) {}
 
@@ -53,7 +56,13 @@ public final class RangeVerifier {
     long[] oids = store.listOids(request.firstOid(), request.endOid(), MAX_OID_COUNT);
     List<Entry> entries = new ArrayList<>();
     List<DanglingReference> dangling = new ArrayList<>();
+    long endOid = oids.length == MAX_OID_COUNT ? oids[oids.length - 1] + 1 : request.endOid();
+    long rangeBytes = 0;
     for (long oid : oids) {
+      if (rangeBytes >= MAX_RANGE_BYTES) {
+        endOid = oid;
+        break;
+      }
       Version version = loadIfIntact(store, oid, snapshotTid);
       if (version == null) {
         entries.add(new Entry(oid, 0, false));
@@ -61,6 +70,7 @@ public final class RangeVerifier {
       }
       // Servers may differ in whether they store a version compressed.
       byte[] envelope = version.envelope() == null ? null : Compression.expand(version.envelope());
+      rangeBytes += envelope == null ? 0 : envelope.length;
       long checksum = envelope == null ? 0 : Envelope.getChecksum(envelope);
       if (version.startTid() != 0) {
         entries.add(
@@ -77,7 +87,6 @@ public final class RangeVerifier {
     if (tooOld != null) {
       throw new ControlException(tooOld.code(), tooOld.reason());
     }
-    long endOid = oids.length == MAX_OID_COUNT ? oids[oids.length - 1] + 1 : request.endOid();
     return new Result(endOid, entries, dangling);
   }
 

@@ -50,7 +50,7 @@ final class DamageRecovery {
 
   /**
    * If damage caused {@code failure}, has the next start replace the state instead of meeting it
-   * again.
+   * again. Also saves deleted files, which a server without peers needs.
    */
   static void recordDamage(StateDirectory state, Throwable failure) {
     CommandException expected = Failures.classify(failure);
@@ -61,6 +61,7 @@ final class DamageRecovery {
             .replaceFile(
                 state.getDamageReportFile(),
                 String.valueOf(expected.getMessage()).getBytes(StandardCharsets.UTF_8));
+        DeletedFiles.restoreOpenFiles(state.getObjectsDirectory());
       } catch (IOException writeFailure) {
         failure.addSuppressed(writeFailure);
       }

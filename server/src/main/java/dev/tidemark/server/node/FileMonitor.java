@@ -7,6 +7,7 @@ import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.FileChangeLog;
+import dev.tidemark.storage.MirroredFiles;
 import dev.tidemark.storage.segment.SegmentObjectStore;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,6 +33,7 @@ final class FileMonitor implements AutoCloseable {
     StateDirectory state = directory.getState();
     statePath = state.path().toAbsolutePath().normalize();
     Path identityFile = directory.getPath().resolve("identity.toml");
+    Path manifestFile = SegmentObjectStore.getManifestFile(state.getObjectsDirectory());
     watch =
         FileWatch.watchPaths(
             List.of(
@@ -43,7 +45,9 @@ final class FileMonitor implements AutoCloseable {
             List.of(
                 identityFile,
                 state.getCheckpointFile(),
-                SegmentObjectStore.getManifestFile(state.getObjectsDirectory()),
+                MirroredFiles.getMirror(state.getCheckpointFile()),
+                manifestFile,
+                MirroredFiles.getMirror(manifestFile),
                 FileChangeLog.getStateFile(state.getChangesDirectory())));
   }
 

@@ -37,6 +37,7 @@ public final class Replica implements AutoCloseable {
     try {
       DurableFiles.createDirectories(state.path());
       ReplicatedState checkpoint = state.readCheckpoint(config.get(Settings.DATABASE_ID));
+      state.repairCheckpoint();
       store = resources.add(SegmentObjectStore.open(state.getObjectsDirectory()));
       // The core refuses a change log that is missing and so ends before the checkpoint.
       changeLog = resources.add(FileChangeLog.open(state.getChangesDirectory(), 0));

@@ -7,7 +7,7 @@ import dev.tidemark.server.state.DataEnd;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.FileChangeLog;
-import dev.tidemark.storage.StoreFiles;
+import dev.tidemark.storage.MirroredFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -40,7 +40,7 @@ public record StateDirectory(Disk disk, Path path) {
   /** Returns the stored checkpoint, or the state of a new database if there is none. */
   public ReplicatedState readCheckpoint(UUID databaseId) throws IOException {
     return disk.fileExists(getCheckpointFile())
-        ? CheckpointCodec.decode(StoreFiles.readFile(disk, getCheckpointFile()))
+        ? CheckpointCodec.decode(MirroredFiles.readFile(disk, getCheckpointFile()))
         : ReplicatedState.createEmpty(databaseId);
   }
 
@@ -61,9 +61,16 @@ public record StateDirectory(Disk disk, Path path) {
     return state;
   }
 
+  /** Replaces a damaged checkpoint with its mirror, or the reverse. */
+  void repairCheckpoint() throws IOException {
+    if (disk.fileExists(getCheckpointFile())) {
+      MirroredFiles.repairFile(disk, getCheckpointFile());
+    }
+  }
+
   public void writeCheckpoint(ReplicatedState state) {
     try {
-      disk.replaceFile(getCheckpointFile(), CheckpointCodec.encode(state));
+      MirroredFiles.writeFile(disk, getCheckpointFile(), CheckpointCodec.encode(state));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.Write;
 import dev.tidemark.protocol.io.Disk;
 import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.protocol.io.MemoryDisk;
@@ -12,6 +14,9 @@ import dev.tidemark.server.copy.CopySource.ChunkRequest;
 import dev.tidemark.server.copy.CopySource.Export;
 import dev.tidemark.server.copy.CopySource.ExportRequest;
 import dev.tidemark.server.copy.CopySource.ExportedFile;
+import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.segment.SegmentObjectStore;
+import dev.tidemark.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -149,6 +154,34 @@ class CopyDownloadTest {
 
     Arrays.fill(content, blockOffset, blockOffset + Disk.BLOCK_BYTES, (byte) 0);
     assertThat(target.resolve("segment")).hasBinaryContent(content);
+  }
+
+  @Test
+  @ExpectedFailure(bug = 75, message = "bytes sent by the second source")
+  void resumesFromSourceWhoseSegmentsWereSealedElsewhere() throws IOException {
+    int objectCount = 4;
+    for (boolean backedUp : new boolean[] {true, false}) {
+      Path root = directory.resolve("backed-up-" + backedUp);
+      try (ObjectStore store = SegmentObjectStore.open(root.resolve("store"))) {
+        for (int tid = 1; tid <= objectCount; tid++) {
+          byte[] envelope = Envelope.encode(createBytes(CHUNK_BYTES + tid), new long[0]);
+          store.apply(tid, List.of(new Write(tid, Write.CREATE, envelope)));
+          if (backedUp && tid == 1) {
+            store.exportTo(root.resolve("backup"));
+          }
+        }
+        store.exportTo(root.resolve("objects"));
+      }
+      files.clear();
+      for (Path file : FileTrees.listFiles(root.resolve("objects"))) {
+        files.put(root.relativize(file).toString(), Files.readAllBytes(file));
+      }
+      transferredBytes = 0;
+      exports.releaseIdleExports(Duration.ZERO);
+      download(Long.MAX_VALUE);
+    }
+
+    assertThat(transferredBytes).as("bytes sent by the second source").isLessThan(CHUNK_BYTES);
   }
 
   @Test

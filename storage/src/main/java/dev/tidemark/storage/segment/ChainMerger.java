@@ -129,6 +129,9 @@ final class ChainMerger {
       try {
         if (store.index.getAddress(oid) == address) {
           store.replaceEntry(oid, store.index.getTidWord(oid), address, newAddress);
+          if (head.tid() > store.horizonTid) {
+            store.history.addBytes(store.lastTid, RecordAddress.getRoundedBytes(baseAddress));
+          }
         }
       } finally {
         store.writeLock.unlock();

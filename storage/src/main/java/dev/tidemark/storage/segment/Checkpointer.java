@@ -4,6 +4,7 @@ import dev.tidemark.protocol.io.DurableFiles;
 import dev.tidemark.storage.StoreFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -47,7 +48,12 @@ final class Checkpointer {
         }
       }
       for (long fileId : manifest.indexFileSizes().keySet()) {
-        StoreFiles.linkFile(store.indexFiles.getPath(fileId), directory);
+        // The receiver's verification fails if both are missing.
+        for (Path file : store.indexFiles.listCopies(fileId)) {
+          if (Files.exists(file)) {
+            StoreFiles.linkFile(file, directory);
+          }
+        }
       }
       manifest.writeTo(directory);
     } finally {

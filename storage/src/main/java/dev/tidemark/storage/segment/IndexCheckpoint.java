@@ -1,5 +1,6 @@
 package dev.tidemark.storage.segment;
 
+import dev.tidemark.storage.MirroredFiles;
 import dev.tidemark.storage.segment.IndexChunk.Pointer;
 import dev.tidemark.storage.segment.IndexPage.Delta;
 import dev.tidemark.storage.segment.IndexPage.State;
@@ -30,16 +31,16 @@ final class IndexCheckpoint {
   private static final int BUFFER_BYTES = 512 << 10;
 
   private final IndexFiles files;
-  private final NativeFile file;
+  private final List<NativeFile> copies;
   private final long fileId;
   private final MemorySegment buffer;
   private final MemorySegment image;
   private long sizeBytes;
   private long writtenBytes;
 
-  private IndexCheckpoint(IndexFiles files, NativeFile file, long fileId, Arena arena) {
+  private IndexCheckpoint(IndexFiles files, List<NativeFile> copies, long fileId, Arena arena) {
     this.files = files;
-    this.file = file;
+    this.copies = copies;
     this.fileId = fileId;
     buffer = arena.allocate(BUFFER_BYTES);
     image = arena.allocate(IndexPage.PAGE_BYTES, Long.BYTES);
@@ -53,11 +54,12 @@ final class IndexCheckpoint {
     NavigableMap<Long, Long> sizes = files.getSizesByFileId();
     long fileId = sizes.isEmpty() ? 1 : sizes.lastKey() + 1;
     try (Arena arena = Arena.ofConfined();
-        NativeFile file = NativeFile.createFile(files.getPath(fileId))) {
-      IndexCheckpoint checkpoint = new IndexCheckpoint(files, file, fileId, arena);
+        NativeFile file = NativeFile.createFile(files.getPath(fileId));
+        NativeFile mirror = NativeFile.createFile(MirroredFiles.getMirror(files.getPath(fileId)))) {
+      IndexCheckpoint checkpoint = new IndexCheckpoint(files, List.of(file, mirror), fileId, arena);
       Map<IndexPage, State> states = checkpoint.writePages(deltas);
       checkpoint.flushBuffer();
-      file.syncData();
+      checkpoint.copies.forEach(NativeFile::syncData);
       sizes.put(fileId, checkpoint.sizeBytes);
       states.forEach(IndexPage::setStoredState);
       return List.copyOf(states.values());
@@ -150,8 +152,10 @@ final class IndexCheckpoint {
   }
 
   private void flushBuffer() {
-    file.writeBytes(buffer.asSlice(0, sizeBytes - writtenBytes), writtenBytes);
-    file.startWriteBack(writtenBytes, sizeBytes - writtenBytes, true);
+    for (NativeFile file : copies) {
+      file.writeBytes(buffer.asSlice(0, sizeBytes - writtenBytes), writtenBytes);
+      file.startWriteBack(writtenBytes, sizeBytes - writtenBytes, true);
+    }
     writtenBytes = sizeBytes;
   }
 }

@@ -1,11 +1,16 @@
 package dev.tidemark.storage.segment;
 
 import dev.tidemark.protocol.io.Disk;
+import dev.tidemark.protocol.io.DurableFiles;
+import dev.tidemark.protocol.io.FullDisks;
 import dev.tidemark.storage.DamagedRecordException;
+import dev.tidemark.storage.MirroredFiles;
+import dev.tidemark.storage.StoreFiles;
 import dev.tidemark.storage.segment.IndexChunk.Pointer;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -15,17 +20,21 @@ import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * The immutable files of {@link IndexChunk}s, one per checkpoint. Any thread reads pages; the
- * store's checkpoint lock guards the rest.
+ * The immutable files of {@link IndexChunk}s, one per checkpoint. Each has a mirror, which supplies
+ * its damaged chunks. Any thread reads pages; the store's checkpoint lock guards the rest.
  */
 final class IndexFiles implements AutoCloseable {
   static final String SUFFIX = ".index";
 
+  private static final Logger logger = LoggerFactory.getLogger(IndexFiles.class);
+
   private final Path directory;
   private final NavigableMap<Long, Long> sizesByFileId = new ConcurrentSkipListMap<>();
-  private final Map<Long, NativeFile> openFiles = new ConcurrentHashMap<>();
+  private final Map<Path, NativeFile> openFiles = new ConcurrentHashMap<>();
 
   IndexFiles(Path directory, Map<Long, Long> sizesByFileId) {
     this.directory = directory;
@@ -40,10 +49,16 @@ final class IndexFiles implements AutoCloseable {
     return directory.resolve(formatName(fileId));
   }
 
+  /** Returns the file and its mirror. */
+  List<Path> listCopies(long fileId) {
+    return List.of(getPath(fileId), MirroredFiles.getMirror(getPath(fileId)));
+  }
+
   NavigableMap<Long, Long> getSizesByFileId() {
     return sizesByFileId;
   }
 
+  /** Returns the size without the mirrors. */
   long getSizeBytes() {
     return sizesByFileId.values().stream().mapToLong(Long::longValue).sum();
   }
@@ -56,17 +71,8 @@ final class IndexFiles implements AutoCloseable {
       List<MemorySegment> chunks = new ArrayList<>();
       for (Pointer pointer = state.head(); !pointer.equals(Pointer.NONE); ) {
         MemorySegment chunk = arena.allocate(pointer.length());
-        openFiles
-            .computeIfAbsent(pointer.fileId(), fileId -> NativeFile.openFile(getPath(fileId)))
-            .readBytes(chunk, pointer.offset());
-        Pointer previous = IndexChunk.verifyChunk(chunk, state.number());
-        if (previous == null) {
-          throw new DamagedRecordException(
-              "Index file %s is damaged at offset %s; rebuild this server from a peer or a backup"
-                  .formatted(getPath(pointer.fileId()), pointer.offset()));
-        }
+        pointer = readChunk(pointer, state.number(), chunk);
         chunks.add(chunk);
-        pointer = previous;
       }
       MemorySegment entries = allocator.get();
       chunks.reversed().forEach(chunk -> IndexChunk.applyChunk(chunk, entries));
@@ -74,15 +80,53 @@ final class IndexFiles implements AutoCloseable {
     }
   }
 
+  /** Fills {@code chunk} from the first intact copy, and returns its predecessor. */
+  private Pointer readChunk(Pointer pointer, int pageNumber, MemorySegment chunk) {
+    for (Path path : listCopies(pointer.fileId())) {
+      try {
+        openFiles.computeIfAbsent(path, NativeFile::openFile).readBytes(chunk, pointer.offset());
+        Pointer previous = IndexChunk.verifyChunk(chunk, pageNumber);
+        if (previous != null) {
+          return previous;
+        }
+        logger.warn("The chunk at offset {} of {} is damaged", pointer.offset(), path);
+      } catch (DamagedRecordException missing) {
+        logger.warn(missing.getMessage());
+      }
+    }
+    throw new DamagedRecordException(
+        "Index file %s is damaged at offset %s; rebuild this server from a peer or a backup"
+            .formatted(getPath(pointer.fileId()), pointer.offset()));
+  }
+
+  /** Writes the missing one of a file and its mirror, as after an upgrade from release 0.2. */
+  void createMissingCopy(long fileId) throws IOException {
+    List<Path> copies = listCopies(fileId);
+    List<Path> existingFirst = Files.exists(copies.getFirst()) ? copies : copies.reversed();
+    Path target = existingFirst.getLast();
+    if (Files.exists(existingFirst.getFirst()) && Files.notExists(target)) {
+      Path temporary = target.resolveSibling(target.getFileName() + DurableFiles.TEMPORARY_SUFFIX);
+      FullDisks.writeWhenSpace(
+          target,
+          () -> {
+            StoreFiles.copyZeroFilled(Disk.SYSTEM, existingFirst.getFirst(), temporary);
+            Disk.SYSTEM.renameDurably(temporary, target);
+            return target;
+          });
+    }
+  }
+
   /** Deletes the files below {@code fileId}, to which no page may point. */
   void deleteFilesBefore(long fileId) throws IOException {
     for (long obsoleteId : List.copyOf(sizesByFileId.headMap(fileId).keySet())) {
       sizesByFileId.remove(obsoleteId);
-      NativeFile file = openFiles.remove(obsoleteId);
-      if (file != null) {
-        file.close();
+      for (Path path : listCopies(obsoleteId)) {
+        NativeFile file = openFiles.remove(path);
+        if (file != null) {
+          file.close();
+        }
+        Disk.SYSTEM.deleteFile(path);
       }
-      Disk.SYSTEM.deleteFile(getPath(obsoleteId));
     }
   }
 

@@ -7,6 +7,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
@@ -83,10 +84,24 @@ final class Maintenance implements AutoCloseable {
     }
   }
 
+  private void createMissingIndexCopies() throws IOException {
+    for (Map.Entry<Long, Long> file : Map.copyOf(store.indexFiles.getSizesByFileId()).entrySet()) {
+      store.checkpointLock.lock();
+      try {
+        if (!stopping && store.hasSpaceFor(file.getValue())) {
+          store.indexFiles.createMissingCopy(file.getKey());
+        }
+      } finally {
+        store.checkpointLock.unlock();
+      }
+    }
+  }
+
   private void reclaimSpace() {
     ChainMerger merger = new ChainMerger(store, reader, () -> stopping);
     Compactor compactor = new Compactor(store, merger, () -> stopping);
     try {
+      createMissingIndexCopies();
       while (!stopping) {
         store.segments.getSpareFiles().deleteExpiredFile(store.settings.spareLifetime());
         boolean deleted = checkpointer.deleteObsoleteSegment();

@@ -4,10 +4,12 @@ import dev.tidemark.protocol.io.Disk;
 import dev.tidemark.protocol.io.DurableFiles;
 import dev.tidemark.storage.ChecksummedFiles;
 import dev.tidemark.storage.DamagedRecordException;
+import dev.tidemark.storage.MirroredFiles;
 import dev.tidemark.storage.StoreFiles;
 import dev.tidemark.storage.segment.IndexChunk.Pointer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -43,19 +45,26 @@ record Manifest(
   static Manifest recoverDirectory(Path directory) throws IOException {
     StoreFiles.prepareDirectory(directory);
     List<String> names = StoreFiles.listNames(directory, "");
+    Path file = directory.resolve(FILE_NAME);
     if (names.isEmpty()) {
       new Manifest(0, 0, 0, List.of(), Map.of(), List.of()).writeTo(directory);
-    } else if (!names.contains(FILE_NAME)) {
+    } else if (Files.notExists(file) && Files.notExists(MirroredFiles.getMirror(file))) {
       throw new DamagedRecordException(
           "Directory %s has files but no %s; it is damaged or is not an object store"
               .formatted(directory, FILE_NAME));
     }
     Manifest manifest = readFrom(directory);
+    // After a crash the mirror may be newer, and name the files that are deleted below.
+    MirroredFiles.repairFile(Disk.SYSTEM, file);
     // The previous process may have died between renaming the manifest and syncing the rename.
     DurableFiles.syncDirectory(directory);
     Set<String> obsoleteNames = new HashSet<>(names);
     manifest.segments.forEach(segment -> obsoleteNames.remove(Segment.formatName(segment.id())));
-    manifest.indexFileSizes.keySet().forEach(id -> obsoleteNames.remove(IndexFiles.formatName(id)));
+    for (long fileId : manifest.indexFileSizes.keySet()) {
+      String name = IndexFiles.formatName(fileId);
+      obsoleteNames.remove(name);
+      obsoleteNames.remove(MirroredFiles.getMirror(Path.of(name)).toString());
+    }
     for (String name : obsoleteNames) {
       if (name.endsWith(Segment.SUFFIX) || name.endsWith(IndexFiles.SUFFIX)) {
         Disk.SYSTEM.deleteFile(directory.resolve(name));
@@ -82,12 +91,17 @@ record Manifest(
       page.head().writeTo(buffer);
     }
     DurableFiles.syncDirectory(directory);
-    ChecksummedFiles.writeFile(directory.resolve(FILE_NAME), FORMAT, buffer.flip());
+    MirroredFiles.writeFile(
+        Disk.SYSTEM,
+        directory.resolve(FILE_NAME),
+        ChecksummedFiles.encodeFile(FORMAT, buffer.flip()));
   }
 
   static Manifest readFrom(Path directory) throws IOException {
+    Path file = directory.resolve(FILE_NAME);
     ByteBuffer buffer =
-        ChecksummedFiles.readFile(directory.resolve(FILE_NAME), OLDEST_FORMAT, FORMAT);
+        ChecksummedFiles.decodeFile(
+            file, MirroredFiles.readFile(Disk.SYSTEM, file), OLDEST_FORMAT, FORMAT);
     long lastTid = buffer.getLong();
     long historyBytes = buffer.getLong();
     int lastSegmentId = buffer.getInt();

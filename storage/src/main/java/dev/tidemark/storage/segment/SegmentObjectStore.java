@@ -306,7 +306,7 @@ public final class SegmentObjectStore implements ObjectStore {
   public long getSizeBytes() {
     return store.segments.getSizeBytes()
         + store.segments.getSpareFiles().getSizeBytes()
-        + store.indexFiles.getSizeBytes();
+        + 2 * store.indexFiles.getSizeBytes();
   }
 
   @Override

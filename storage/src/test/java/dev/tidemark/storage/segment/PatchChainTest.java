@@ -166,6 +166,22 @@ final class PatchChainTest {
   }
 
   @Test
+  void theBaseOfAMergedChainCountsAsHistory() {
+    openStore(1 << 20, Duration.ofMillis(1));
+    byte[] data = new byte[20_000];
+    random.nextBytes(data);
+    for (int count = 0; count < 2; count++) {
+      data[0]++;
+      applyCommit(
+          List.of(new Write(3, Write.BLIND, Envelope.encode(data, new long[0]))), List.of());
+    }
+
+    await().atMost(Duration.ofSeconds(60)).until(() -> store.getHistoryBytes() >= data.length);
+    store.setHorizon(store.getLastTid());
+    assertThat(store.getHistoryBytes()).isZero();
+  }
+
+  @Test
   void aChainEndsAtItsLimit() {
     openStore(1 << 20, NEVER);
     applyCommit(List.of(createLeaf(0)), List.of());

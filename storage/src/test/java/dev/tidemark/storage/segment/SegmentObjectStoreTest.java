@@ -362,13 +362,18 @@ final class SegmentObjectStoreTest extends ObjectStoreContract {
   void damagedIndexOrManifestIsReported() throws IOException {
     store.apply(1, createWrites(7, 1));
     store.sync();
-    TestFiles.flipByte(listFiles(IndexFiles.SUFFIX).getFirst(), 40);
+    for (Path file : listFiles(IndexFiles.SUFFIX)) {
+      TestFiles.flipByte(file, 40);
+    }
     assertThatThrownBy(() -> openAfterCrash(directory).getCurrentTid(7))
         .isInstanceOf(DamagedRecordException.class);
-    Path manifest = listFiles(Manifest.FILE_NAME).getFirst();
-    TestFiles.flipByte(manifest, 12);
+    for (Path file : listFiles(Manifest.FILE_NAME)) {
+      TestFiles.flipByte(file, 12);
+    }
     assertThatThrownBy(() -> openAfterCrash(directory)).isInstanceOf(DamagedRecordException.class);
-    Files.delete(manifest);
+    for (Path file : listFiles(Manifest.FILE_NAME)) {
+      Files.delete(file);
+    }
     assertThatThrownBy(() -> openAfterCrash(directory))
         .isInstanceOf(DamagedRecordException.class)
         .hasMessageContaining("no manifest");

@@ -1,0 +1,81 @@
+package dev.tidemark.storage.segment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.Write;
+import dev.tidemark.storage.MirroredFiles;
+import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.TestFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A store survives the damage of one copy of its manifest or of an index file. */
+class MirrorTest {
+  private static final String INDEX_FILE = "0000000000000001.index";
+  private static final byte[] ENVELOPE = Envelope.encode(new byte[] {1}, new long[0]);
+
+  @TempDir Path directory;
+
+  @BeforeEach
+  void createStore() {
+    commitObject(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"manifest", "mirror-manifest", INDEX_FILE, "mirror-" + INDEX_FILE})
+  void survivesDamageAndDeletion(String name) throws IOException {
+    TestFiles.flipByte(directory.resolve(name), 12);
+    commitObject(2);
+    Files.delete(directory.resolve(name));
+
+    try (ObjectStore store = SegmentObjectStore.open(directory)) {
+      assertThat(store.load(1, 2).envelope()).isEqualTo(ENVELOPE);
+      assertThat(store.load(2, 2).envelope()).isEqualTo(ENVELOPE);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"manifest", INDEX_FILE})
+  void storeWithoutMirrorGetsOne(String name) throws IOException {
+    Path mirror = MirroredFiles.getMirror(directory.resolve(name));
+    Files.deleteIfExists(mirror);
+
+    try (ObjectStore _ = SegmentObjectStore.open(directory)) {
+      await().atMost(Duration.ofMinutes(1)).until(() -> Files.exists(mirror));
+    }
+
+    assertThat(mirror).hasSameBinaryContentAs(directory.resolve(name));
+  }
+
+  @Test
+  void mirrorOfInterruptedCheckpointDoesNotOutliveItsFiles() throws IOException {
+    Path manifest = directory.resolve(Manifest.FILE_NAME);
+    byte[] olderManifest = Files.readAllBytes(manifest);
+    commitObject(2);
+    Files.write(manifest, olderManifest);
+    SegmentObjectStore.open(directory).close();
+    TestFiles.flipByte(manifest, 12);
+
+    try (ObjectStore store = SegmentObjectStore.open(directory)) {
+      assertThat(store.getLastTid()).isEqualTo(1);
+      assertThat(store.load(1, 1).envelope()).isEqualTo(ENVELOPE);
+    }
+  }
+
+  private void commitObject(long oid) {
+    try (ObjectStore store = SegmentObjectStore.open(directory)) {
+      store.apply(store.getLastTid() + 1, List.of(new Write(oid, Write.CREATE, ENVELOPE)));
+      store.sync();
+    }
+  }
+}
