@@ -12,10 +12,11 @@ from BTrees.OOBTree import OOBTree
 from helpers import open_connection, open_database
 from persistent.mapping import PersistentMapping
 from ZODB.blob import Blob
-from ZODB.POSException import StorageError, Unsupported
-from ZODB.utils import load_current, z64
+from ZODB.POSException import POSKeyError, StorageError, Unsupported
+from ZODB.utils import load_current, p64, z64
 
 from tidemark_zodb import TidemarkStorage, importing
+from tidemark_zodb.commit import ImportTransaction
 from tidemark_zodb.transfer import import_file_storage
 
 
@@ -120,3 +121,54 @@ def test_failed_import_does_not_open_and_resumes(deployment, tmp_path):
         assert [page["key"] for page in open_connection(database)[1]["tree"].values()] == list(
             range(5000)
         )
+
+
+def create_reference(connection, oid):
+    target = PersistentMapping()
+    target._p_oid, target._p_jar = p64(oid), connection
+    return target
+
+
+def test_oid_of_a_deleted_object_is_not_issued_again(deployment, tmp_path):
+    path = str(tmp_path / "Data.fs")
+    with closing(ZODB.DB(path)) as source:
+        manager, root = open_connection(source)
+        with manager:
+            root["draft"] = draft = PersistentMapping()
+        deleted_oid = draft._p_oid
+        with manager as undo:
+            source.undo(source.undoLog(0, 1)[0]["id"], undo)
+    storage = TidemarkStorage(deployment.socket_path)
+    assert import_file_storage(path, storage) == 1
+    assert storage.new_oid() > deleted_oid
+    assert import_file_storage(path, storage) == 0
+
+
+def test_dangling_references_stay_dangling_and_writable(deployment, tmp_path):
+    path = str(tmp_path / "Data.fs")
+    with closing(ZODB.DB(path)) as source, source.transaction() as connection:
+        connection.root()["absent"] = [create_reference(connection, oid) for oid in (1, 1 << 50)]
+    import_file_storage(path, TidemarkStorage(deployment.socket_path))
+    with open_database(deployment) as database:
+        manager, root = open_connection(database)
+        with manager:
+            root["new"] = PersistentMapping()
+        for target in root["absent"]:
+            with pytest.raises(POSKeyError):
+                target._p_activate()
+        with pytest.raises(ZODB.POSException.DanglingReferenceError), manager:
+            root["other"] = create_reference(root._p_jar, 1 << 51)
+        manager.abort()
+
+
+def test_database_that_has_deleted_an_oid_is_refused_and_stays_in_service(deployment, tmp_path):
+    storage = TidemarkStorage(deployment.socket_path)
+    deletion = ImportTransaction({})
+    deletion.deleted_serials[p64(5000)] = z64
+    storage.tpc_begin(deletion)
+    storage.tpc_vote(deletion)
+    storage.tpc_finish(deletion)
+    with pytest.raises(StorageError, match="needs a new database"):
+        import_file_storage(create_source(tmp_path / "Data.fs", tree=create_tree()), storage)
+    with open_database(deployment) as database:
+        assert len(open_connection(database)[1]) == 0

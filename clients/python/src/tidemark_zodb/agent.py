@@ -16,6 +16,8 @@ NO_SNAPSHOT: Final = bytes(40)
 HISTORY_BYTES: Final = 32
 
 MAX_OBJECT_BYTES: Final = 64 << 20
+MAX_OID: Final = (2**40 - 1).to_bytes(8, "big")
+MAX_CLAIMED_OID: Final = (2**40 - 1 - 2**38).to_bytes(8, "big")
 
 _GREETING = b"TMAG\0\0\0\3"
 (
@@ -142,6 +144,11 @@ class AgentConnection(Transport):
         parts = [_VOTE, _COUNT.pack(len(encoded_label)), encoded_label, _COUNT.pack(len(writes))]
         for oid, (read_tid, stored_bytes, referenced_oids) in writes.items():
             parts.append(_WRITE.pack(oid, read_tid, stored_bytes is not None))
+            if referenced_oids and max(referenced_oids) > MAX_OID:
+                # No such object can exist, and a reference list cannot name it.
+                if not allow_dangling_references:
+                    raise DanglingReference(f"OID {max(referenced_oids).hex()} is above 2^40")
+                referenced_oids = [target for target in referenced_oids if target <= MAX_OID]
             if stored_bytes is not None:
                 parts += _COUNT.pack(len(stored_bytes)), stored_bytes
                 parts.append(bytes([referenced_oids is not None]))

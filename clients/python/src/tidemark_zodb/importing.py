@@ -4,22 +4,26 @@ import contextlib
 import hashlib
 import itertools
 import logging
+import pickle
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from ZODB.blob import is_blob_record
 from ZODB.FileStorage import FileStorage
-from ZODB.POSException import POSKeyError, StorageError, Unsupported
+from ZODB.POSException import ConflictError, POSKeyError, StorageError, Unsupported
 from ZODB.utils import load_current, oid_repr, p64, u64, z64
 
-from tidemark_zodb.agent import MAX_OBJECT_BYTES
+from tidemark_zodb.agent import MAX_CLAIMED_OID, MAX_OBJECT_BYTES, MAX_OID
 from tidemark_zodb.commit import ImportTransaction
+from tidemark_zodb.errors import AgentError
 from tidemark_zodb.records import find_references
 from tidemark_zodb.storage import TidemarkStorage
 
 # While this object exists, the servers refuse every other load and every commit that ignores it.
 # It holds the source's digest and the count of the records that are imported.
-_MARKER_OID = p64(2**40 - 1)
+_MARKER_OID = MAX_OID
+
+_EMPTY_RECORD = pickle.dumps(object, 3) + pickle.dumps(None, 3)
 
 _BATCH_BYTES = 8 << 20
 _BATCH_OBJECTS = 4096
@@ -29,54 +33,77 @@ _logger = logging.getLogger(__name__)
 
 class _Record(NamedTuple):
     oid: bytes
-    data: bytes
+    data: bytes | None  # None deletes the OID, so that no new object can ever have it.
     serial: bytes
 
 
 def import_file_storage(path: str, storage: TidemarkStorage) -> int:
     """Copy every current record, and return how many were written. A repeated call resumes."""
     with contextlib.closing(FileStorage(path, read_only=True)) as source:
-        digest, record_count = _inspect_source(source)
+        digest, record_count, absent_oids = _inspect_source(source)
         try:
             marker, marker_serial = load_current(storage, _MARKER_OID)
         except POSKeyError:
-            marker, marker_serial = digest + p64(_count_imported_records(source, storage)), z64
+            imported_count = _count_imported_records(source, storage)
+            if imported_count == record_count:
+                return 0
+            marker, marker_serial = digest + p64(imported_count), z64
         if not marker.startswith(digest):
             raise StorageError(
                 f"The database holds an unfinished import of other data than {path};"
                 " repeat that import, or import into a new database"
             )
-        first_index = index = u64(marker[len(digest) :])
-        for batch in _split_batches(itertools.islice(_read_records(source), first_index, None)):
+        index = u64(marker[len(digest) :])
+        # The marker takes the database out of service, so all that can be refused is refused first.
+        if marker_serial != z64 or storage.get_oid_limit() > 1:
+            writes = itertools.islice(_read_writes(source, absent_oids), index, None)
+            _check_oids_are_writable(storage, writes, marker_serial)
+        written_count = 0
+        for batch in _split_batches(
+            itertools.islice(_read_writes(source, absent_oids), index, None)
+        ):
             index += len(batch)
-            next_marker = digest + p64(index) if index < record_count else None
+            next_marker = digest + p64(index) if batch[-1].oid != z64 else None
             marker_serial = _commit_batch(storage, batch, marker_serial, next_marker)
-        return int(index - first_index)
+            written_count += sum(record.data is not None for record in batch)
+        return written_count
 
 
-def _inspect_source(source: FileStorage) -> tuple[bytes, int]:
-    """Refuse what cannot be stored before anything is. Return a digest and the record count."""
+def _inspect_source(source: FileStorage) -> tuple[bytes, int, list[bytes]]:
+    """Refuse what cannot be stored before anything is.
+
+    Return a digest, the record count, and the OIDs that are deleted or the targets of dangling
+    references.
+    """
     if _find_record(source, z64) is None:
         raise StorageError(f"{source.getName()} has no root object")
     digest = hashlib.sha256()
     record_count = dangling_count = 0
-    for oid, data, serial in _read_records(source):
+    absent_oids = set()
+    for oid in _iterate_oids(source):
+        if (record := _find_record(source, oid)) is None:
+            absent_oids.add(oid)
+            continue
+        data, serial = record.data or b"", record.serial
         if is_blob_record(data):
             raise Unsupported(f"Object {oid_repr(oid)} is a blob; Tidemark stores no blobs")
-        if oid >= _MARKER_OID:
-            raise Unsupported(f"The OID {oid_repr(oid)} is not below {oid_repr(_MARKER_OID)}")
+        if oid > MAX_CLAIMED_OID:
+            raise Unsupported(f"The OID {oid_repr(oid)} is above {oid_repr(MAX_CLAIMED_OID)}")
         if len(data) > MAX_OBJECT_BYTES - 12:  # The header for its serial has 12 bytes.
             raise Unsupported(f"Object {oid_repr(oid)} has {len(data)} bytes; the limit is 64 MiB")
         digest.update(oid + serial + p64(len(data)) + data)
         record_count += 1
-        dangling_count += sum(target not in source._index for target in find_references(data) or ())
+        targets = [target for target in find_references(data) or () if target not in source._index]
+        dangling_count += len(targets)
+        absent_oids.update(targets)
     if dangling_count:
         _logger.warning(
             "%s has %s references to objects that it lacks; they are imported as they are",
             source.getName(),
             dangling_count,
         )
-    return f"Data.fs {digest.hexdigest()} ".encode(), record_count
+    claimable_oids = sorted(oid for oid in absent_oids if oid <= MAX_CLAIMED_OID)
+    return f"Data.fs {digest.hexdigest()} ".encode(), record_count, claimable_oids
 
 
 def _find_record(storage: FileStorage | TidemarkStorage, oid: bytes) -> _Record | None:
@@ -86,12 +113,38 @@ def _find_record(storage: FileStorage | TidemarkStorage, oid: bytes) -> _Record 
         return None
 
 
-def _read_records(source: FileStorage) -> Iterator[_Record]:
-    """Yield the records in OID order, with the root last."""
+def _iterate_oids(source: FileStorage) -> Iterator[bytes]:
+    """Yield the OIDs in order, deleted ones included, with the root last."""
     # record_iternext raises at a deleted object without naming its successor.
-    for oid in itertools.chain(filter(z64.__ne__, source._index), [z64]):
-        if record := _find_record(source, oid):
-            yield record
+    return itertools.chain(filter(z64.__ne__, source._index), [z64])
+
+
+def _read_records(source: FileStorage) -> Iterator[_Record]:
+    return filter(None, (_find_record(source, oid) for oid in _iterate_oids(source)))
+
+
+def _read_writes(source: FileStorage, absent_oids: list[bytes]) -> Iterator[_Record]:
+    """Yield the records, with the deletions of ``absent_oids`` just before the root."""
+    for record in _read_records(source):
+        if record.oid == z64:
+            yield from (_Record(oid, None, z64) for oid in absent_oids)
+        yield record
+
+
+def _check_oids_are_writable(
+    storage: TidemarkStorage, records: Iterable[_Record], marker_serial: bytes
+) -> None:
+    """Vote on a write of each OID and abort, to find those that are used, deleted or skipped."""
+    for batch in _split_batches(record._replace(data=_EMPTY_RECORD) for record in records):
+        with _begin_batch(storage, batch) as transaction:
+            if marker_serial != z64:
+                storage.checkCurrentSerialInTransaction(_MARKER_OID, marker_serial, transaction)
+            try:
+                storage.tpc_vote(transaction)
+            except (AgentError, ConflictError) as error:
+                raise StorageError(
+                    f"An OID of the file is not writable ({error}); import needs a new database"
+                ) from error
 
 
 def _count_imported_records(source: FileStorage, storage: TidemarkStorage) -> int:
@@ -117,7 +170,7 @@ def _split_batches(records: Iterable[_Record]) -> Iterator[list[_Record]]:
     batch_bytes = 0
     for record in records:
         batch.append(record)
-        batch_bytes += len(record.data)
+        batch_bytes += len(record.data or b"")
         if batch_bytes >= _BATCH_BYTES or len(batch) == _BATCH_OBJECTS:
             yield batch
             batch, batch_bytes = [], 0
@@ -125,17 +178,28 @@ def _split_batches(records: Iterable[_Record]) -> Iterator[list[_Record]]:
         yield batch
 
 
+@contextlib.contextmanager
+def _begin_batch(storage: TidemarkStorage, batch: list[_Record]) -> Iterator[ImportTransaction]:
+    """Yield a transaction with the writes of ``batch``, and abort it unless it has finished."""
+    transaction = ImportTransaction({record.oid: record.serial for record in batch})
+    transaction.deleted_serials.update((oid, serial) for oid, data, serial in batch if data is None)
+    storage.tpc_begin(transaction)
+    try:
+        for oid, data, _ in batch:
+            if data is not None:
+                storage.store(oid, z64, data, "", transaction)
+        yield transaction
+    finally:
+        storage.tpc_abort(transaction)
+
+
 def _commit_batch(
     storage: TidemarkStorage, batch: list[_Record], marker_serial: bytes, next_marker: bytes | None
 ) -> bytes:
     """Commit ``batch`` with the marker's next state, and return the commit's serial."""
-    transaction = ImportTransaction({record.oid: record.serial for record in batch})
     if next_marker is None and marker_serial != z64:
-        transaction.deleted_serials[_MARKER_OID] = marker_serial
-    storage.tpc_begin(transaction)
-    try:
-        for oid, data, _ in batch:
-            storage.store(oid, z64, data, "", transaction)
+        batch = [*batch, _Record(_MARKER_OID, None, marker_serial)]
+    with _begin_batch(storage, batch) as transaction:
         if next_marker is not None:
             storage.store(_MARKER_OID, marker_serial, next_marker, "", transaction)
         if next_marker is not None and marker_serial == z64:
@@ -143,5 +207,3 @@ def _commit_batch(
             storage.checkCurrentSerialInTransaction(z64, z64, transaction)
         storage.tpc_vote(transaction)
         return storage.tpc_finish(transaction)
-    finally:
-        storage.tpc_abort(transaction)

@@ -1,6 +1,7 @@
 package dev.tidemark.agent;
 
 import dev.tidemark.client.References;
+import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.protocol.ImportMarker;
 import dev.tidemark.protocol.Limits;
@@ -8,6 +9,10 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,7 +79,22 @@ record VoteRequest(
         .orElse(0);
   }
 
-  void addTo(Transaction transaction) {
+  /** Returns the OIDs that are to be deleted without ever having existed, but that have existed. */
+  private Set<Long> findUsedOids(TidemarkClient client) {
+    NavigableSet<Long> oids =
+        writes.stream()
+            .filter(write -> write.readTid() == 0 && write.data() == null)
+            .map(ObjectWrite::oid)
+            .collect(Collectors.toCollection(TreeSet::new));
+    return client
+        .listOids(0, oids.first(), oids.last() + 1)
+        .boxed()
+        .filter(oids::contains)
+        .collect(Collectors.toSet());
+  }
+
+  void addTo(Transaction transaction, TidemarkClient client) {
+    Set<Long> usedOids = null;
     transaction.setLabel(label);
     if (allowsDanglingReferences) {
       transaction.allowDanglingReferences();
@@ -82,7 +102,14 @@ record VoteRequest(
     for (ObjectWrite write : writes) {
       byte[] data = write.data();
       long[] referencedOids = write.referencedOids();
-      if (data == null) {
+      if (data == null && write.readTid() == 0) {
+        usedOids = usedOids == null ? findUsedOids(client) : usedOids;
+        if (usedOids.contains(write.oid())) {
+          transaction.deleteIfCurrent(write.oid(), IMPOSSIBLE_TID);
+        } else {
+          transaction.delete(write.oid());
+        }
+      } else if (data == null) {
         transaction.deleteIfCurrent(write.oid(), write.readTid());
       } else {
         transaction.storeIfCurrent(

@@ -38,7 +38,7 @@ final class WorkerVote implements AutoCloseable {
       if (token != null) {
         snapshot.checkContinuation(token, transaction);
       }
-      request.addTo(transaction);
+      request.addTo(transaction, client);
       issuedOids.claimOids(request.findHighestCreatedOid());
       transaction.observeCommitIds(id -> commitId = id).vote();
       voted = transaction;

@@ -9,5 +9,15 @@ public final class ImportMarker {
   /** Needs no allocation. A database that has issued this OID treats it as an ordinary object. */
   public static final long OID = Limits.MAX_OID;
 
+  /** The label of the commits of {@code tidemark import}. */
+  public static final String LABEL = "tidemark import";
+
+  private static final String ZODB_LABEL = "tidemark-zodb import";
+
   private ImportMarker() {}
+
+  /** Returns whether a commit with {@code label} may store the marker. Any commit may delete it. */
+  public static boolean isImportLabel(String label) {
+    return label.equals(LABEL) || label.equals(ZODB_LABEL);
+  }
 }

@@ -1,31 +1,30 @@
 package dev.tidemark.operations.transfer;
 
-import dev.tidemark.client.Change;
 import dev.tidemark.client.ConflictException;
 import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.References;
+import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.Transaction;
-import dev.tidemark.operations.Parallel;
-import dev.tidemark.operations.Progress;
 import dev.tidemark.operations.archive.Archive;
 import dev.tidemark.operations.archive.ArchivedObject;
-import dev.tidemark.operations.transfer.ExportManifest.Part;
 import dev.tidemark.protocol.ImportMarker;
+import dev.tidemark.protocol.Limits;
+import dev.tidemark.protocol.OidGaps;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.Json;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
 import org.roaringbitmap.longlong.Roaring64Bitmap;
 
 /**
@@ -34,10 +33,6 @@ import org.roaringbitmap.longlong.Roaring64Bitmap;
  * is certain that the database has no other objects, so a resumed run skips the objects that exist.
  */
 final class Importer {
-  private static final int BATCH_BYTES = 400 << 10;
-  private static final int BATCH_OBJECTS = 2000;
-  private static final byte[] UNCONFIRMED = "unconfirmed".getBytes(StandardCharsets.UTF_8);
-
   /**
    * What one run did.
    *
@@ -46,9 +41,9 @@ final class Importer {
   record Result(long createdCount, long missingTargetCount) {}
 
   private final TidemarkClient client;
-  private final Archive archive;
   private final ExportManifest manifest;
-  private final int concurrency;
+  private final ExportReader reader;
+  private final ImportTarget target;
   private final LongAdder createdCount = new LongAdder();
 
   // Guarded by this object's monitor while parts are read.
@@ -58,9 +53,10 @@ final class Importer {
 
   Importer(TidemarkClient client, Archive archive, int concurrency) throws IOException {
     this.client = client;
-    this.archive = archive;
     this.manifest = ExportManifest.readFrom(archive);
-    this.concurrency = concurrency;
+    this.reader =
+        new ExportReader(archive, manifest.parts(), concurrency, Runtime.getRuntime().maxMemory());
+    this.target = new ImportTarget(client);
   }
 
   Result importObjects() {
@@ -69,19 +65,21 @@ final class Importer {
           ExitCode.USAGE, "The export is incomplete; run 'tidemark export' again to finish it");
     }
     // The marker takes the database out of service, so all that can be refused is refused first.
-    archive.verifyFiles(manifest.parts().stream().map(Part::file).toList());
+    reader.forEachBatch("Checking", this::inspectObjects);
+    referencedOids.andNot(exportedOids);
     byte[] source =
         ("export " + UUID.nameUUIDFromBytes(Json.encode(manifest)))
             .getBytes(StandardCharsets.UTF_8);
-    if (Arrays.equals(loadMarker().data(), UNCONFIRMED)) {
-      deleteMarker();
-    }
+    target.deleteUnconfirmedMarker();
     ObjectVersion marker;
     long listedTid;
+    Roaring64Bitmap deletedOids;
     try (Transaction transaction = client.beginLatest()) {
       listedTid = transaction.getSnapshotTid();
       marker = transaction.loadVersion(ImportMarker.OID);
-      client.listOids(transaction.getSnapshotTid(), 0, ImportMarker.OID).forEach(presentOids::add);
+      deletedOids = target.listOids(0);
+      presentOids.or(target.listOids(listedTid));
+      deletedOids.andNot(presentOids);
     }
     boolean resumed = marker.exists();
     if (resumed && !Arrays.equals(marker.data(), source)) {
@@ -89,56 +87,89 @@ final class Importer {
           ExitCode.IN_USE,
           "The database holds an unfinished import of other data; import needs a new database");
     }
-    if (resumed || presentOids.isEmpty() || !compareWithPresentObjects()) {
-      client.claimOids(manifest.nextOid() - 1);
-      long markerTid =
-          resumed ? marker.startTid() : createMarker(marker.startTid(), listedTid, source);
-      forEachBatch("Importing", batch -> createObjects(batch, markerTid, resumed));
-      deleteMarker();
+    long markerTid = resumed ? marker.startTid() : 0;
+    try {
+      checkOidsAreWritable(deletedOids);
+      if (resumed || presentOids.isEmpty() || !compareWithPresentObjects()) {
+        client.claimOids(manifest.nextOid() - 1);
+        if (!resumed) {
+          markerTid = target.createMarker(marker.startTid(), listedTid, source);
+        }
+        writeObjects(markerTid, deletedOids, resumed);
+      }
+    } catch (CommandException | RefusedException refusal) {
+      try {
+        if (markerTid != 0) {
+          target.cancelImportIfEmpty(markerTid);
+        }
+      } catch (TidemarkException failure) {
+        refusal.addSuppressed(failure);
+      }
+      throw refusal;
     }
-    referencedOids.andNot(exportedOids);
+    if (markerTid != 0) {
+      target.completeImport(markerTid, exportedOids);
+    }
     return new Result(createdCount.sum(), referencedOids.getLongCardinality());
   }
 
-  /** Returns the marker's TID, or refuses a database that was written after {@code listedTid}. */
-  private long createMarker(long readTid, long listedTid, byte[] source) {
-    long unconfirmedTid = storeMarker(readTid, UNCONFIRMED);
-    Change first;
-    try (Stream<Change> changes = client.changesSince(listedTid)) {
-      first = changes.findFirst().orElseThrow();
+  /** Records the OIDs and references of {@code batch}, and refuses an invalid object. */
+  private synchronized void inspectObjects(List<ArchivedObject> batch) {
+    for (ArchivedObject object : batch) {
+      long oid = object.oid();
+      if (oid < 0 || oid >= manifest.nextOid() || exportedOids.contains(oid)) {
+        throw createInvalidObjectError(
+            "OID %s is repeated, or not in [0, %s)".formatted(oid, manifest.nextOid()));
+      }
+      if (requireData(object).length > Limits.MAX_OBJECT_BYTES) {
+        throw createInvalidObjectError(
+            "object %s exceeds %s bytes".formatted(oid, Limits.MAX_OBJECT_BYTES));
+      }
+      if (LongStream.of(object.references()).anyMatch(each -> each < 0 || each > Limits.MAX_OID)) {
+        throw createInvalidObjectError(
+            "object %s refers to an OID outside [0, %s]".formatted(oid, Limits.MAX_OID));
+      }
+      exportedOids.addLong(oid);
+      referencedOids.add(object.references());
     }
-    if (first.tid() != unconfirmedTid) {
-      deleteMarker();
-      throw createOtherDataError(first.oids()[0]);
-    }
-    return storeMarker(unconfirmedTid, source);
   }
 
-  private ObjectVersion loadMarker() {
-    try (Transaction transaction = client.beginLatest()) {
-      return transaction.loadVersion(ImportMarker.OID);
-    }
+  private void checkOidsAreWritable(Roaring64Bitmap deletedOids) {
+    OidGaps gaps = client.getOidGaps();
+    exportedOids.forEach(
+        oid -> {
+          if (deletedOids.contains(oid) || gaps.containsOid(oid)) {
+            throw new CommandException(
+                ExitCode.IN_USE,
+                "The database has %s OID %s of the export; import needs a new database"
+                    .formatted(gaps.containsOid(oid) ? "skipped" : "deleted", oid));
+          }
+        });
   }
 
-  private long storeMarker(long readTid, byte[] data) {
-    return client
-        .begin()
-        .setLabel("import")
-        .storeIfCurrent(ImportMarker.OID, readTid, data, References.of())
-        .commit();
-  }
-
-  private void deleteMarker() {
-    client.begin().setLabel("import").delete(ImportMarker.OID).commit();
+  private void writeObjects(long markerTid, Roaring64Bitmap deletedOids, boolean resumed) {
+    reader.forEachBatch("Importing", batch -> createObjects(batch, markerTid, resumed));
+    // An application may hold one of these OIDs from before the import. A deletion is permanent, so
+    // the references stay dangling.
+    OidGaps gaps = client.getOidGaps();
+    referencedOids.stream()
+        .filter(oid -> oid != TidemarkClient.ROOT_OID && oid < manifest.nextOid())
+        .filter(oid -> !deletedOids.contains(oid) && !gaps.containsOid(oid))
+        .boxed()
+        .gather(Gatherers.windowFixed(ExportReader.BATCH_OBJECTS))
+        .forEach(
+            oids ->
+                commitBatch(
+                    oids, markerTid, resumed, transaction -> oids.forEach(transaction::delete)));
   }
 
   /** Refuses a database with objects that are not the export's. Returns whether it has them all. */
   private boolean compareWithPresentObjects() {
-    forEachBatch("Comparing", this::compareObjects);
+    reader.forEachBatch("Comparing", this::compareObjects);
     Roaring64Bitmap otherOids = presentOids.clone();
     otherOids.andNot(exportedOids);
     if (!otherOids.isEmpty()) {
-      throw createOtherDataError(otherOids.first());
+      throw ImportTarget.createOtherDataError(otherOids.first());
     }
     return presentOids.getLongCardinality() == exportedOids.getLongCardinality();
   }
@@ -151,7 +182,7 @@ final class Importer {
           transaction.loadVersions(objects.stream().mapToLong(ArchivedObject::oid).toArray());
       for (int index = 0; index < objects.size(); index++) {
         if (!Arrays.equals(stored.get(index).data(), objects.get(index).data())) {
-          throw createOtherDataError(objects.get(index).oid());
+          throw ImportTarget.createOtherDataError(objects.get(index).oid());
         }
       }
     }
@@ -159,82 +190,57 @@ final class Importer {
 
   private void createObjects(List<ArchivedObject> batch, long markerTid, boolean resumed) {
     List<ArchivedObject> objects = selectObjects(batch, false);
-    if (objects.isEmpty()) {
-      return;
+    List<Long> oids = objects.stream().map(ArchivedObject::oid).toList();
+    Consumer<Transaction> addWrites =
+        transaction -> objects.forEach(object -> createObject(object, transaction));
+    if (!oids.isEmpty() && commitBatch(oids, markerTid, resumed, addWrites)) {
+      createdCount.add(oids.size());
     }
-    try (Transaction transaction = client.begin()) {
-      transaction.setLabel("import").allowDanglingReferences().setCacheAdmission(false);
-      transaction.checkCurrent(ImportMarker.OID, markerTid);
-      for (ArchivedObject object : objects) {
-        byte[] data = object.data();
-        if (data == null) {
-          throw new IllegalArgumentException("object " + object.oid() + " has no data");
-        }
-        transaction.create(
-            object.oid(),
-            data,
-            object.referencesComplete() ? References.of(object.references()) : References.UNKNOWN);
-      }
+  }
+
+  private static void createObject(ArchivedObject object, Transaction transaction) {
+    transaction.create(
+        object.oid(),
+        requireData(object),
+        object.referencesComplete() ? References.of(object.references()) : References.UNKNOWN);
+  }
+
+  /** Returns false if an interrupted run has already written {@code oids}. */
+  private boolean commitBatch(
+      List<Long> oids, long markerTid, boolean resumed, Consumer<Transaction> addWrites) {
+    try (Transaction transaction = target.beginBatch(markerTid)) {
+      addWrites.accept(transaction);
       transaction.commit();
-      createdCount.add(objects.size());
+      return true;
     } catch (ConflictException conflict) {
-      // An interrupted run may have had this batch in flight when its objects were listed.
-      if (!resumed || !areAllPresent(objects)) {
-        throw createOtherDataError(conflict.getOids()[0]);
+      if (LongStream.of(conflict.getOids()).anyMatch(oid -> oid == ImportMarker.OID)) {
+        throw ImportTarget.createRestoreError();
       }
+      // An interrupted run may have had this batch in flight when its objects were listed.
+      if (!resumed
+          || !oids.stream().allMatch(oid -> client.listOids(0, oid, oid + 1).count() == 1)) {
+        throw ImportTarget.createOtherDataError(conflict.getOids()[0]);
+      }
+      return false;
     } catch (IllegalArgumentException invalid) {
-      throw new CommandException(
-          ExitCode.CORRUPTION, "The export has an invalid object: " + invalid.getMessage());
+      throw createInvalidObjectError(String.valueOf(invalid.getMessage()));
     }
   }
 
-  private boolean areAllPresent(List<ArchivedObject> objects) {
-    return objects.stream()
-        .mapToLong(ArchivedObject::oid)
-        .allMatch(oid -> client.listOids(client.getLastTid(), oid, oid + 1).count() == 1);
-  }
-
-  /** Records the OIDs and references of {@code batch}, and filters it by {@link #presentOids}. */
   private synchronized List<ArchivedObject> selectObjects(
       List<ArchivedObject> batch, boolean present) {
-    for (ArchivedObject object : batch) {
-      exportedOids.add(object.oid());
-      referencedOids.add(object.references());
-    }
     return batch.stream().filter(object -> presentOids.contains(object.oid()) == present).toList();
   }
 
-  private void forEachBatch(String activity, Consumer<List<ArchivedObject>> action) {
-    Progress progress = new Progress(activity, manifest.parts().size());
-    Parallel.map(
-            manifest.parts().stream(),
-            concurrency,
-            part -> {
-              archive.readRecords(
-                  part.file(),
-                  ArchivedObject.class,
-                  objects -> {
-                    while (objects.hasNext()) {
-                      action.accept(takeBatch(objects));
-                    }
-                  });
-              return part;
-            })
-        .forEach(_ -> progress.advance(1));
-  }
-
-  private static List<ArchivedObject> takeBatch(Iterator<ArchivedObject> objects) {
-    List<ArchivedObject> batch = new ArrayList<>();
-    for (long size = 0; objects.hasNext() && size < BATCH_BYTES && batch.size() < BATCH_OBJECTS; ) {
-      batch.add(objects.next());
-      size += batch.getLast().getSizeBytes();
+  private static byte[] requireData(ArchivedObject object) {
+    byte[] data = object.data();
+    if (data == null) {
+      throw createInvalidObjectError("object " + object.oid() + " has no data");
     }
-    return batch;
+    return data;
   }
 
-  private static CommandException createOtherDataError(long oid) {
-    return new CommandException(
-        ExitCode.IN_USE,
-        "The database holds other data at OID %s; import needs a new database".formatted(oid));
+  private static CommandException createInvalidObjectError(String reason) {
+    return new CommandException(ExitCode.CORRUPTION, "The export has an invalid object: " + reason);
   }
 }

@@ -4,25 +4,37 @@ import static dev.tidemark.operations.CommandOutcome.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.client.ConflictException;
 import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.References;
+import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.client.UnavailableException;
 import dev.tidemark.operations.CommandOutcome;
 import dev.tidemark.operations.archive.Archive;
+import dev.tidemark.operations.backup.BackupCommand;
+import dev.tidemark.operations.backup.RestoreCommand;
 import dev.tidemark.operations.inspect.VerifyCommand;
 import dev.tidemark.protocol.ImportMarker;
 import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.server.command.Json;
 import dev.tidemark.testkit.EmbeddedServer;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
+import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -172,6 +184,155 @@ class TransferTest {
     runImport().assertFailure(ExitCode.CORRUPTION, "manifest.json", "checksum");
   }
 
+  @Test
+  void importThatOutlivesARestoreFailsUntilItIsRepeated() throws IOException {
+    createObjects(5000);
+    runExport().assertSuccess();
+    Path backup = directory.resolve("backup");
+    Path restored = directory.resolve("restored");
+    // The backup has the first of three batches, and the restore discards the second.
+    TidemarkClient following =
+        interceptBegin(
+            callNumber -> {
+              if (callNumber == 4) {
+                runCommand(
+                        new BackupCommand(), "--servers", target.getAddress(), "--output", backup)
+                    .assertSuccess();
+              } else if (callNumber == 5) {
+                reader.close();
+                target.close();
+                runCommand(new RestoreCommand(), "--input", backup, "--directory", restored)
+                    .assertSuccess();
+                target = EmbeddedServer.start(restored, Map.of());
+                reader = target.createClientBuilder().connect();
+              }
+            });
+    try (Archive archive = Archive.openForReading(getExport())) {
+      assertThatThrownBy(new Importer(following, archive, 1)::importObjects)
+          .hasMessageContaining("restore");
+    }
+    runVerify(target).assertFailure(ExitCode.CORRUPTION, "import is unfinished");
+
+    runImport().assertSuccess("Imported 2000 objects");
+    runVerify(target).assertSuccess("Verified 5000 objects");
+  }
+
+  @Test
+  void clientDropsTheOidBlockThatItTookBeforeTheImport() {
+    long deletedOid = createObjects(10) + 9;
+    writer.run(transaction -> transaction.delete(deletedOid));
+    runExport().assertSuccess();
+    assertThat(reader.allocateOids(1)).isLessThan(deletedOid);
+
+    runImport().assertSuccess();
+
+    reader.beginLatest().close();
+    assertThat(reader.allocateOids(1)).isGreaterThan(deletedOid);
+  }
+
+  @Test
+  void danglingReferenceNeverResolvesToAnOidAllocatedBeforeTheImport() {
+    long deletedOid = createObjects(1);
+    writer.run(transaction -> transaction.create(DATA, deletedOid));
+    writer.run(transaction -> transaction.delete(deletedOid));
+    runExport().assertSuccess();
+    assertThat(reader.allocateOids(1)).isEqualTo(deletedOid);
+
+    runImport().assertSuccess("1 referenced objects do not exist");
+    target.restart();
+
+    assertThatThrownBy(() -> reader.beginLatest().create(deletedOid, DATA).commit())
+        .isInstanceOf(ConflictException.class);
+    runImport().assertSuccess("Imported 0 objects");
+  }
+
+  @Test
+  void databaseThatHasDeletedAnExportedOidIsRefusedAndStaysInService() {
+    long keptOid = importTwoObjectsAndDeleteTheSecond();
+
+    runImport().assertFailure(ExitCode.IN_USE, "deleted OID " + (keptOid + 1));
+
+    assertThat(reader.beginLatest().load(keptOid)).isEqualTo(DATA);
+  }
+
+  @Test
+  void refusedImportDeletesItsEarlierMarkerIfNothingFollowedIt() throws IOException {
+    long keptOid = importTwoObjectsAndDeleteTheSecond();
+    storeMarker();
+
+    runImport().assertFailure(ExitCode.IN_USE, "needs a new database");
+
+    assertThat(reader.beginLatest().load(keptOid)).isEqualTo(DATA);
+  }
+
+  @Test
+  void refusedImportKeepsTheMarkerOfAPartialState() throws IOException {
+    importTwoObjectsAndDeleteTheSecond();
+    long markerTid = storeMarker();
+    new ImportTarget(reader).beginBatch(markerTid).create(TidemarkClient.ROOT_OID, DATA).commit();
+
+    runImport().assertFailure(ExitCode.IN_USE, "needs a new database");
+
+    assertThat(reader.beginLatest().loadVersion(ImportMarker.OID).exists()).isTrue();
+  }
+
+  @Test
+  void applicationCannotStoreTheMarkerButCanDeleteIt() throws IOException {
+    assertThatThrownBy(() -> reader.begin().store(ImportMarker.OID, DATA).commit())
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("reserved");
+
+    runExport().assertSuccess();
+    storeMarker();
+    reader.begin().delete(ImportMarker.OID).commit();
+    assertThat(reader.begin().store(TidemarkClient.ROOT_OID, DATA).commit()).isPositive();
+  }
+
+  @Test
+  void partsAboveTheMemoryBudgetAreReadOneAtATime() throws IOException {
+    createObjects(20_000);
+    runExport().assertSuccess();
+    List<Thread> readingThreads = new CopyOnWriteArrayList<>();
+    try (Archive archive = Archive.openForReading(getExport())) {
+      var file = ExportManifest.readFrom(archive).parts().getFirst().file();
+      var parts =
+          LongStream.range(0, 8)
+              .mapToObj(endOid -> new ExportManifest.Part(0, endOid, 20_000, file))
+              .toList();
+      new ExportReader(archive, parts, 8, 1 << 20)
+          .forEachBatch(
+              "Reading",
+              _ -> {
+                readingThreads.add(Thread.currentThread());
+                reader.beginLatest().close(); // Blocks, so that an admitted part would run.
+              });
+    }
+
+    assertThat(readingThreads.stream().gather(Gatherers.windowFixed(10)))
+        .hasSize(8)
+        .allSatisfy(partThreads -> assertThat(partThreads).containsOnly(partThreads.getFirst()));
+  }
+
+  private long importTwoObjectsAndDeleteTheSecond() {
+    long firstOid = createObjects(2);
+    runExport().assertSuccess();
+    runImport().assertSuccess();
+    reader.beginLatest().delete(firstOid + 1).commit();
+    return firstOid;
+  }
+
+  /** Stores the export's marker as release 0.2 did, without checking the target. */
+  private long storeMarker() throws IOException {
+    try (Archive archive = Archive.openForReading(getExport())) {
+      UUID exportId = UUID.nameUUIDFromBytes(Json.encode(ExportManifest.readFrom(archive)));
+      return reader
+          .beginLatest()
+          .setLabel(ImportMarker.LABEL)
+          .store(ImportMarker.OID, ("export " + exportId).getBytes(StandardCharsets.UTF_8))
+          .commit();
+    }
+  }
+
   private TidemarkClient createFailingClient(int failingCall) {
     return interceptBegin(
         failingCall,
@@ -182,14 +343,23 @@ class TransferTest {
 
   /** Returns a client that runs {@code action} before the given call of {@code begin}. */
   private TidemarkClient interceptBegin(int callNumber, Runnable action) {
+    return interceptBegin(
+        number -> {
+          if (number == callNumber) {
+            action.run();
+          }
+        });
+  }
+
+  private TidemarkClient interceptBegin(IntConsumer onCall) {
     AtomicInteger callCount = new AtomicInteger();
     return (TidemarkClient)
         Proxy.newProxyInstance(
             getClass().getClassLoader(),
             new Class<?>[] {TidemarkClient.class},
             (_, method, arguments) -> {
-              if (method.getName().equals("begin") && callCount.incrementAndGet() == callNumber) {
-                action.run();
+              if (method.getName().equals("begin")) {
+                onCall.accept(callCount.incrementAndGet());
               }
               return method.invoke(reader, arguments);
             });

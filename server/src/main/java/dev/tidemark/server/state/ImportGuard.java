@@ -18,6 +18,12 @@ public final class ImportGuard {
           ErrorCode.UNAVAILABLE,
           "An import into this database is unfinished; if it has stopped, repeat its command");
 
+  private static final Refused RESERVED =
+      new Refused(
+          ErrorCode.INVALID_REQUEST,
+          "OID %s was never allocated; it is reserved for 'tidemark import' of release 0.3 or later"
+              .formatted(ImportMarker.OID));
+
   private ImportGuard() {}
 
   public static boolean isMarker(long oid, ReplicatedState state) {
@@ -33,9 +39,16 @@ public final class ImportGuard {
 
   /** Returns the refusal of {@code vote}, whose OIDs ascend, or null. */
   public static @Nullable Refused findRefusal(Vote vote, ObjectStore store, ReplicatedState state) {
+    boolean writesMarker =
+        !vote.writes().isEmpty() && vote.writes().getLast().oid() == ImportMarker.OID;
+    if (writesMarker
+        && vote.writes().getLast().envelope() != null
+        && isMarker(ImportMarker.OID, state)
+        && !ImportMarker.isImportLabel(vote.label())) {
+      return RESERVED;
+    }
     boolean namesMarker =
-        Arrays.binarySearch(vote.checkedOids(), ImportMarker.OID) >= 0
-            || (!vote.writes().isEmpty() && vote.writes().getLast().oid() == ImportMarker.OID);
+        writesMarker || Arrays.binarySearch(vote.checkedOids(), ImportMarker.OID) >= 0;
     return namesMarker ? null : findSnapshotRefusal(vote.snapshotTid(), store, state);
   }
 
