@@ -33,9 +33,7 @@ not change: its epoch ID already tells the clusters apart.
 
 A client without a cache cannot tell `[down, down, other database]` from `[replaced, replaced, own]`. It
 accepts the only cluster that answers, unless it has evidence against it: a standalone server, a cluster
-with an ancestor, or a cache of another database. That case remains open for a new client with no cache
-whose cluster is wholly down while a replicated cluster of another database holds a listed address.
-Certificates close it.
+with an ancestor, or a cache of another database. [Bug 11](bug-11-reused-address.md) narrowed this rule.
 
 An empty member assumes the first cluster's identity until it has copied a state. If it reported that, the
 empty members of a restored cluster would outvote the one with data, in the name of the ancestor. It

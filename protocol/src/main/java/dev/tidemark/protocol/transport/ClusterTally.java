@@ -63,8 +63,10 @@ public final class ClusterTally {
 
   /**
    * Chooses the cluster for a caller that is bound to none. A cluster needs a majority of the
-   * addresses, unless it is the only one that answered. Even then it needs half of them if there is
-   * evidence of another cluster that is down: it is a copy, or the cache is of another database.
+   * addresses. The only one that answered may instead have a majority of its members among them,
+   * and at least two, because any one address may have been reused. Even then it needs half of the
+   * addresses if there is evidence of another cluster that is down: it is a copy, or the cache is
+   * of another database.
    *
    * @param cachedDatabaseId the database of the caller's cache, or null if it has none
    */
@@ -77,8 +79,11 @@ public final class ClusterTally {
       boolean suspect =
           !cluster.ancestors().isEmpty()
               || (cachedDatabaseId != null && !cachedDatabaseId.equals(cluster.databaseId()));
+      boolean mostMembersListed = supportCount >= 2 && 2 * supportCount > countMembers(cluster);
       if (2 * supportCount > addresses.size()
-          || (listClusters().size() == 1 && (!suspect || 2 * supportCount == addresses.size()))) {
+          || (listClusters().size() == 1
+              && mostMembersListed
+              && (!suspect || 2 * supportCount == addresses.size()))) {
         return new Chosen(cluster);
       }
     }
@@ -88,7 +93,7 @@ public final class ClusterTally {
                 : "No replicated cluster has a majority of the addresses")
             + " ("
             + describeAddresses()
-            + "). List only the servers of one cluster");
+            + "). List only the current servers of one cluster");
   }
 
   /** Counts the addresses at which a cluster answered, and the silent ones that only it lists. */
@@ -98,6 +103,15 @@ public final class ClusterTally {
             .filter(address -> !answers.containsKey(address))
             .filter(address -> listClustersWithMember(address).equals(List.of(cluster)))
             .count();
+  }
+
+  /** Its servers disagree during a membership change; this returns the lowest count. */
+  private int countMembers(ClusterIdentity cluster) {
+    return answers.values().stream()
+        .filter(answer -> answer.cluster().equals(cluster))
+        .mapToInt(answer -> answer.serverAddresses().size())
+        .min()
+        .orElseThrow();
   }
 
   private List<ClusterIdentity> listClustersWithMember(String address) {

@@ -62,14 +62,25 @@ class ClusterTallyTest {
   }
 
   @Test
+  void oneOfSeveralAddressesNeverSelectsACluster() {
+    for (Identity other :
+        List.of(FOREIGN, COPY, new Identity(FOREIGN.cluster(), false, List.of("x")))) {
+      assertThat(createTally(null, null, null, other).chooseCluster(null))
+          .isInstanceOf(Rejected.class);
+      assertThat(createTally(null, other).chooseCluster(null)).isInstanceOf(Rejected.class);
+    }
+    assertThat(createTally(null, OWN).chooseCluster(null)).isEqualTo(new Chosen(OWN.cluster()));
+  }
+
+  @Test
   void soleClusterInTheMinorityIsChosenOnlyWithoutEvidenceOfAnother() {
-    assertThat(createTally(null, null, null, FOREIGN).chooseCluster(null))
-        .isEqualTo(new Chosen(FOREIGN.cluster()));
-    assertThat(createTally(null, null, null, FOREIGN).chooseCluster(DATABASE_ID))
+    ClusterTally tally = createTally(OWN, null, null, null, null, null, null);
+    assertThat(tally.chooseCluster(null)).isEqualTo(new Chosen(OWN.cluster()));
+    assertThat(tally.chooseCluster(FOREIGN.cluster().databaseId())).isInstanceOf(Rejected.class);
+    assertThat(createTally(null, null, null, COPY, COPY).chooseCluster(null))
         .isInstanceOf(Rejected.class);
-    assertThat(createTally(null, null, null, COPY).chooseCluster(null))
-        .isInstanceOf(Rejected.class);
-    assertThat(createTally(null, COPY).chooseCluster(null)).isEqualTo(new Chosen(COPY.cluster()));
+    assertThat(createTally(null, null, COPY, COPY).chooseCluster(null))
+        .isEqualTo(new Chosen(COPY.cluster()));
   }
 
   @Test
