@@ -1,9 +1,9 @@
 package dev.tidemark.client;
 
 import dev.tidemark.client.core.ReplyFuture;
+import dev.tidemark.protocol.transport.CompletionWaiter;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
 
 /** Waits for the core's futures on an application thread, which reads its own reply if it can. */
 final class Futures {
@@ -13,9 +13,8 @@ final class Futures {
   static <T> T await(CompletableFuture<T> future) {
     pollUntilDone(future, false);
     try {
-      return future.isDone() ? awaitUninterruptibly(future) : future.get();
-    } catch (ExecutionException e) {
-      throw unwrap(e);
+      CompletionWaiter.waitUntilDone(future);
+      return getResult(future);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new TidemarkException("Interrupted while waiting for a server; nothing was saved", e);
@@ -31,6 +30,11 @@ final class Futures {
   /** Waits for a result that the caller must learn, such as a commit's outcome. */
   static <T> T awaitUninterruptibly(CompletableFuture<T> future) {
     pollUntilDone(future, true);
+    CompletionWaiter.waitUninterruptibly(future);
+    return getResult(future);
+  }
+
+  private static <T> T getResult(CompletableFuture<T> future) {
     try {
       return future.join();
     } catch (CompletionException e) {

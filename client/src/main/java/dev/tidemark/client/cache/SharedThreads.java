@@ -1,5 +1,6 @@
 package dev.tidemark.client.cache;
 
+import dev.tidemark.protocol.transport.CompletionWaiter;
 import dev.tidemark.protocol.transport.DaemonThreads;
 import java.io.IOException;
 import java.time.Duration;
@@ -100,7 +101,9 @@ final class SharedThreads {
      * close the file channels that it uses.
      */
     void runUninterruptibly(Runnable task) {
-      CompletableFuture.runAsync(task, this).join();
+      CompletableFuture<Void> result = CompletableFuture.runAsync(task, this);
+      CompletionWaiter.waitUninterruptibly(result);
+      result.join();
     }
 
     /** Closing the last handle runs the queued tasks and waits for the threads to end. */
