@@ -16,11 +16,10 @@ public interface CacheFiles extends AutoCloseable {
     void writeTo(OutputStream output) throws IOException;
   }
 
-  /**
-   * Sets the record file's length and returns a view of it that reflects later writes. Any thread
-   * may read the view; a read that the disk cannot serve throws {@link InternalError}.
-   */
-  MemorySegment mapRecords(long sizeBytes) throws IOException;
+  void setRecordsLength(long sizeBytes) throws IOException;
+
+  /** Fills {@code target}, or as much of it as the file has. Any thread may call it. */
+  void readRecords(long offset, MemorySegment target) throws IOException;
 
   /** Writes at the disk's pace, which leaves the disk to its other users in between. */
   void writeRecords(long offset, MemorySegment source) throws IOException;

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
@@ -42,9 +41,7 @@ final class CacheSlot implements CacheFiles {
   private final RandomAccessFile recordFile;
   private final SharedThreads.Handle syncThread;
   private final BackgroundSync backgroundSync;
-
-  @SuppressWarnings("MustBeClosedChecker") // close() closes it.
-  private final Arena arena = Arena.ofShared();
+  private final RecordFileReader recordReader;
 
   private CacheSlot(Path directory, SlotLock lock) throws IOException {
     this.directory = directory;
@@ -52,6 +49,7 @@ final class CacheSlot implements CacheFiles {
     Path recordPath = directory.resolve("records");
     openPrivateFile(recordPath).close();
     recordFile = new RandomAccessFile(recordPath.toFile(), "rw");
+    recordReader = new RecordFileReader(recordPath);
     FileChannel recordChannel = recordFile.getChannel();
     try {
       syncThread = BackgroundSync.SHARED_THREADS.acquire();
@@ -112,10 +110,15 @@ final class CacheSlot implements CacheFiles {
   }
 
   @Override
-  public MemorySegment mapRecords(long sizeBytes) throws IOException {
-    // The file is sparse. The mapping is read-only, so a full disk fails a write, not a page fault.
+  public void setRecordsLength(long sizeBytes) throws IOException {
+    // The file is sparse.
     recordFile.setLength(sizeBytes);
-    return recordFile.getChannel().map(FileChannel.MapMode.READ_ONLY, 0, sizeBytes, arena);
+    var _ = recordReader.openChannel();
+  }
+
+  @Override
+  public void readRecords(long offset, MemorySegment target) throws IOException {
+    recordReader.read(offset, target.asByteBuffer());
   }
 
   @Override
@@ -176,7 +179,7 @@ final class CacheSlot implements CacheFiles {
     try (lock;
         recordFile;
         syncThread) {
-      NativeMemory.closeArena(arena);
+      recordReader.close();
     }
   }
 

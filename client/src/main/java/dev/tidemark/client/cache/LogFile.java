@@ -10,13 +10,13 @@ final class LogFile {
   private final CacheFiles files;
   private final BackgroundQueue background;
   private final long fileOffset;
-  private final MemorySegment mapping;
+  private final long sizeBytes;
 
-  LogFile(CacheFiles files, BackgroundQueue background, long fileOffset, MemorySegment mapping) {
+  LogFile(CacheFiles files, BackgroundQueue background, long fileOffset, long sizeBytes) {
     this.files = files;
     this.background = background;
     this.fileOffset = fileOffset;
-    this.mapping = mapping;
+    this.sizeBytes = sizeBytes;
   }
 
   /**
@@ -25,7 +25,7 @@ final class LogFile {
    * @param urgent whether appends need the memory of {@code source}
    */
   void write(long address, MemorySegment source, boolean urgent) {
-    long offset = fileOffset + address % mapping.byteSize();
+    long offset = fileOffset + address % sizeBytes;
     background.tryDiskOperation(
         "write records",
         urgent
@@ -33,29 +33,9 @@ final class LogFile {
             : () -> files.writeRecords(offset, source));
   }
 
-  /**
-   * Copies bytes that the caller must then verify, and calls {@link #discardPendingFault} if they
-   * fail. Nothing but this copy touches the mapping: a bus error inside a checksum intrinsic or in
-   * application code would end the process.
-   */
+  /** Copies bytes that the caller must then verify; after a failed read they do not pass. */
   void read(long address, MemorySegment target) {
-    try {
-      MemorySegment.copy(mapping, address % mapping.byteSize(), target, 0, target.byteSize());
-    } catch (InternalError truncatedOrUnreadable) {
-      target.fill((byte) 0);
-    }
-  }
-
-  /**
-   * The JVM reports a bus error in compiled code late, at the thread's next safepoint poll. The
-   * caller catches {@link InternalError} around {@link #read} and this call, which forces a poll.
-   */
-  @SuppressWarnings("ThreadPriorityCheck")
-  static void discardPendingFault() {
-    try {
-      Thread.yield();
-    } catch (InternalError truncatedOrUnreadable) {
-      // The bytes have already failed verification.
-    }
+    background.tryDiskOperation(
+        "read records", () -> files.readRecords(fileOffset + address % sizeBytes, target));
   }
 }

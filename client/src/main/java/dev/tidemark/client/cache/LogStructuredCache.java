@@ -7,7 +7,6 @@ import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Version;
 import java.io.IOException;
 import java.io.InputStream;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collection;
@@ -66,7 +65,9 @@ final class LogStructuredCache implements ObjectCache {
     this.random = random;
     long capacityBytes = limits.capacityBytes();
     layout = LogLayout.compute(capacityBytes, files == null ? capacityBytes : limits.memoryBytes());
-    MemorySegment mapping = files == null ? null : files.mapRecords(layout.getTotalBytes());
+    if (files != null) {
+      files.setRecordsLength(layout.getTotalBytes());
+    }
     background = new BackgroundQueue(executor);
     sketch = new FrequencySketch(capacityBytes);
     index = new RangeIndex(limits.maxEntryCount(), sketch, background, random);
@@ -78,9 +79,9 @@ final class LogStructuredCache implements ObjectCache {
     LogFile mainFile = null;
     LogFile probationFile = null;
     long mainBytes = layout.mainBytes();
-    if (files != null && mapping != null) {
-      mainFile = new LogFile(files, background, 0, mapping.asSlice(0, mainBytes));
-      probationFile = new LogFile(files, background, mainBytes, mapping.asSlice(mainBytes));
+    if (files != null) {
+      mainFile = new LogFile(files, background, 0, mainBytes);
+      probationFile = new LogFile(files, background, mainBytes, layout.probationBytes());
     }
     RecordLog mainLog =
         new RecordLog(

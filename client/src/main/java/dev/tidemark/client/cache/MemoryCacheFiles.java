@@ -62,9 +62,13 @@ public final class MemoryCacheFiles implements CacheFiles {
   }
 
   @Override
-  public MemorySegment mapRecords(long sizeBytes) {
+  public void setRecordsLength(long sizeBytes) {
     records = Arrays.copyOf(records, Math.toIntExact(sizeBytes));
-    return MemorySegment.ofArray(records);
+  }
+
+  @Override
+  public void readRecords(long offset, MemorySegment target) {
+    MemorySegment.copy(MemorySegment.ofArray(records), offset, target, 0, target.byteSize());
   }
 
   @Override

@@ -43,7 +43,7 @@ final class NativeMemory implements AutoCloseable {
   }
 
   /** Closes a shared arena, waiting while a reader is inside a native call on its memory. */
-  static void closeArena(Arena arena) {
+  private static void closeArena(Arena arena) {
     while (arena.scope().isAlive()) {
       try {
         arena.close();

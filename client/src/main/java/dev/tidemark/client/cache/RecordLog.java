@@ -75,7 +75,7 @@ final class RecordLog implements AutoCloseable {
     flushRequestedAddress = headAddress;
     firstBufferedAddress = isFullyBuffered() ? 0 : headAddress;
     if (file != null && isFullyBuffered()) {
-      readFile(file, 0, buffer.asSlice(0, Math.min(headAddress, bufferBytes)));
+      file.read(0, buffer.asSlice(0, Math.min(headAddress, bufferBytes)));
     }
   }
 
@@ -173,16 +173,7 @@ final class RecordLog implements AutoCloseable {
 
   /** Copies unverified bytes from the file. Waits for the disk. */
   void readFile(long address, MemorySegment target) {
-    readFile(Objects.requireNonNull(file), address, target);
-  }
-
-  private static void readFile(LogFile file, long address, MemorySegment target) {
-    try {
-      file.read(address, target);
-      LogFile.discardPendingFault();
-    } catch (InternalError truncatedOrUnreadable) {
-      // The caller verifies the bytes.
-    }
+    Objects.requireNonNull(file).read(address, target);
   }
 
   /** Returns whether the record at {@code address} was overwritten. Any thread. */
@@ -214,15 +205,8 @@ final class RecordLog implements AutoCloseable {
     if (file == null || isFullyBuffered() || isOverwritten(address)) {
       return null;
     }
-    try {
-      byte[] envelope = readEnvelopeFromFile(file, entry);
-      if (envelope == null) {
-        LogFile.discardPendingFault();
-      }
-      return isOverwritten(address) ? null : envelope;
-    } catch (InternalError truncatedOrUnreadable) {
-      return null;
-    }
+    byte[] envelope = readEnvelopeFromFile(file, entry);
+    return isOverwritten(address) ? null : envelope;
   }
 
   /** Returns null if the record is not in the buffer or all pins are in use. Any thread. */

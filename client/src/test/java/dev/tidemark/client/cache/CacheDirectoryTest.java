@@ -24,9 +24,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -137,6 +140,37 @@ class CacheDirectoryTest {
         assertThat(countHits(cache, 0, OBJECT_COUNT, DATA_BYTES))
             .isBetween(keptCount - 4, keptCount);
       }
+    }
+  }
+
+  /** A page fault on a slow disk would stop the JVM, and one in a truncated file would throw. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void recordsAreReadWithoutAMapping() throws IOException {
+    fillAndClose(openCache(), OBJECT_COUNT);
+    try (ObjectCache cache = openCache()) {
+      assertThat(countHits(cache, 0, OBJECT_COUNT, DATA_BYTES)).isEqualTo(OBJECT_COUNT);
+      assertThat(Files.readString(Path.of("/proc/self/maps")))
+          .doesNotContain(directory.toRealPath().toString());
+    }
+  }
+
+  @Test
+  void interruptsCauseNoMiss() throws Exception {
+    fillAndClose(openCache(), OBJECT_COUNT);
+    try (ObjectCache cache = openCache()) {
+      FutureTask<Integer> hitCount =
+          new FutureTask<>(() -> countHits(cache, 0, OBJECT_COUNT, DATA_BYTES));
+      Thread reader = Thread.ofPlatform().start(hitCount);
+      for (int count = 0; count < 100_000 && reader.isAlive(); count++) {
+        reader.interrupt();
+      }
+      assertThat(hitCount.get()).isEqualTo(OBJECT_COUNT);
+
+      Thread.currentThread().interrupt();
+      int interruptedHitCount = countHits(cache, 0, 1, DATA_BYTES);
+      assertThat(Thread.interrupted()).isTrue();
+      assertThat(interruptedHitCount).isEqualTo(1);
     }
   }
 

@@ -6,6 +6,7 @@ import dev.tidemark.protocol.Invariant;
 import dev.tidemark.protocol.Version;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,7 +71,9 @@ public final class CacheFuzzer {
       checkpoint = stream.readAllBytes();
     }
     int checkpointLength = checkpoint.length;
-    ByteBuffer records = files.mapRecords(LIMITS.capacityBytes()).asByteBuffer();
+    ByteBuffer records = ByteBuffer.allocate(Math.toIntExact(LIMITS.capacityBytes()));
+    files.setRecordsLength(records.capacity());
+    files.readRecords(0, MemorySegment.ofBuffer(records));
     while (edits.remaining() >= 4) {
       ByteBuffer target = edits.get() % 2 == 0 ? records : ByteBuffer.wrap(checkpoint);
       int offset = edits.getChar() % target.capacity();
@@ -78,6 +81,7 @@ public final class CacheFuzzer {
       target.put(offset, (byte) (target.get(offset) ^ mask));
       checkpointLength = mask == 0 ? Math.min(checkpointLength, offset) : checkpointLength;
     }
+    files.writeRecords(0, MemorySegment.ofBuffer(records));
     byte[] edited = Arrays.copyOf(checkpoint, checkpointLength);
     files.replaceCheckpoint(output -> output.write(edited));
   }
