@@ -2,6 +2,7 @@ package dev.tidemark.client;
 
 import dev.tidemark.client.core.SessionObserver;
 import dev.tidemark.protocol.Message.Invalidations;
+import dev.tidemark.protocol.transport.DaemonThreads;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -10,7 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Carries events from the network thread to one {@link InvalidationListener} on a virtual thread.
+ * Carries events from the network thread to one {@link InvalidationListener} on its own thread.
  * When the queue is full, further batches merge into one gap.
  */
 final class ListenerQueue implements SessionObserver {
@@ -40,7 +41,8 @@ final class ListenerQueue implements SessionObserver {
   }
 
   void start() {
-    Thread.ofVirtual().name("tidemark-listener").start(this::deliverEvents);
+    // A virtual thread is never preempted, so a busy listener would occupy a carrier.
+    DaemonThreads.createThread("tidemark-listener", this::deliverEvents).start();
   }
 
   synchronized void close() {

@@ -26,7 +26,12 @@ final class Listeners implements SessionObserver {
     if (queues.putIfAbsent(listener, queue) != null) {
       throw new IllegalArgumentException("The listener has already been added");
     }
-    queue.start();
+    try {
+      queue.start();
+    } catch (OutOfMemoryError failure) {
+      queues.remove(listener);
+      throw new UnavailableException("Cannot start the listener's thread: " + failure.getMessage());
+    }
   }
 
   void remove(InvalidationListener listener) {

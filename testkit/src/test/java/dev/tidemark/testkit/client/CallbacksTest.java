@@ -17,6 +17,7 @@ import dev.tidemark.testkit.EmbeddedServer;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
@@ -86,6 +87,33 @@ class CallbacksTest {
 
   private static int loadRecursively(ReadTransaction snapshot, long absentOid) {
     return snapshot.exists(absentOid) ? 0 : 1 + loadRecursively(snapshot, absentOid + 1);
+  }
+
+  @Test
+  void listenerOccupiesNoCarrierOfVirtualThreads() {
+    CompletableFuture<Thread> listenerThread = new CompletableFuture<>();
+    InvalidationListener listener =
+        new InvalidationListener() {
+          @Override
+          public void onCommit(Change change) {
+            listenerThread.complete(Thread.currentThread());
+          }
+
+          @Override
+          public void onGap(long previousTid, long lastTid) {
+            listenerThread.complete(Thread.currentThread());
+          }
+
+          @Override
+          public void onReset(long cacheGeneration, long lastTid) {}
+        };
+    client.addListener(listener);
+    runStore("next");
+    Thread thread = listenerThread.join();
+    client.removeListener(listener);
+
+    assertThat(thread.isVirtual()).isFalse();
+    assertThat(thread.isDaemon()).isTrue();
   }
 
   @Test
