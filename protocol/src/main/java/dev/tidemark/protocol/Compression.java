@@ -5,7 +5,6 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Exception;
-import net.jpountz.lz4.LZ4Factory;
 import net.jpountz.lz4.LZ4SafeDecompressor;
 
 /**
@@ -21,9 +20,8 @@ public final class Compression {
   private static final int MIN_COMPRESSED_BYTES = 256;
   private static final int MAX_SMALL_BYTES = 32 << 10;
   private static final int HEADER_BYTES = Envelope.HEADER_BYTES + Integer.BYTES;
-  private static final LZ4Compressor COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
-  private static final LZ4SafeDecompressor DECOMPRESSOR =
-      LZ4Factory.fastestInstance().safeDecompressor();
+  private static final LZ4Compressor COMPRESSOR = Lz4Library.FACTORY.fastCompressor();
+  private static final LZ4SafeDecompressor DECOMPRESSOR = Lz4Library.FACTORY.safeDecompressor();
 
   private Compression() {}
 
