@@ -22,6 +22,9 @@ final class Rebalancer {
   /** Covers the hello and the wait for an idle moment; after it the server's answer is too old. */
   private static final long ATTEMPT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** A near server that runs answers a hello within this time, if only with a keepalive. */
+  private static final long SILENT_PROBE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   /** Keeps the clients of overloaded servers from moving back and forth. */
   private static final long MIN_FAILOVER_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -86,7 +89,7 @@ final class Rebalancer {
       if (probe != null && probe.failover) {
         cancelAttempt();
       }
-    } else if ((probe == null || probe.failed || !(probe.failover || probe.welcomed))
+    } else if ((probe == null || probe.hasFailed() || !(probe.failover || probe.welcomed))
         && (isDegraded(link) || session.getNanos() - nextFailoverNanos >= 0)) {
       startAttempt(servers.findAlternative(link.address, failoverAttemptCount++), true);
     }
@@ -186,6 +189,7 @@ final class Rebalancer {
     final long startNanos = session.getNanos();
     boolean welcomed;
     boolean failed;
+    boolean responded;
 
     Probe(String address, boolean failover) {
       this.address = address;
@@ -193,8 +197,16 @@ final class Rebalancer {
       connection = connector.connect(address, session.scheduler, this);
     }
 
+    /** Each attempt waits longer, because the server may only be far. */
+    boolean hasFailed() {
+      return failed
+          || (!responded
+              && session.getNanos() - startNanos > failoverAttemptCount * SILENT_PROBE_NANOS);
+    }
+
     @Override
     public void onMessage(long requestId, Message message) {
+      responded = true;
       if (probe != this || message instanceof KeepAlive) {
         return;
       }

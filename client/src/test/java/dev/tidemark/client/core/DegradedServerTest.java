@@ -38,4 +38,17 @@ class DegradedServerTest extends ScriptedSession {
         .isEqualTo(address)
         .isNotEqualTo(degraded.getRemoteAddress());
   }
+
+  @Test
+  void silentServerDoesNotKeepAClientOnADegradedOne() {
+    ScriptedConnection degraded = server;
+    degraded.push(new Message.Degraded());
+    scheduler.advance(Duration.ofMillis(100));
+    ScriptedConnection silent = server;
+    scheduler.advance(Duration.ofMillis(700));
+
+    assertThat(silent.isClosed()).isTrue();
+    assertThat(server).isNotIn(degraded, silent);
+    server.expect(Hello.class);
+  }
 }
