@@ -3,8 +3,11 @@ package dev.tidemark.protocol.transport;
 import dev.tidemark.protocol.tls.TlsCredentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -81,9 +84,20 @@ public final class SocketTransport implements Connector, AutoCloseable {
 
   /** Returns a connector for this transport's schedulers, with TLS unless credentials are null. */
   public Connector createConnector(@Nullable TlsCredentials credentials) {
+    Set<String> dialedAddresses = ConcurrentHashMap.newKeySet();
     return (address, scheduler, handler) ->
         new SocketDialer(address, scheduler, ((InlineScheduler) scheduler)::connect, handler)
-            .dial(credentials, resolver, resolverExecutor);
+            .dial(
+                credentials,
+                dialedAddresses.add(address) ? resolver : this::resolveInRandomOrder,
+                resolverExecutor);
+  }
+
+  /** For a repeated attempt: the first IP address may accept connections without serving them. */
+  private List<InetAddress> resolveInRandomOrder(String host) throws UnknownHostException {
+    List<InetAddress> ipAddresses = new ArrayList<>(resolver.resolveHost(host));
+    Collections.shuffle(ipAddresses);
+    return ipAddresses;
   }
 
   /** Connects without TLS. */

@@ -186,6 +186,8 @@ public final class CertificateAuthority {
   private static GeneralNames createAlternativeNames(List<String> hosts) {
     return new GeneralNames(
         hosts.stream()
+            // TLS clients remove the final dot of an absolute name before they compare it.
+            .map(host -> host.replaceFirst("\\.$", ""))
             .distinct()
             .map(
                 host ->
