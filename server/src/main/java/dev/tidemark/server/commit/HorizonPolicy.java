@@ -51,17 +51,16 @@ final class HorizonPolicy {
         && nowNanos - pins.getFirst().reportNanos() > settings.pinGrace().toNanos()) {
       pins.removeFirst();
     }
-    long pinnedTid =
-        Math.max(
-            pins.isEmpty() ? Long.MAX_VALUE : pins.getFirst().tid(),
-            timeline.getTidBefore(settings.maxSnapshotAge()));
+    long pinnedTid = pins.isEmpty() ? Long.MAX_VALUE : pins.getFirst().tid();
     Duration retention = settings.historyRetention();
     if (historyBytes > disk.totalBytes() / 100 * MAX_HISTORY_PERCENT_OF_DISK
         || disk.freeBytes() < 4 * settings.minFreeBytes()) {
       Duration previous =
           shortenedRetention == null ? timeline.getAge(horizonTid) : shortenedRetention;
       // While a pin holds the horizon, more shortening would take effect at once when it ends.
-      boolean pinned = timeline.getTidBefore(previous) > pinnedTid;
+      boolean pinned =
+          timeline.getTidBefore(previous) > pinnedTid
+              && pinnedTid >= getOldestPinnableTid(timeline, previous);
       Duration next = pinned ? previous : previous.minus(previous.dividedBy(SHORTENING_DIVISOR));
       retention =
           Collections.min(List.of(retention, Collections.max(List.of(next, MIN_RETENTION))));
@@ -69,6 +68,12 @@ final class HorizonPolicy {
     } else {
       shortenedRetention = null;
     }
-    return Math.min(timeline.getTidBefore(retention), pinnedTid);
+    return Math.min(
+        timeline.getTidBefore(retention),
+        Math.max(pinnedTid, getOldestPinnableTid(timeline, retention)));
+  }
+
+  private long getOldestPinnableTid(Timeline timeline, Duration retention) {
+    return timeline.getTidBefore(retention.plus(settings.maxSnapshotAge()));
   }
 }

@@ -71,6 +71,20 @@ class HorizonPolicyTest {
     assertThat(getHistorySeconds()).isGreaterThan(3000);
   }
 
+  @Test
+  void pinHoldsItsVersionsForMaxSnapshotAgeBeyondTheRetention() {
+    pinnedTid = 1;
+    runTicks(30 * 3600L);
+    assertThat(horizonTid).isLessThanOrEqualTo(pinnedTid);
+
+    runTicks(DAY_SECONDS);
+    assertThat(getHistorySeconds()).isBetween(31 * 3600L, 34 * 3600L);
+
+    disk = new DiskSpace(0, AMPLE_BYTES);
+    runTicks(3600);
+    assertThat(getHistorySeconds()).isBetween(6 * 3600L, 9 * 3600L);
+  }
+
   private void runTicks(long tickCount) {
     for (long tick = 0; tick < tickCount; tick++) {
       timeline = timeline.advance(1000, ++lastTid);
