@@ -191,6 +191,7 @@ public final class TidemarkClientBuilder {
     if (servers.isEmpty()) {
       throw new IllegalStateException("Call servers(\"host:port,...\") before connect()");
     }
+    DescriptorCheck.initializeNativeLookup();
     SessionOptions sessionOptions =
         new SessionOptions(
             name,

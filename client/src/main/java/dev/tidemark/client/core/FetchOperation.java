@@ -10,6 +10,9 @@ import java.util.List;
 
 /** Sends a {@link Fetch}, and installs the versions of its reply (I7). It is safe to repeat. */
 final class FetchOperation extends Operation<Fetched> {
+  /** What a fetch counts toward the server's limit on queued OIDs. */
+  private static final int EQUIVALENT_OID_COUNT = 64;
+
   private final SnapshotPoint point;
   private final Fetch request;
   private final boolean cacheAdmission;
@@ -26,9 +29,14 @@ final class FetchOperation extends Operation<Fetched> {
     if (failIfEnded(point.generation())) {
       return;
     }
+    link.foregroundReads.runWhenFree(this, EQUIVALENT_OID_COUNT, () -> sendRequest(link));
+  }
+
+  private void sendRequest(Link link) {
     session.counters.readRequests.increment();
-    link.sendRequest(
+    link.foregroundReads.sendRequest(
         request,
+        EQUIVALENT_OID_COUNT,
         new Link.ReplyHandler() {
           @Override
           public boolean onReply(Message reply) {

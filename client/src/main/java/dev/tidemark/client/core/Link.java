@@ -25,6 +25,13 @@ final class Link {
   final String address;
   final long openNanos;
   final PendingFills fills = new PendingFills();
+
+  /** For the first request of each read that has a waiting caller. */
+  final ReadWindow foregroundReads = new ReadWindow(this, 640);
+
+  /** For prefetches and the further requests of large loads, which so delay no other read. */
+  final ReadWindow bulkReads = new ReadWindow(this, 128);
+
   private final Long2ObjectLinkedOpenHashMap<ReplyHandler> requests =
       new Long2ObjectLinkedOpenHashMap<>();
   private final Set<CommitId> grantedVotes = new HashSet<>();
@@ -116,6 +123,16 @@ final class Link {
     }
   }
 
+  void sendQueuedReads() {
+    foregroundReads.sendQueued();
+    bulkReads.sendQueued();
+  }
+
+  void extendReadDeadlines() {
+    foregroundReads.extendDeadlines();
+    bulkReads.extendDeadlines();
+  }
+
   void flush() {
     if (flushNeeded) {
       flushNeeded = false;
@@ -128,5 +145,7 @@ final class Link {
     while (!requests.isEmpty()) {
       requests.removeFirst().onLinkLost();
     }
+    foregroundReads.restartQueued();
+    bulkReads.restartQueued();
   }
 }

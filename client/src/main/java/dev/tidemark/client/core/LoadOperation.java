@@ -1,5 +1,6 @@
 package dev.tidemark.client.core;
 
+import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Version;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ final class LoadOperation extends Operation<Version[]> {
   private final @Nullable Version[] versions;
   private final boolean cacheAdmission;
   private int missingCount;
+  private boolean prefetch;
   private ByteLimit limit = ByteLimit.NONE;
 
   LoadOperation(
@@ -35,6 +37,14 @@ final class LoadOperation extends Operation<Version[]> {
     return this;
   }
 
+  /** Returns a load that only fills the cache, and so keeps no envelope on the heap. */
+  static LoadOperation createPrefetch(Session session, SnapshotPoint point, long[] oids) {
+    LoadOperation operation =
+        new LoadOperation(session, point, oids, new Version[oids.length], true);
+    operation.prefetch = true;
+    return operation.limitBytes(new ByteLimit(0));
+  }
+
   boolean isAdmittedToCache() {
     return cacheAdmission;
   }
@@ -44,17 +54,33 @@ final class LoadOperation extends Operation<Version[]> {
     if (failIfEnded(point.generation())) {
       return;
     }
+    link.foregroundReads.removeQueued(this);
+    link.bulkReads.removeQueued(this);
+    queueRequest(link, prefetch ? link.bulkReads : link.foregroundReads, 0);
+  }
+
+  private void queueRequest(Link link, ReadWindow window, int startIndex) {
+    int oidCount =
+        Math.min(Math.min(missingCount, oids.length - startIndex), Limits.MAX_REQUEST_OIDS);
+    window.runWhenFree(this, oidCount, () -> sendRequest(link, window, startIndex));
+  }
+
+  /** Requests the next missing elements from {@code startIndex} on, and queues the rest. */
+  private void sendRequest(Link link, ReadWindow window, int startIndex) {
     LoadRequest request = new LoadRequest(session, link, this, point.tid());
-    for (int index = 0; index < oids.length; index++) {
+    int index = startIndex;
+    for (int oidCount = 0; index < oids.length; index++) {
       if (versions[index] == null) {
-        if (request.isFull()) {
-          request.send();
-          request = new LoadRequest(session, link, this, point.tid());
+        if (oidCount++ == Limits.MAX_REQUEST_OIDS) {
+          break;
         }
         request.addOrJoin(oids[index], index, true);
       }
     }
-    request.send();
+    request.send(window);
+    if (index < oids.length) {
+      queueRequest(link, link.bulkReads, index);
+    }
   }
 
   /** Takes the answer for {@code oids[index]}, or asks again if it is for another snapshot. */
@@ -66,12 +92,12 @@ final class LoadOperation extends Operation<Version[]> {
     if (version.startTid() > point.tid() || version.endTid() <= point.tid()) {
       LoadRequest request = new LoadRequest(session, link, this, point.tid());
       request.addOrJoin(oids[index], index, false);
-      request.send();
+      request.send(link.foregroundReads);
       return;
     }
     versions[index] = limit.admitVersion(version);
     if (--missingCount > 0) {
-      deadlineNanos = session.getNanos() + session.options.unavailableTimeout().toNanos();
+      ReadWindow.renewDeadline(this);
     } else if (!failIfEnded(point.generation())) {
       complete(versions);
     }

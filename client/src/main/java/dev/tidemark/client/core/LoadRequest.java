@@ -2,7 +2,6 @@ package dev.tidemark.client.core;
 
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
-import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Fetched;
 import dev.tidemark.protocol.Message.Load;
@@ -43,10 +42,6 @@ final class LoadRequest implements Link.ReplyHandler {
     this.snapshotTid = snapshotTid;
   }
 
-  boolean isFull() {
-    return fills.size() == Limits.MAX_REQUEST_OIDS;
-  }
-
   /**
    * Makes the owner's element {@code index} wait for {@code oid}, in this request or an earlier
    * one.
@@ -71,14 +66,14 @@ final class LoadRequest implements Link.ReplyHandler {
     target.waiters = new Waiter(owner, index, target.waiters);
   }
 
-  void send() {
+  void send(ReadWindow window) {
     if (!fills.isEmpty()) {
       long[] oids = new long[fills.size()];
       for (int index = 0; index < oids.length; index++) {
         oids[index] = fills.get(index).oid;
       }
       session.counters.readRequests.increment();
-      link.sendRequest(new Load(snapshotTid, oids), this);
+      window.sendRequest(new Load(snapshotTid, oids), oids.length, this);
     }
   }
 

@@ -72,10 +72,6 @@ final class PendingFills {
     return newestFills.get(oid);
   }
 
-  int getOidCount() {
-    return newestFills.size();
-  }
-
   /**
    * Returns a mask in which bit {@code i} is clear only if {@code oids[i]} has no fill. {@code
    * count} is at most 64.

@@ -61,6 +61,9 @@ final class Session {
   /** A reconnection that takes longer has probably waited for servers to start. */
   private static final long MIN_OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** After this many, a third of a lease at most, the next call schedules a new tick. */
+  private static final int MAX_MISSED_TICKS = 10;
+
   /** Above the error of reading two clocks. */
   private static final long MAX_UNCOUNTED_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -80,6 +83,10 @@ final class Session {
   final Operations operations = new Operations(this::getServingLink);
   final Watermark watermark;
   final Heartbeat heartbeat;
+
+  /** The OIDs of the unfinished prefetches. */
+  int prefetchedOidCount;
+
   private final Connector connector;
   private final ServerSelector servers;
   private final Rebalancer rebalancer;
@@ -97,6 +104,9 @@ final class Session {
   private String lastFailure = "no connection attempt has ended";
   private long disconnectNanos;
   private long lastPongNanos;
+  private long lastTickNanos;
+  private long tickSequence;
+  private @Nullable Throwable fatalError;
   private long lastCommitSequence;
 
   /** Per server, so that one that is silent does not prolong the wait for the next. */
@@ -131,23 +141,22 @@ final class Session {
 
   /** Returns the generation in which the lease is valid now, or null if there is none. */
   @Nullable Generation findLeasedGeneration() {
+    // Before the lease, which a tick ends before it accepts a new offset.
+    long knownOffsetNanos = wallOffsetNanos;
     Lease current = lease;
-    return current != null && getNanos() - current.deadlineNanos() < 0
+    // In this order, a pause between the two readings cannot pass for a suspend of the machine.
+    long wallNanos = scheduler.getWallNanos();
+    long nowNanos = getNanos();
+    boolean suspended = wallNanos - nowNanos - knownOffsetNanos > MAX_UNCOUNTED_NANOS;
+    return current != null && !suspended && nowNanos - current.deadlineNanos() < 0
         ? current.generation()
         : null;
   }
 
   /** Checks the lease and then reads the watermark (I4). Returns null without a valid lease. */
   @Nullable SnapshotPoint tryChooseSnapshot() {
-    Generation generation = wasSuspended() ? null : findLeasedGeneration();
+    Generation generation = findLeasedGeneration();
     return generation == null ? null : new SnapshotPoint(generation, watermark.getTid());
-  }
-
-  /**
-   * Returns whether the wall clock shows time since the last tick that the lease has not counted.
-   */
-  private boolean wasSuspended() {
-    return scheduler.getWallOffsetNanos() - wallOffsetNanos > MAX_UNCOUNTED_NANOS;
   }
 
   @Nullable Verification getVerification() {
@@ -182,6 +191,11 @@ final class Session {
     drainScheduled.set(false);
     for (Runnable task = inbox.poll(); task != null; task = inbox.poll()) {
       runGuarded(task);
+    }
+    if (!(state instanceof Stopped)
+        && getNanos() - lastTickNanos > MAX_MISSED_TICKS * heartbeat.getTickNanos()) {
+      // An OutOfMemoryError in the event loop loses the timer that it was running.
+      scheduleTick();
     }
     flush();
   }
@@ -233,7 +247,13 @@ final class Session {
   }
 
   void flush() {
+    if (fatalError != null && !(state instanceof Stopped)) {
+      stopAfterError(fatalError);
+    }
     runGuarded(operations::startQueuedLockRequests);
+    if (state instanceof Serving(Link link)) {
+      runGuarded(link::sendQueuedReads);
+    }
     if (state instanceof Serving(Link link)) {
       String address = rebalancer.takeTarget(link);
       if (address != null) {
@@ -294,7 +314,7 @@ final class Session {
   }
 
   void onMessage(Link link, long requestId, Message message) {
-    if (!isCurrent(link)) {
+    if (!isCurrent(link) || fatalError != null) {
       return;
     }
     try {
@@ -476,10 +496,25 @@ final class Session {
       }
     }
     if (state instanceof Serving(Link link)) {
+      link.extendReadDeadlines();
       rebalancer.checkResponsiveness(link);
     }
     operations.expire(nowNanos);
-    schedule(heartbeat.getTickNanos(), this::tick);
+    scheduleTick();
+  }
+
+  /** Of several timers that were scheduled since the last tick, only the first runs one. */
+  private void scheduleTick() {
+    long sequence = tickSequence;
+    schedule(
+        heartbeat.getTickNanos(),
+        () -> {
+          if (sequence == tickSequence) {
+            tickSequence++;
+            tick();
+          }
+        });
+    lastTickNanos = getNanos();
   }
 
   private void sendPing(Link link) {
@@ -502,10 +537,13 @@ final class Session {
   }
 
   private void stopAfterError(Throwable error) {
-    LOG.error("Client {} stops after an internal error", options.name(), error);
+    // These allocate nothing. If the rest fails for lack of heap, the next flush repeats it.
+    lease = null;
+    fatalError = error;
     if (!(state instanceof Stopped)) {
       stop(() -> new TidemarkException("The client stopped after an internal error", error));
     }
+    LOG.error("Client {} stops after an internal error", options.name(), error);
   }
 
   private void stop(Supplier<RuntimeException> cause) {

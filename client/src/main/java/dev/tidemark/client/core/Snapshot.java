@@ -285,12 +285,15 @@ public sealed class Snapshot permits WritableSnapshot {
     if (missingOids.length == 0) {
       return;
     }
-    LoadOperation operation =
-        new LoadOperation(session, point, missingOids, new Version[missingOids.length], true);
+    LoadOperation operation = LoadOperation.createPrefetch(session, point, missingOids);
     session.execute(
         () -> {
-          Link link = session.getServingLink();
-          if (link != null && link.fills.getOidCount() < MAX_PREFETCHED_OIDS) {
+          if (session.getServingLink() != null
+              && session.prefetchedOidCount < MAX_PREFETCHED_OIDS) {
+            session.prefetchedOidCount += missingOids.length;
+            var _ =
+                operation.result.whenComplete(
+                    (_, _) -> session.prefetchedOidCount -= missingOids.length);
             session.startOperation(operation);
           }
         });

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.protocol.Message.KeepAlive;
 import dev.tidemark.protocol.Message.Pong;
 import dev.tidemark.protocol.Message.Verdict;
+import dev.tidemark.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -157,6 +158,28 @@ class LeaseTest extends ScriptedSession {
     invalidate(20, X);
     server.answerLastPing();
     assertThat(getResult(begin).tid()).isEqualTo(20);
+  }
+
+  @Test
+  void openTransactionReadsNothingBetweenASuspendAndTheNextTick() {
+    cacheVersion(X, 5);
+    WritableSnapshot open = begin();
+    scheduler.suspend(Duration.ofSeconds(6));
+
+    assertThat(open.pinCached(X)).isNull();
+    assertThat(open.commit()).isNotDone();
+  }
+
+  @Test
+  @ExpectedFailure(bug = 60, message = "snapshot after a pause of all clocks")
+  void pauseOfAllClocksDoesNotExtendTheLease() {
+    // A pause of any length leaves the scheduler's clocks as they are. The commit at TID 20
+    // was saved more than one lease before its end, and arrives only after the call.
+    CompletableFuture<SnapshotPoint> begin = core.chooseSnapshot();
+    invalidate(20, X);
+    server.answerLastPing();
+
+    assertThat(getResult(begin).tid()).as("snapshot after a pause of all clocks").isEqualTo(20);
   }
 
   @Test

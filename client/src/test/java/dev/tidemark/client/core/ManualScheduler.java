@@ -40,6 +40,11 @@ final class ManualScheduler implements Scheduler {
     wallOffsetNanos += duration.toNanos();
   }
 
+  /** Loses every timer, as an event loop does whose tasks fail before they start. */
+  void discardTasks() {
+    tasks.clear();
+  }
+
   void runDueTasks() {
     advance(Duration.ZERO);
   }

@@ -81,11 +81,19 @@ final class EventLoop implements Executor {
         try {
           runIteration();
         } catch (RuntimeException | Error failure) {
-          LOGGER.error("A task of {} failed", thread.getName(), failure);
+          logTaskFailure(failure);
         }
       }
     } catch (IOException failure) {
       LOGGER.error("{} cannot poll its sockets", thread.getName(), failure);
+    }
+  }
+
+  private void logTaskFailure(Throwable failure) {
+    try {
+      LOGGER.error("A task of {} failed", thread.getName(), failure);
+    } catch (OutOfMemoryError _) {
+      // The thread must outlast a shortage of the application's heap.
     }
   }
 

@@ -40,10 +40,15 @@ public final class InlineScheduler implements Scheduler {
   }
 
   @Override
+  public long getWallNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis());
+  }
+
+  @Override
   public long getWallOffsetNanos() {
     while (true) {
       long startNanos = System.nanoTime();
-      long wallNanos = TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis());
+      long wallNanos = getWallNanos();
       // A pause between the readings would pass for a change of the offset.
       if (System.nanoTime() - startNanos < TimeUnit.MILLISECONDS.toNanos(1)) {
         return wallNanos - startNanos;

@@ -20,6 +20,11 @@ public interface Scheduler extends Executor {
     return 0;
   }
 
+  /** Returns the wall clock, with a resolution of at least 1 ms. Any thread may call it. */
+  default long getWallNanos() {
+    return getNanos() + getWallOffsetNanos();
+  }
+
   /**
    * Like {@link #execute}, but the caller may run {@code task} itself in place of waking a thread.
    * So the task must be short, and the caller must hold no lock that the scheduler's tasks take.

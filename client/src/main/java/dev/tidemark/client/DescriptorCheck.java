@@ -1,0 +1,40 @@
+package dev.tidemark.client;
+
+import java.io.IOException;
+import java.lang.foreign.Linker;
+import java.nio.channels.SocketChannel;
+
+/**
+ * Precedes a JVM's first use of native functions. The JDK opens a library to look them up, and if
+ * it has no descriptor for that, every later lookup fails too. Thread-safe.
+ */
+final class DescriptorCheck {
+  /** Far more than the lookup needs, because other threads may take some meanwhile. */
+  private static final int REQUIRED_DESCRIPTOR_COUNT = 16;
+
+  private static boolean lookupInitialized;
+
+  private DescriptorCheck() {}
+
+  static synchronized void initializeNativeLookup() {
+    if (lookupInitialized) {
+      return;
+    }
+    try {
+      openAndCloseSockets(REQUIRED_DESCRIPTOR_COUNT);
+    } catch (IOException e) {
+      throw new UnavailableException(
+          "The first connect() needs %s free file descriptors: %s; try again"
+              .formatted(REQUIRED_DESCRIPTOR_COUNT, e.getMessage()));
+    }
+    lookupInitialized = Linker.nativeLinker().defaultLookup().find("calloc").isPresent();
+  }
+
+  private static void openAndCloseSockets(int count) throws IOException {
+    if (count > 0) {
+      try (var _ = SocketChannel.open()) {
+        openAndCloseSockets(count - 1);
+      }
+    }
+  }
+}

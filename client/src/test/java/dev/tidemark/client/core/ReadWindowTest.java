@@ -1,0 +1,96 @@
+package dev.tidemark.client.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.client.core.ScriptedConnection.Request;
+import dev.tidemark.protocol.Message.Load;
+import dev.tidemark.protocol.Message.Loaded;
+import dev.tidemark.protocol.Version;
+import java.lang.ref.WeakReference;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Bulk reads neither make a server stop reading the connection nor fill the client's heap. */
+class ReadWindowTest extends ScriptedSession {
+  private static final int SERVER_OID_LIMIT = 16_384;
+  private static final int SERVER_REQUEST_LIMIT = 1024;
+  private static final long[] OIDS = LongStream.range(100, 60_100).toArray();
+
+  @Test
+  void largePrefetchStaysBelowTheServersLimitAndDelaysNoLoad() {
+    begin().prefetch(OIDS);
+
+    assertThat(countOids(takeRequests())).isBetween(1, SERVER_OID_LIMIT);
+    expectMiss(begin(), X, 5);
+  }
+
+  @Test
+  void largeLoadCompletesWithinTheLimitAcrossAReconnection() {
+    CompletableFuture<Version[]> load = begin().load(OIDS);
+    answerRequest(takeRequests().getFirst());
+    reconnect();
+    while (!load.isDone()) {
+      List<Request<Load>> requests = takeRequests();
+      assertThat(countOids(requests)).isBetween(1, SERVER_OID_LIMIT);
+      requests.forEach(this::answerRequest);
+    }
+
+    assertThat(Arrays.stream(getResult(load)).mapToLong(Version::oid).toArray()).isEqualTo(OIDS);
+  }
+
+  @Test
+  void queuedLoadsOutlastAReconnectionAndTheTimeoutWhileOthersAreAnswered() {
+    List<CompletableFuture<Version[]>> loads =
+        LongStream.range(0, 3000).mapToObj(oid -> begin().load(oid)).toList();
+    takeRequests();
+    reconnect();
+    while (!loads.getLast().isDone()) {
+      List<Request<Load>> requests = takeRequests();
+      assertThat(requests.size()).isBetween(1, SERVER_REQUEST_LIMIT - Operations.MAX_LOCK_REQUESTS);
+      idle(Duration.ofSeconds(4));
+      requests.forEach(this::answerRequest);
+    }
+
+    assertThat(loads).allSatisfy(load -> assertThat(load).isCompleted());
+  }
+
+  @Test
+  void incompletePrefetchRetainsNoEnvelope() {
+    begin().prefetch(X, Y);
+    WeakReference<byte[]> envelope = answerFirstOid(server.expect(Load.class));
+    System.gc();
+
+    assertThat(envelope.get()).isNull();
+    expectHit(begin(), X, 5);
+  }
+
+  private WeakReference<byte[]> answerFirstOid(Request<Load> request) {
+    byte[] envelope = encodeVersion(X, 5);
+    server.reply(request, new Loaded(List.of(new Version(X, 5, Version.OPEN, envelope))));
+    return new WeakReference<>(envelope);
+  }
+
+  private List<Request<Load>> takeRequests() {
+    scheduler.runDueTasks();
+    List<Request<Load>> requests = new ArrayList<>();
+    while (server.hasRequest()) {
+      requests.add(server.expect(Load.class));
+    }
+    return requests;
+  }
+
+  private void answerRequest(Request<Load> request) {
+    for (long oid : request.message().oids()) {
+      replyOpen(request, oid, 5);
+    }
+  }
+
+  private static int countOids(List<Request<Load>> requests) {
+    return requests.stream().mapToInt(request -> request.message().oids().length).sum();
+  }
+}
