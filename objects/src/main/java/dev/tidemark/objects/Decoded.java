@@ -24,6 +24,15 @@ record Decoded(
     this(value, unknownFields, immutable, valueCount, List.of(), null);
   }
 
+  /** Notes that the snapshot {@code snapshotTid} has this value, and returns it. */
+  Decoded recordRead(long snapshotTid) {
+    ValueSource source = unknownFields.isEmpty() ? null : unknownFields.getFirst().source;
+    if (source != null) {
+      source.recordRead(snapshotTid);
+    }
+    return this;
+  }
+
   /** Returns the checksum of this member's entries in an index, or empty if that lacks it. */
   OptionalInt findChecksum(int indexId) {
     return membership == null ? OptionalInt.empty() : membership.findChecksum(indexId);

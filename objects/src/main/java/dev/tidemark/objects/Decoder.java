@@ -15,21 +15,23 @@ import tools.jackson.dataformat.cbor.CBORParser;
 /** The state of one decoding. It belongs to the calling thread. */
 final class Decoder {
   final CBORParser parser;
+  private final ValueSource source;
   private final List<UnknownFields> unknownFields = new ArrayList<>();
   private boolean immutable = true;
   private int valueCount;
   private List<Integer> formerTypeHashes = List.of();
   private @Nullable Membership membership;
 
-  private Decoder(CBORParser parser) {
+  private Decoder(CBORParser parser, ValueSource source) {
     this.parser = parser;
+    this.source = source;
   }
 
   /** Applies {@code reader} to a decoder that is at the first token of {@code data}. */
-  static Decoded decode(byte[] data, Function<Decoder, Object> reader) {
+  static Decoded decode(byte[] data, ValueSource source, Function<Decoder, Object> reader) {
     try (CBORParser parser = Cbor.createParser(data)) {
       parser.nextToken();
-      Decoder decoder = new Decoder(parser);
+      Decoder decoder = new Decoder(parser, source);
       Object value = reader.apply(decoder);
       return new Decoded(
           value,
@@ -107,7 +109,8 @@ final class Decoder {
 
   /** Applies {@code reader} to {@code cbor} as if that stood at the current position. */
   @Nullable Object readDeferred(Bytes cbor, Function<Decoder, @Nullable Object> reader) {
-    Decoded decoded = decode(cbor.array, nested -> Optional.ofNullable(reader.apply(nested)));
+    Decoded decoded =
+        decode(cbor.array, source, nested -> Optional.ofNullable(reader.apply(nested)));
     unknownFields.addAll(decoded.unknownFields());
     immutable &= decoded.immutable();
     valueCount += decoded.valueCount();
@@ -115,7 +118,18 @@ final class Decoder {
   }
 
   void attachUnknownFields(Object instance, Map<String, Bytes> values) {
-    unknownFields.add(UnknownFields.attachFields(instance, values));
+    unknownFields.add(UnknownFields.attachFields(instance, values, source));
+  }
+
+  /** Returns the number of records with unknown fields so far. */
+  int countUnknownFields() {
+    return unknownFields.size();
+  }
+
+  /** Marks {@code parent} if it lacks one of the unknown fields from {@code firstIndex} on. */
+  void markDetachedFields(Object parent, int firstIndex) {
+    UnknownFields.listDetached(unknownFields.subList(firstIndex, unknownFields.size()), parent)
+        .forEach(fields -> fields.markDetachedFrom(parent));
   }
 
   void recordHeader(ObjectHeader header) {

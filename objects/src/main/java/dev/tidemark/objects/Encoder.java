@@ -16,26 +16,47 @@ final class Encoder {
   /** Null if the replaced value has no unknown fields. */
   private final @Nullable FieldInheritance inheritance;
 
-  private Encoder(CBORGenerator generator, @Nullable FieldInheritance inheritance) {
+  private final RecordChanges changes;
+
+  /** Null if the encoded value is that of a map entry. */
+  private final @Nullable Object wholeObject;
+
+  private Encoder(
+      CBORGenerator generator,
+      @Nullable FieldInheritance inheritance,
+      RecordChanges changes,
+      @Nullable Object wholeObject) {
     this.generator = generator;
     this.inheritance = inheritance;
+    this.changes = changes;
+    this.wholeObject = wholeObject;
   }
 
   /**
    * Lets {@code writer} encode {@code value} as the replacement of {@code previous}.
    *
    * @param isWholeObject false for the value of a map entry
+   * @param changes empty; it receives the records that this write removes and adds
    * @throws SchemaException if {@code value} would not read back equal, or if it is ambiguous which
    *     record the unknown fields of {@code previous} belong to
    */
   static Encoded encode(
-      Object value, @Nullable Decoded previous, boolean isWholeObject, Consumer<Encoder> writer) {
+      Object value,
+      @Nullable Decoded previous,
+      boolean isWholeObject,
+      RecordChanges changes,
+      Consumer<Encoder> writer) {
     FieldInheritance inheritance =
         previous == null || previous.unknownFields().isEmpty()
             ? null
-            : new FieldInheritance(value, previous, isWholeObject);
+            : new FieldInheritance(value, previous, isWholeObject, changes.snapshotTid);
+    if (previous != null) {
+      changes.removeRecords(previous, isWholeObject);
+    }
     ByteArrayOutputStream output = new ByteArrayOutputStream(256);
-    Encoder encoder = new Encoder(Cbor.createGenerator(output), inheritance);
+    Encoder encoder =
+        new Encoder(
+            Cbor.createGenerator(output), inheritance, changes, isWholeObject ? value : null);
     try (CBORGenerator _ = encoder.generator) {
       writer.accept(encoder);
     } catch (JacksonException | ClassCastException e) {
@@ -44,7 +65,7 @@ final class Encoder {
       throw new SchemaException("Cannot encode " + value.getClass().getName() + ": " + reason, e);
     }
     if (inheritance != null) {
-      inheritance.checkNoFieldDropped();
+      changes.checkNoFieldLost();
     }
     return new Encoded(output.toByteArray(), encoder.referencedOids.toLongArray());
   }
@@ -77,9 +98,15 @@ final class Encoder {
   }
 
   /** Writes the {@code ownFields} of {@code instance}, or those that it inherits. */
+  @SuppressWarnings("ReferenceEquality")
   void writeUnknownFields(Object instance, @Nullable UnknownFields ownFields) {
     UnknownFields fields =
         inheritance == null ? ownFields : inheritance.resolveFields(instance, ownFields);
+    if (instance != wholeObject) {
+      changes.addRecord(instance, fields);
+    } else if (fields == null) {
+      changes.addObject(instance);
+    }
     if (fields == null) {
       return;
     }

@@ -3,6 +3,7 @@ package dev.tidemark.objects;
 import dev.tidemark.tree.TreeEntry;
 import java.lang.reflect.Type;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +27,10 @@ sealed interface EntryValueCodec {
   /**
    * Encodes {@code value} as the replacement of {@code previous}, whose unknown fields it keeps.
    */
-  Encoded encode(Object value, @Nullable TreeEntry previous);
+  Encoded encode(Object value, @Nullable Decoded previous, RecordChanges changes);
 
-  Object decode(TreeEntry entry);
+  /** Decodes an entry of the map with the root {@code rootOid}. */
+  Decoded decode(long rootOid, TreeEntry entry);
 
   /** Returns whether a stored value may have fields that its replacement must keep. */
   boolean needsPreviousEntry();
@@ -54,14 +56,14 @@ sealed interface EntryValueCodec {
     }
 
     @Override
-    public Encoded encode(Object value, @Nullable TreeEntry previous) {
+    public Encoded encode(Object value, @Nullable Decoded previous, RecordChanges changes) {
       return isReference
           ? Encoded.ofReference(((Ref<?>) value).oid())
           : new Encoded(Encoded.NO_DATA, Encoded.NO_OIDS);
     }
 
     @Override
-    public Object decode(TreeEntry entry) {
+    public Decoded decode(long rootOid, TreeEntry entry) {
       if (entry.value().length > 0
           || entry.referencedOids().length != keyReferenceCount + (isReference ? 1 : 0)) {
         throw new SchemaException(
@@ -69,7 +71,8 @@ sealed interface EntryValueCodec {
                 ? "The stored map value is not a reference. Declare the value type that wrote it"
                 : "The stored entry has a value. Declare the collection as a PersistentSortedMap");
       }
-      return isReference ? new Ref<>(entry.referencedOids()[0]) : true;
+      return new Decoded(
+          isReference ? new Ref<>(entry.referencedOids()[0]) : true, List.of(), true, 0);
     }
   }
 
@@ -103,24 +106,20 @@ sealed interface EntryValueCodec {
     }
 
     @Override
-    public Encoded encode(Object value, @Nullable TreeEntry previous) {
-      Decoded replaced = previous == null || !needsPreviousEntry() ? null : decodeEntry(previous);
+    public Encoded encode(Object value, @Nullable Decoded previous, RecordChanges changes) {
       Encoded encoded =
-          Encoder.encode(value, replaced, false, encoder -> codec.write(encoder, value));
+          Encoder.encode(value, previous, false, changes, encoder -> codec.write(encoder, value));
       return codec.acceptsKind(Cbor.Kind.REFERENCE) && encoded.referencedOids().length == 1
           ? Encoded.ofReference(encoded.referencedOids()[0])
           : encoded;
     }
 
     @Override
-    public Object decode(TreeEntry entry) {
-      return decodeEntry(entry).value();
-    }
-
-    private Decoded decodeEntry(TreeEntry entry) {
+    public Decoded decode(long rootOid, TreeEntry entry) {
       try {
         return Decoder.decode(
             entry.value().length > 0 ? entry.value() : encodeReference(entry),
+            new ValueSource(rootOid, entry.key()),
             decoder ->
                 Objects.requireNonNull(decoder.readNullable(codec), "it is an empty Optional"));
       } catch (RuntimeException e) {
@@ -134,7 +133,9 @@ sealed interface EntryValueCodec {
             "the entry has none. Declare the collection as a PersistentSortedSet");
       }
       long oid = entry.referencedOids()[0];
-      return Encoder.encode(entry, null, false, encoder -> encoder.writeReference(oid)).data();
+      return Encoder.encode(
+              entry, null, false, new RecordChanges(0), encoder -> encoder.writeReference(oid))
+          .data();
     }
   }
 }

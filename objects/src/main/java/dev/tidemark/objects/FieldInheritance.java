@@ -2,7 +2,6 @@ package dev.tidemark.objects;
 
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -21,32 +20,25 @@ import org.jspecify.annotations.Nullable;
  *   <li>Any other new instance inherits only from an equal record in its position, which is not
  *       itself written again. Positions count only inside records that are the same by these rules,
  *       and inside lists that are equal.
- *   <li>A record with unknown fields that is not written was removed on purpose, unless a new
- *       instance of its type is written, which may be its modified copy. That write is refused.
  * </ol>
+ *
+ * {@link RecordChanges} decides whether the remaining fields may be dropped.
  */
 final class FieldInheritance {
-  /** The replaced value's unknown fields that have not been written yet, with their counts. */
-  private final Map<UnknownFields, Integer> pendingFields = new HashMap<>();
-
   /** The replaced value's unknown fields that no written instance has or inherits. */
-  private final Map<UnknownFields, Integer> inheritableFields;
-
-  /**
-   * The replaced value's records without unknown fields. Writing one again adds no new instance.
-   */
-  private final Map<Object, Integer> plainRecords = new HashMap<>();
+  private final Map<UnknownFields, Integer> inheritableFields = new HashMap<>();
 
   private final IdentityHashMap<Object, UnknownFields> inheritedFields = new IdentityHashMap<>();
-  private final Set<Class<?>> newInstanceTypes = new HashSet<>();
+  private final long snapshotTid;
 
-  FieldInheritance(Object value, Decoded previous, boolean isWholeObject) {
-    previous.unknownFields().forEach(fields -> pendingFields.merge(fields, 1, Integer::sum));
-    collectPlainRecords(previous.value());
-    inheritableFields = new HashMap<>(pendingFields);
-    RecordShape.visitValues(value, item -> decrementCount(inheritableFields, findFields(item)));
-    if (isWholeObject && value.getClass() == previous.value().getClass()) {
+  FieldInheritance(Object value, Decoded previous, boolean isWholeObject, long snapshotTid) {
+    this.snapshotTid = snapshotTid;
+    previous.unknownFields().forEach(fields -> inheritableFields.merge(fields, 1, Integer::sum));
+    RecordShape.visitValues(
+        value, item -> decrementCount(inheritableFields, UnknownFields.find(item)));
+    if (isWholeObject) {
       matchWholeObject(value, previous.value());
+      matchComponents(value, previous.value());
     } else {
       matchValues(value, previous.value());
     }
@@ -54,62 +46,38 @@ final class FieldInheritance {
 
   /** Returns the fields to write with {@code instance}, which has {@code ownFields} attached. */
   @Nullable UnknownFields resolveFields(Object instance, @Nullable UnknownFields ownFields) {
-    UnknownFields fields = ownFields != null ? ownFields : inheritedFields.get(instance);
-    if (fields != null) {
-      decrementCount(pendingFields, fields);
-    } else if (!decrementCount(plainRecords, instance)) {
-      newInstanceTypes.add(instance.getClass());
-    }
-    return fields;
-  }
-
-  /** Applies rule 4, after every written record has passed {@link #resolveFields}. */
-  void checkNoFieldDropped() {
-    for (UnknownFields fields : pendingFields.keySet()) {
-      if (newInstanceTypes.contains(fields.type)) {
-        throw createAmbiguityException(fields);
-      }
-    }
-  }
-
-  private void collectPlainRecords(Object previous) {
-    Map<UnknownFields, Integer> detachedFields = new HashMap<>(pendingFields);
-    Set<Class<?>> types = new HashSet<>();
-    pendingFields.keySet().forEach(fields -> types.add(fields.type));
-    RecordShape.visitValues(
-        previous,
-        item -> {
-          if (types.contains(item.getClass())
-              && !decrementCount(detachedFields, findFields(item))) {
-            plainRecords.merge(item, 1, Integer::sum);
-          }
-        });
-    // A constructor replaced these decoded records with copies, which only seem to have no fields.
-    for (UnknownFields fields : detachedFields.keySet()) {
-      plainRecords.keySet().removeIf(fields.type::isInstance);
-    }
+    UnknownFields inherited = inheritedFields.get(instance);
+    return inherited != null ? inherited : ownFields;
   }
 
   private void matchWholeObject(Object value, Object previous) {
-    UnknownFields ownFields = findFields(value);
-    UnknownFields previousFields = findFields(previous);
-    if (previousFields != null) {
-      if (ownFields == null) {
-        inheritedFields.put(value, previousFields);
-        decrementCount(inheritableFields, previousFields);
-      } else if (!ownFields.values.isEmpty()
-          && !ownFields.values.keySet().containsAll(previousFields.values.keySet())) {
-        // Merging would mix the fields of two records, and not merging would drop some.
-        throw createAmbiguityException(previousFields);
-      }
+    UnknownFields own = UnknownFields.find(value);
+    UnknownFields stored = UnknownFields.find(previous);
+    if (stored == null || stored.source == null || (own != null && own.isCleared())) {
+      return;
     }
-    matchComponents(value, previous);
+    if (own == null || own.source == null) {
+      // Another subtype need not have these fields, and may use their names for other types.
+      if (value.getClass() != previous.getClass()) {
+        throw stored.createAmbiguityException();
+      }
+      inheritedFields.put(value, stored);
+      decrementCount(inheritableFields, stored);
+    } else if (own.isOlderThan(snapshotTid) && own.source.location.equals(stored.source.location)) {
+      own.checkContains(stored);
+    } else if (!own.values.keySet().containsAll(stored.values.keySet())) {
+      // Merging would mix the fields of two records, and not merging would drop some.
+      throw stored.createAmbiguityException();
+    }
   }
 
   private void matchValues(@Nullable Object value, @Nullable Object previous) {
     if (value instanceof Record && previous != null && value.equals(previous)) {
-      UnknownFields fields = findFields(previous);
-      if (findFields(value) == null
+      UnknownFields fields = UnknownFields.find(previous);
+      UnknownFields own = UnknownFields.find(value);
+      if (own != null && fields != null && own.isOlderThan(snapshotTid)) {
+        own.checkContains(fields);
+      } else if (own == null
           && !inheritedFields.containsKey(value)
           && value.getClass() == previous.getClass()
           && decrementCount(inheritableFields, fields)) {
@@ -147,10 +115,6 @@ final class FieldInheritance {
     keys.forEach(key -> matchValues(key, replacedByKey.get(key)));
   }
 
-  private static @Nullable UnknownFields findFields(Object value) {
-    return value instanceof Record ? UnknownFields.find(value) : null;
-  }
-
   /** Removes one occurrence of {@code key}, and returns whether there was one. */
   private static <K> boolean decrementCount(Map<K, Integer> counts, @Nullable K key) {
     if (key == null || !counts.containsKey(key)) {
@@ -158,11 +122,5 @@ final class FieldInheritance {
     }
     counts.computeIfPresent(key, (_, count) -> count == 1 ? null : count - 1);
     return true;
-  }
-
-  private static SchemaException createAmbiguityException(UnknownFields fields) {
-    return new SchemaException(
-        "The write replaces a %s with the stored fields %s, which this code version lacks, and it is unknown whether the replacement is the same record. Store UnknownFields.copyFields(original, modified) if it is, and UnknownFields.clearFields(value) if it is not; or list obsolete fields in @StoredType(removedFields)"
-            .formatted(fields.type.getName(), fields.values.keySet()));
   }
 }

@@ -51,16 +51,21 @@ final class ObjectCodec {
    * @throws SchemaException if it would not read back equal, or cannot replace {@code previous}
    */
   Encoded encodeObject(Object value, @Nullable Decoded previous) {
-    return encodeObject(value, previous, null);
+    return encodeObject(value, previous, null, new RecordChanges(0));
   }
 
-  /** Also stores {@code membership}, unless it is null. */
-  Encoded encodeObject(Object value, @Nullable Decoded previous, @Nullable Membership membership) {
+  /** Also stores {@code membership}, unless it is null, and fills the empty {@code changes}. */
+  Encoded encodeObject(
+      Object value,
+      @Nullable Decoded previous,
+      @Nullable Membership membership,
+      RecordChanges changes) {
     ObjectHeader header = createHeader(value.getClass(), previous).withMembership(membership);
     return Encoder.encode(
         value,
         previous,
         true,
+        changes,
         encoder -> {
           header.writeHeader(encoder);
           encoder.generator.writeStartObject();
@@ -74,7 +79,7 @@ final class ObjectCodec {
       if (!ObjectHeader.isTypedObject(data)) {
         throw new SchemaException("it was not written as a typed object");
       }
-      return Decoder.decode(data, this::readObject);
+      return Decoder.decode(data, new ValueSource(oid), this::readObject);
     } catch (SchemaException e) {
       throw createDecodingException(oid, e);
     }
@@ -89,7 +94,9 @@ final class ObjectCodec {
   static boolean testHeader(long oid, byte[] data, Predicate<ObjectHeader> test) {
     try {
       return ObjectHeader.isTypedObject(data)
-          && test.test((ObjectHeader) Decoder.decode(data, ObjectHeader::readHeader).value());
+          && test.test(
+              (ObjectHeader)
+                  Decoder.decode(data, new ValueSource(oid), ObjectHeader::readHeader).value());
     } catch (SchemaException e) {
       throw createDecodingException(oid, e);
     }
@@ -105,8 +112,7 @@ final class ObjectCodec {
     List<Integer> formerHashes = previous.formerTypeHashes();
     if (previousType != type) {
       // The type argument of a Ref is erased, so only the two classes can show that it is wrong.
-      if (TypeFilter.streamSealedInterfaces(type)
-          .noneMatch(item -> item.isAssignableFrom(previousType))) {
+      if (!TypeFilter.canReplace(type, previousType)) {
         throw new SchemaException(
             "A %s cannot replace a %s: the reference has the wrong type. To change an object's type, let both implement one sealed interface, or create a new object"
                 .formatted(type.getName(), previousType.getName()));

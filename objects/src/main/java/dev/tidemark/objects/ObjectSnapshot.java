@@ -184,7 +184,7 @@ public sealed class ObjectSnapshot implements AutoCloseable permits ObjectTransa
       return null;
     }
     transaction.noteReferences(oid, entry.referencedOids());
-    return entry.decoded();
+    return entry.decoded().recordRead(getSnapshotTid());
   }
 
   MapReader openMap(MapHandle handle) {
@@ -206,7 +206,7 @@ public sealed class ObjectSnapshot implements AutoCloseable permits ObjectTransa
     if (data == null) {
       return null;
     }
-    Decoded decoded = database.codec.decodeObject(version.oid(), data);
+    Decoded decoded = database.codec.decodeObject(version.oid(), data).recordRead(getSnapshotTid());
     if (decoded.immutable() && version.startTid() != ObjectVersion.UNCOMMITTED) {
       database.decodedCache.put(
           generation,

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * effect.
  */
 public final class ObjectTransaction extends ObjectSnapshot {
+  final FieldLossCheck fieldLossCheck;
   private final Transaction transaction;
   private final LongOpenHashSet allocatedOids = new LongOpenHashSet(0);
   private boolean allocationCheckScheduled;
@@ -30,6 +31,7 @@ public final class ObjectTransaction extends ObjectSnapshot {
   ObjectTransaction(ObjectDatabase database, Transaction transaction) {
     super(database, transaction);
     this.transaction = transaction;
+    fieldLossCheck = new FieldLossCheck(transaction);
   }
 
   @Override
@@ -153,7 +155,11 @@ public final class ObjectTransaction extends ObjectSnapshot {
     return this;
   }
 
-  /** Saves the writes and returns the commit's TID, as {@link Transaction#commit} does. */
+  /**
+   * Saves the writes and returns the commit's TID, as {@link Transaction#commit} does.
+   *
+   * @throws SchemaException if the writes together could lose {@link UnknownFields}
+   */
   public long commit() {
     return transaction.commit();
   }
@@ -182,17 +188,21 @@ public final class ObjectTransaction extends ObjectSnapshot {
   }
 
   void createAt(long oid, Object value, @Nullable Membership membership) {
-    Encoded encoded = database.codec.encodeObject(value, null, membership);
+    RecordChanges changes = new RecordChanges(getSnapshotTid());
+    Encoded encoded = database.codec.encodeObject(value, null, membership, changes);
     writtenObjectBytes += encoded.data().length;
     transaction.create(oid, encoded.data(), References.of(encoded.referencedOids()));
+    fieldLossCheck.recordWrite(changes, null);
     writeCount++;
   }
 
   void storeAt(
       long oid, Object value, @Nullable Decoded previous, @Nullable Membership membership) {
-    Encoded encoded = database.codec.encodeObject(value, previous, membership);
+    RecordChanges changes = new RecordChanges(getSnapshotTid());
+    Encoded encoded = database.codec.encodeObject(value, previous, membership, changes);
     writtenObjectBytes += encoded.data().length;
     transaction.store(oid, encoded.data(), References.of(encoded.referencedOids()));
+    fieldLossCheck.recordWrite(changes, previous);
     writeCount++;
   }
 

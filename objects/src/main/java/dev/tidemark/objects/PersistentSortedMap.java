@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.IntSummaryStatistics;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -96,7 +97,7 @@ public final class PersistentSortedMap<K, V> {
             && codec.isReference()
             && encodedKey.referencedOids().length == 0;
     return decodeOptionalValue(
-        snapshot.openMap(handle).findEntry(encodedKey.data(), hasOneReference ? 1 : 0));
+        snapshot, snapshot.openMap(handle).findEntry(encodedKey.data(), hasOneReference ? 1 : 0));
   }
 
   /**
@@ -104,7 +105,8 @@ public final class PersistentSortedMap<K, V> {
    * in a row lead to: 1 for those that the entry refers to, and at most 4.
    */
   public Optional<V> get(ObjectSnapshot snapshot, K key, int referenceDepth) {
-    return decodeOptionalValue(snapshot.openMap(handle).findEntry(encodeKey(key), referenceDepth));
+    return decodeOptionalValue(
+        snapshot, snapshot.openMap(handle).findEntry(encodeKey(key), referenceDepth));
   }
 
   public boolean containsKey(ObjectSnapshot snapshot, K key) {
@@ -113,7 +115,8 @@ public final class PersistentSortedMap<K, V> {
 
   /** Selects all entries in ascending order, to narrow and then stream. */
   public KeyRange<K, Map.Entry<K, V>> select(ObjectSnapshot snapshot) {
-    return new KeyRange<>(snapshot, this, entry -> Map.entry(decodeKey(entry), decodeValue(entry)));
+    return new KeyRange<>(
+        snapshot, this, entry -> Map.entry(decodeKey(entry), decodeValue(snapshot, entry)));
   }
 
   /** Loads the nodes of all {@code keys} with one round trip per tree level. */
@@ -129,8 +132,8 @@ public final class PersistentSortedMap<K, V> {
           MapWriter map = openForWriting(transaction);
           Encoded encodedKey = keyCodec.encode(key);
           TreeEntry previous = map.findEntry(encodedKey.data());
-          map.put(createEntry(encodedKey, value, previous));
-          return decodeOptionalValue(previous);
+          map.put(createEntry(transaction, encodedKey, value, previous));
+          return decodeOptionalValue(transaction, previous);
         });
   }
 
@@ -154,18 +157,31 @@ public final class PersistentSortedMap<K, V> {
           byte[] encodedKey = encodeKey(key);
           TreeEntry previous = map.findEntry(encodedKey);
           map.remove(encodedKey);
-          return decodeOptionalValue(previous);
+          return recordRemoval(transaction, previous);
         });
   }
 
-  /** Removes all {@code keys}, and loads nothing. */
+  /**
+   * Removes all {@code keys}. It loads nothing, unless this transaction has read values with {@link
+   * UnknownFields} from the map.
+   */
   public PersistentSortedMap<K, V> removeAll(
       ObjectTransaction transaction, Collection<? extends K> keys) {
     runOrDoom(
         transaction,
         () -> {
           MapWriter map = openForWriting(transaction);
-          keys.forEach(key -> map.remove(encodeKey(key)));
+          List<byte[]> encodedKeys = keys.stream().map(this::encodeKey).toList();
+          KeyInterval checked = transaction.fieldLossCheck.findReadKeys(handle);
+          if (checked != null) {
+            map.loadPaths(encodedKeys.stream().filter(checked::contains).toList());
+          }
+          for (byte[] key : encodedKeys) {
+            if (checked != null && checked.contains(key)) {
+              recordRemoval(transaction, map.findEntry(key));
+            }
+            map.remove(key);
+          }
         });
     return this;
   }
@@ -182,19 +198,19 @@ public final class PersistentSortedMap<K, V> {
    */
   public PersistentSortedMap<K, V> buildFromSorted(
       ObjectTransaction transaction, Stream<? extends Map.Entry<K, V>> entries) {
-    runOrDoom(transaction, () -> fillMap(openForWriting(transaction), entries.iterator()));
+    runOrDoom(transaction, () -> fillMap(transaction, entries.iterator()));
     return this;
   }
 
   /** Removes all entries, without deleting the objects that they refer to. */
   public PersistentSortedMap<K, V> clear(ObjectTransaction transaction) {
-    runOrDoom(transaction, () -> transaction.openMap(handle).clear());
+    runOrDoom(transaction, () -> openForClearing(transaction).clear());
     return this;
   }
 
   /** Deletes all nodes. The map is unusable afterwards. */
   public PersistentSortedMap<K, V> delete(ObjectTransaction transaction) {
-    runOrDoom(transaction, () -> transaction.openMap(handle).delete());
+    runOrDoom(transaction, () -> openForClearing(transaction).delete());
     return this;
   }
 
@@ -243,12 +259,39 @@ public final class PersistentSortedMap<K, V> {
   }
 
   @SuppressWarnings("unchecked")
-  private V decodeValue(TreeEntry entry) {
-    return (V) valueCodec.decode(entry);
+  private V decodeValue(ObjectSnapshot snapshot, TreeEntry entry) {
+    Decoded decoded =
+        valueCodec.decode(handle.rootOid(), entry).recordRead(snapshot.getSnapshotTid());
+    if (!decoded.unknownFields().isEmpty() && snapshot instanceof ObjectTransaction transaction) {
+      transaction.fieldLossCheck.recordReadKey(handle, entry.key());
+    }
+    return (V) decoded.value();
   }
 
-  private Optional<V> decodeOptionalValue(@Nullable TreeEntry entry) {
-    return entry == null ? Optional.empty() : Optional.of(decodeValue(entry));
+  private Optional<V> decodeOptionalValue(ObjectSnapshot snapshot, @Nullable TreeEntry entry) {
+    return entry == null ? Optional.empty() : Optional.of(decodeValue(snapshot, entry));
+  }
+
+  /** Returns the value of a removed {@code entry}, or throws if it has another type. */
+  @SuppressWarnings("unchecked")
+  private Optional<V> recordRemoval(ObjectTransaction transaction, @Nullable TreeEntry entry) {
+    if (entry == null) {
+      return Optional.empty();
+    }
+    Decoded decoded =
+        valueCodec.decode(handle.rootOid(), entry).recordRead(transaction.getSnapshotTid());
+    transaction.fieldLossCheck.recordRemoval(decoded);
+    return Optional.of((V) decoded.value());
+  }
+
+  private MapWriter openForClearing(ObjectTransaction transaction) {
+    MapWriter map = transaction.openMap(handle);
+    KeyInterval readKeys = transaction.fieldLossCheck.findReadKeys(handle);
+    if (readKeys != null) {
+      EntryStreams.streamCursor(map.openCursor(readKeys, false))
+          .forEach(entry -> recordRemoval(transaction, entry));
+    }
+    return map;
   }
 
   void putEach(ObjectTransaction transaction, Collection<? extends K> keys, Function<K, V> values) {
@@ -265,9 +308,9 @@ public final class PersistentSortedMap<K, V> {
             Encoded encodedKey = keyCodec.encode(key);
             TreeEntry previous = needsPrevious ? map.findEntry(encodedKey.data()) : null;
             if (isKindUnknown) {
-              var _ = decodeOptionalValue(previous); // Throws if it has another type.
+              var _ = decodeOptionalValue(transaction, previous); // Throws if it has another type.
             }
-            map.put(createEntry(encodedKey, values.apply(key), previous));
+            map.put(createEntry(transaction, encodedKey, values.apply(key), previous));
           }
         });
   }
@@ -279,7 +322,8 @@ public final class PersistentSortedMap<K, V> {
     return transaction.openMap(handle);
   }
 
-  private void fillMap(MapWriter map, Iterator<? extends Map.Entry<K, V>> entries) {
+  private void fillMap(ObjectTransaction transaction, Iterator<? extends Map.Entry<K, V>> entries) {
+    MapWriter map = openForWriting(transaction);
     if (map.openCursor(KeyInterval.ALL, false).readNext() != null) {
       throw new IllegalStateException("A bulk build requires an empty collection");
     }
@@ -287,7 +331,8 @@ public final class PersistentSortedMap<K, V> {
     byte[] previousKey = null;
     for (long index = 0; entries.hasNext(); index++) {
       Map.Entry<K, V> next = entries.next();
-      TreeEntry entry = createEntry(keyCodec.encode(next.getKey()), next.getValue(), null);
+      TreeEntry entry =
+          createEntry(transaction, keyCodec.encode(next.getKey()), next.getValue(), null);
       if (previousKey != null && Arrays.compareUnsigned(previousKey, entry.key()) >= 0) {
         throw new IllegalArgumentException(
             "Keys must be strictly ascending, but the key at index "
@@ -300,8 +345,15 @@ public final class PersistentSortedMap<K, V> {
   }
 
   /** The entry lists the references in the value, and then those in the key. */
-  private TreeEntry createEntry(Encoded key, V value, @Nullable TreeEntry previous) {
-    Encoded encoded = valueCodec.encode(Objects.requireNonNull(value, "value"), previous);
+  private TreeEntry createEntry(
+      ObjectTransaction transaction, Encoded key, V value, @Nullable TreeEntry previous) {
+    Decoded replaced =
+        previous == null || !valueCodec.needsPreviousEntry()
+            ? null
+            : valueCodec.decode(handle.rootOid(), previous);
+    RecordChanges changes = new RecordChanges(transaction.getSnapshotTid());
+    Encoded encoded = valueCodec.encode(Objects.requireNonNull(value, "value"), replaced, changes);
+    transaction.fieldLossCheck.recordWrite(changes, replaced);
     long[] valueOids = encoded.referencedOids();
     long[] keyOids = key.referencedOids();
     long[] oids = Arrays.copyOf(valueOids, valueOids.length + keyOids.length);

@@ -131,8 +131,10 @@ final class RecordCodec implements ValueCodec {
       }
     }
     shape.checkReconstructible(value, values);
-    encoder.writeUnknownFields(
-        value, shape.mayHaveUnknownFields ? UnknownFields.find(value) : null);
+    if (shape.mayHaveUnknownFields) {
+      UnknownFields.checkNotDetached(value);
+    }
+    encoder.writeUnknownFields(value, UnknownFields.find(value));
     encoder.generator.writeEndObject();
   }
 
@@ -148,6 +150,7 @@ final class RecordCodec implements ValueCodec {
     @Nullable Object[] values = new Object[fields.length];
     boolean[] present = new boolean[fields.length];
     Map<String, Bytes> unknownValues = null;
+    int firstNestedIndex = decoder.countUnknownFields();
     if (decoder.parser.nextName(ID_FIELD)) {
       decoder.parser.nextToken();
       identity.checkId(decoder.readLong());
@@ -193,7 +196,9 @@ final class RecordCodec implements ValueCodec {
       }
     }
     Object instance = shape.createInstance(values);
-    checkImmutable(decoder, instance, values);
+    if (checkImmutable(decoder, instance, values)) {
+      decoder.markDetachedFields(instance, firstNestedIndex);
+    }
     if (unknownValues != null && !unknownValues.isEmpty()) {
       decoder.attachUnknownFields(instance, unknownValues);
     }
@@ -261,14 +266,19 @@ final class RecordCodec implements ValueCodec {
         });
   }
 
-  /** The constructor may have replaced a decoded value with one that has a mutable collection. */
+  /**
+   * Returns whether the constructor replaced a decoded record or collection. The replacement may
+   * have a mutable collection.
+   */
   @SuppressWarnings("ReferenceEquality")
-  private void checkImmutable(Decoder decoder, Object instance, @Nullable Object[] values) {
+  private boolean checkImmutable(Decoder decoder, Object instance, @Nullable Object[] values) {
+    boolean isReplaced = false;
     Field[] fields = getFields();
     for (int index = 0; index < values.length; index++) {
       if (fields[index].mayBeMutable()) {
         Object component = shape.getField(instance, index);
         if (component != values[index]) {
+          isReplaced = true;
           RecordShape.visitValues(
               component,
               value -> {
@@ -279,6 +289,7 @@ final class RecordCodec implements ValueCodec {
         }
       }
     }
+    return isReplaced;
   }
 
   private Field[] getFields() {

@@ -51,6 +51,12 @@ final class TypeFilter {
         .flatMap(item -> Stream.concat(Stream.of(item), streamSealedInterfaces(item)));
   }
 
+  /** Returns whether the two types are equal or share a sealed interface. */
+  static boolean canReplace(Class<?> type, Class<?> previousType) {
+    return type == previousType
+        || streamSealedInterfaces(type).anyMatch(item -> item.isAssignableFrom(previousType));
+  }
+
   /**
    * Returns whether the object has the selected type.
    *

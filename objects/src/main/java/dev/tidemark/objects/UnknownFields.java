@@ -2,7 +2,12 @@ package dev.tidemark.objects;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import java.lang.reflect.RecordComponent;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,11 +16,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A new instance that replaces a nested record or a map value may be its modified copy or a
  * different record. If the replaced one has unknown fields, the write is refused unless the two are
- * equal, or {@link #copyFields} or {@link #clearFields} says which it is.
+ * equal, or {@link #copyFields} or {@link #clearFields} says which it is. The same applies to
+ * another subtype of a sealed interface, and to a removal and an addition in one transaction.
  */
 public final class UnknownFields {
   /** A record has no room for the fields, so a weak identity map attaches them. */
   private static final Cache<Object, UnknownFields> BY_INSTANCE =
+      Caffeine.newBuilder().weakKeys().build();
+
+  /** The decoded records whose constructor discarded a nested record with these fields. */
+  private static final Cache<Object, UnknownFields> DETACHED_BY_PARENT =
       Caffeine.newBuilder().weakKeys().build();
 
   final Class<?> type;
@@ -23,25 +33,56 @@ public final class UnknownFields {
   /** The CBOR of each field. Nobody modifies the map. */
   final Map<String, Bytes> values;
 
-  private UnknownFields(Class<?> type, Map<String, Bytes> values) {
+  /** Null if there are no {@link #values}. */
+  final @Nullable ValueSource source;
+
+  /** Null unless the instance is a result of {@link #copyFields}. */
+  private final @Nullable Object original;
+
+  private UnknownFields(
+      Class<?> type,
+      Map<String, Bytes> values,
+      @Nullable ValueSource source,
+      @Nullable Object original) {
     this.type = type;
     this.values = values;
+    this.source = source;
+    this.original = original;
   }
 
   /**
    * Returns a record that equals {@code modified} and has the unknown fields of {@code original}.
    * Store the result, not {@code modified}.
    *
-   * @throws IllegalArgumentException if the two have different classes
+   * @throws IllegalArgumentException unless the two have one class, or share a sealed interface
+   * @throws SchemaException if {@code modified} has a component with the name of one of the fields
    */
-  public static <T extends Record> T copyFields(T original, T modified) {
-    if (original.getClass() != modified.getClass()) {
+  public static <T extends Record> T copyFields(Record original, T modified) {
+    Class<?> type = modified.getClass();
+    if (!TypeFilter.canReplace(type, original.getClass())) {
       throw new IllegalArgumentException(
           "original is a %s, but modified is a %s"
-              .formatted(original.getClass().getName(), modified.getClass().getName()));
+              .formatted(original.getClass().getName(), type.getName()));
     }
+    checkNotDetached(original);
     UnknownFields fields = find(original);
-    return createCopy(modified, fields == null ? Map.of() : fields.values);
+    if (fields == null) {
+      return createCopy(modified, new UnknownFields(type, Map.of(), null, original));
+    }
+    if (fields.isCleared()) {
+      return clearFields(modified);
+    }
+    for (RecordComponent component : RecordShape.getInstance(type).components) {
+      if (fields.values.keySet().stream()
+          .anyMatch(FieldNames.fromComponent(component)::containsName)) {
+        throw new SchemaException(
+            "%s.%s is also an unknown field of the original %s. Declare that component in both types, or store UnknownFields.clearFields(modified)"
+                .formatted(type.getName(), component.getName(), fields.type.getName()));
+      }
+    }
+    return createCopy(
+        modified,
+        new UnknownFields(type, fields.values, fields.source, fields.getOriginal(original)));
   }
 
   /**
@@ -49,19 +90,79 @@ public final class UnknownFields {
    * record that it replaces. Store the result, not {@code value}.
    */
   public static <T extends Record> T clearFields(T value) {
-    return createCopy(value, Map.of());
+    return createCopy(value, new UnknownFields(value.getClass(), Map.of(), null, null));
   }
 
-  static @Nullable UnknownFields find(Object instance) {
-    return BY_INSTANCE.getIfPresent(instance);
+  static @Nullable UnknownFields find(Object value) {
+    return value instanceof Record && RecordShape.getInstance(value.getClass()).mayHaveUnknownFields
+        ? BY_INSTANCE.getIfPresent(value)
+        : null;
   }
 
-  /** Attaches {@code values} to an {@code instance} that no other thread has seen. */
-  static UnknownFields attachFields(Object instance, Map<String, Bytes> values) {
-    UnknownFields fields = new UnknownFields(instance.getClass(), values);
-    RecordShape.getInstance(instance.getClass()).mayHaveUnknownFields = true;
-    BY_INSTANCE.put(instance, fields);
+  /** Attaches {@code values} to a decoded {@code instance} that no other thread has seen. */
+  static UnknownFields attachFields(
+      Object instance, Map<String, Bytes> values, ValueSource source) {
+    UnknownFields fields = new UnknownFields(instance.getClass(), values, source, null);
+    fields.attachTo(instance, BY_INSTANCE);
     return fields;
+  }
+
+  /** Returns those of {@code decodedFields} whose records are not inside {@code value}. */
+  static List<UnknownFields> listDetached(List<UnknownFields> decodedFields, Object value) {
+    if (decodedFields.isEmpty()) {
+      return List.of();
+    }
+    Set<@Nullable UnknownFields> attached = Collections.newSetFromMap(new IdentityHashMap<>());
+    RecordShape.visitValues(value, item -> attached.add(find(item)));
+    return decodedFields.stream().filter(fields -> !attached.contains(fields)).toList();
+  }
+
+  /** Makes every write of {@code parent} fail, because its constructor discarded these fields. */
+  void markDetachedFrom(Object parent) {
+    attachTo(parent, DETACHED_BY_PARENT);
+  }
+
+  static void checkNotDetached(Object parent) {
+    UnknownFields fields = DETACHED_BY_PARENT.getIfPresent(parent);
+    if (fields != null) {
+      throw new SchemaException(
+          "The constructor of %s replaced a %s with a copy that lacks its stored fields %s, which this code version does not declare. Let the constructor keep a record that it does not change"
+              .formatted(
+                  parent.getClass().getName(), fields.type.getName(), fields.values.keySet()));
+    }
+  }
+
+  /** Returns whether the instance is a result of {@link #clearFields}. */
+  boolean isCleared() {
+    return source == null && original == null;
+  }
+
+  /** Returns the record that {@code instance}, which has these fields, is or was copied from. */
+  Object getOriginal(Object instance) {
+    return original != null ? original : instance;
+  }
+
+  /** Returns whether the stored fields may have changed before the snapshot {@code snapshotTid}. */
+  boolean isOlderThan(long snapshotTid) {
+    return source != null && source.isOlderThan(snapshotTid);
+  }
+
+  /**
+   * Throws if these fields, from an earlier snapshot, would revert or drop one of {@code stored}.
+   */
+  void checkContains(UnknownFields stored) {
+    if (TypeFilter.canReplace(type, stored.type)
+        && !values.entrySet().containsAll(stored.values.entrySet())) {
+      throw new SchemaException(
+          "The write replaces a %s with an instance from an earlier snapshot, which differs in the stored fields %s that this code version lacks. Read the record in the writing transaction, and store UnknownFields.copyFields(current, modified)"
+              .formatted(stored.type.getName(), stored.values.keySet()));
+    }
+  }
+
+  SchemaException createAmbiguityException() {
+    return new SchemaException(
+        "The transaction replaces or removes a %s with the stored fields %s, which this code version lacks, and it is unknown whether a new instance that it writes is the same record. Store UnknownFields.copyFields(original, modified) if it is, with an original from this transaction, and UnknownFields.clearFields(value) if it is not; or list obsolete fields in @StoredType(removedFields)"
+            .formatted(type.getName(), values.keySet()));
   }
 
   @Override
@@ -76,14 +177,19 @@ public final class UnknownFields {
     return values.hashCode();
   }
 
+  private void attachTo(Object instance, Cache<Object, UnknownFields> attachments) {
+    RecordShape.getInstance(instance.getClass()).mayHaveUnknownFields = true;
+    attachments.put(instance, this);
+  }
+
   /** Copies {@code value}, because other transactions may share that instance. */
   @SuppressWarnings("unchecked")
-  private static <T extends Record> T createCopy(T value, Map<String, Bytes> values) {
+  private static <T extends Record> T createCopy(T value, UnknownFields fields) {
     RecordShape shape = RecordShape.getInstance(value.getClass());
     @Nullable Object[] components = shape.getComponents(value);
     shape.checkReconstructible(value, components);
     T copy = (T) shape.createInstance(components);
-    attachFields(copy, values);
+    fields.attachTo(copy, BY_INSTANCE);
     return copy;
   }
 }

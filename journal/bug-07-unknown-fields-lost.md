@@ -1,0 +1,28 @@
+# Bug 7: old code dropped or reverted fields of new code
+
+**Found by** two independent model-written tests of typed objects.
+
+**Symptom.** Six kinds of write by old code were saved, and lost a field that it does not declare: a change of the subtype; a
+modified map value under another key; `copyFields` of an original that was read before the field existed; a move of a record whose
+constructor copies a nested one; and a whole or nested instance from an earlier transaction.
+
+**Cause.** The check was too narrow in four ways. It looked at one write, not at the transaction. It related only records of one
+class. It trusted any instance that had some fields attached, however old. And an empty set of fields meant `clearFields`.
+
+**Fix.** One rule, in `RecordChanges`: count the records that are removed and added, each with its unknown fields. If a removal of
+fields remains, no added record may be a version of it: neither a new instance of a type that can replace it, nor an instance from
+an earlier snapshot with its location or value and other fields. Each write applies the rule, and `FieldLossCheck` applies it to
+their sum before the commit. A record whose constructor discarded nested fields cannot be written. `copyFields` crosses subtypes.
+
+**Rejected.**
+- Inheriting fields across subtypes: the other subtype may use the name for another type, which makes the object unreadable.
+- Counting fields without their records: two records that exchange a flag cancel out.
+- Refusing every instance from an earlier transaction: storing one in another object is documented.
+- Attaching the fields to the constructor's copy, which may be a shared constant.
+- Loading everything that `removeAll` or `clear` removes. They load only the key range in which the transaction has read unknown
+  fields. So a blind removal, like the `delete` of an object, counts as intended, also beside a copy from an earlier transaction.
+
+**Cost.** Each write hashes the nested records of the old and the new value. A transaction keeps those that differ until it is
+discarded. While two code versions run, an unrelated removal and addition in one transaction need `clearFields`. No format changed.
+
+**Tests.** `FieldLossTest` and `FieldHistoryPropertyTest`.

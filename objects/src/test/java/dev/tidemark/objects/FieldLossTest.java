@@ -1,0 +1,228 @@
+package dev.tidemark.objects;
+
+import static dev.tidemark.objects.UnknownFields.clearFields;
+import static dev.tidemark.objects.UnknownFields.copyFields;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.objects.ObjectDatabase.Action;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A transaction of old code keeps the fields that new code stored, or is refused. */
+@SuppressWarnings("SameNameButDifferent") // Two code versions declare the same types.
+class FieldLossTest {
+  interface Old {
+    sealed interface Article {}
+
+    @StoredType(name = "Draft")
+    record Draft(String title) implements Article {}
+
+    @StoredType(name = "Published")
+    record Published(String title) implements Article {}
+
+    record Licensed(String title, String license) implements Article {}
+
+    @StoredType(name = "Issue")
+    record Issue(List<Article> articles) {}
+
+    @StoredType(name = "Archive")
+    record Archive(PersistentSortedMap<Integer, Article> articles) {}
+
+    @StoredType(name = "Teaser")
+    record Teaser(Draft draft) {
+      public Teaser {
+        draft = new Draft(draft.title().strip());
+      }
+    }
+  }
+
+  sealed interface Article {}
+
+  record Draft(String title, String license) implements Article {}
+
+  record Published(String title, String license) implements Article {}
+
+  record Issue(List<Article> articles) {}
+
+  record Archive(PersistentSortedMap<Integer, Article> articles) {}
+
+  record Teaser(Draft draft) {}
+
+  @RegisterExtension static final TestDatabase SERVER = new TestDatabase();
+
+  private static final Draft TIDE = new Draft("Tide", "print");
+  private static final Draft GALE = new Draft("Gale", "web");
+
+  private final ObjectDatabase newCode =
+      SERVER.openDatabase(Article.class, Issue.class, Archive.class, Teaser.class);
+  private final ObjectDatabase oldCode =
+      ObjectDatabase.open(
+          newCode.getClient(),
+          Old.Article.class,
+          Old.Issue.class,
+          Old.Archive.class,
+          Old.Teaser.class);
+  private final PersistentSortedMap<Integer, Article> newMap =
+      newCode.run(
+          tx ->
+              PersistentSortedMap.create(tx, Integer.class, Article.class)
+                  .putAll(tx, Map.of(1, TIDE, 2, GALE)));
+  private final PersistentSortedMap<Integer, Old.Article> oldMap =
+      readWithOldCode(this.<Old.Archive>createWithNewCode(new Archive(newMap))).articles();
+
+  @Test
+  void subtypeChangeOfAnObjectNeedsCopyFields() {
+    Ref<Old.Article> article = createWithNewCode(TIDE);
+    assertRefused(tx -> tx.set(article, new Old.Published("Tide")));
+    assertRefused(
+        tx ->
+            tx.update(article, old -> copyFields((Record) old, new Old.Licensed("Tide", "free"))));
+    oldCode.run(
+        tx -> tx.update(article, old -> copyFields((Record) old, new Old.Published("Tide"))));
+    assertThat(readWithNewCode(article)).isEqualTo(new Published("Tide", "print"));
+    oldCode.run(tx -> tx.set(article, clearFields(new Old.Draft("Ebb"))));
+    assertThat(readWithNewCode(article)).isEqualTo(new Draft("Ebb", null));
+  }
+
+  @Test
+  void subtypeChangeOfNestedRecordOrMapValueIsRefused() {
+    Ref<Old.Issue> issue = createWithNewCode(new Issue(List.of(TIDE)));
+    assertRefused(tx -> tx.set(issue, new Old.Issue(List.of(new Old.Published("Tide")))));
+    assertRefused(tx -> oldMap.put(tx, 1, new Old.Published("Tide")));
+  }
+
+  @Test
+  void removalAndNewInstanceInOneTransactionAreRefusedInEitherOrder() {
+    Ref<Old.Issue> issue = createWithNewCode(new Issue(List.of(TIDE)));
+    Old.Draft modified = new Old.Draft("High tide");
+    List<Action<ObjectTransaction>> removals =
+        List.of(
+            tx -> oldMap.remove(tx, 1),
+            tx -> oldMap.get(tx, 1).ifPresent(_ -> oldMap.removeAll(tx, List.of(1))),
+            tx -> oldMap.get(tx, 1).ifPresent(_ -> oldMap.clear(tx)),
+            tx -> tx.set(issue, new Old.Issue(List.of())));
+    List<Action<ObjectTransaction>> additions =
+        List.of(
+            tx -> oldMap.put(tx, 3, modified),
+            tx -> oldMap.putAll(tx, Map.of(3, modified)),
+            tx -> tx.create(new Old.Issue(List.of(modified))),
+            tx -> tx.create(modified));
+    for (Action<ObjectTransaction> removal : removals) {
+      for (Action<ObjectTransaction> addition : additions) {
+        assertRefused(tx -> List.of(removal, addition).forEach(write -> write.accept(tx)));
+        assertRefused(tx -> List.of(addition, removal).forEach(write -> write.accept(tx)));
+      }
+    }
+    assertThat(listMapValues()).containsExactly(TIDE, GALE);
+  }
+
+  @Test
+  void movesAndUnambiguousRemovalsSucceed() {
+    oldCode.run(
+        tx -> {
+          Old.Article moved = oldMap.remove(tx, 1).orElseThrow();
+          oldMap.put(tx, 1, new Old.Draft("Ebb"));
+          oldMap.put(tx, 3, copyFields((Record) moved, new Old.Draft("High tide")));
+        });
+    oldCode.run(
+        tx -> {
+          oldMap.put(tx, 0, oldMap.remove(tx, 1).orElseThrow());
+          oldMap.remove(tx, 2);
+          oldMap.put(tx, 4, clearFields(new Old.Draft("Fog")));
+        });
+    assertThat(listMapValues())
+        .containsExactly(
+            new Draft("Ebb", null), new Draft("High tide", "print"), new Draft("Fog", null));
+  }
+
+  @Test
+  void copyOfOriginalWithoutFieldsDoesNotClearThem() {
+    Ref<Old.Draft> article = oldCode.run(tx -> tx.create(new Old.Draft("Tide")));
+    Old.Draft modified = copyFields(readWithOldCode(article), new Old.Draft("High tide"));
+    setWithNewCode(article, TIDE);
+    oldCode.run(tx -> tx.set(article, modified));
+    assertThat(readWithNewCode(article)).isEqualTo(new Draft("High tide", "print"));
+    assertRefused(tx -> oldMap.put(tx, 1, modified));
+  }
+
+  @Test
+  void earlierInstanceOfAnObjectDoesNotRevertAField() {
+    Ref<Old.Draft> article = createWithNewCode(TIDE);
+    Old.Draft earlier = readWithOldCode(article);
+    setWithNewCode(article, new Draft("Ebb", "print"));
+    oldCode.run(tx -> tx.set(article, earlier));
+    setWithNewCode(article, new Draft("Ebb", "web"));
+    assertRefused(tx -> tx.set(article, earlier));
+    assertRefused(tx -> tx.set(article, copyFields(earlier, new Old.Draft("High tide"))));
+    oldCode.run(tx -> tx.update(article, current -> copyFields(current, earlier)));
+    assertThat(readWithNewCode(article)).isEqualTo(new Draft("Tide", "web"));
+  }
+
+  @Test
+  void earlierNestedInstanceDoesNotRevertAField() {
+    Draft webTide = new Draft("Tide", "web");
+    Ref<Old.Issue> issue = createWithNewCode(new Issue(List.of(TIDE, webTide)));
+    Old.Issue earlier = readWithOldCode(issue);
+    for (List<Article> articles :
+        List.<List<Article>>of(
+            List.of(webTide, TIDE), List.of(TIDE, TIDE), List.of(new Draft("Ebb", "radio")))) {
+      setWithNewCode(issue, new Issue(articles));
+      assertRefused(tx -> tx.set(issue, earlier));
+    }
+  }
+
+  @Test
+  void earlierMapValueDoesNotRevertAField() {
+    Old.Article earlier = oldCode.read(tx -> oldMap.get(tx, 1).orElseThrow());
+    newCode.run(tx -> newMap.put(tx, 1, new Draft("Ebb", "radio")));
+    assertRefused(tx -> oldMap.put(tx, 1, earlier));
+    assertRefused(tx -> oldMap.remove(tx, 1).ifPresent(_ -> oldMap.put(tx, 3, earlier)));
+  }
+
+  @Test
+  void instanceFromAnotherLocationReplacesARecord() {
+    Ref<Old.Article> article = createWithNewCode(TIDE);
+    Ref<Old.Issue> issue = createWithNewCode(new Issue(List.of(TIDE)));
+    Old.Article gale = oldCode.read(tx -> oldMap.get(tx, 2).orElseThrow());
+    oldCode.run(tx -> oldMap.put(tx, 2, oldMap.put(tx, 1, gale).orElseThrow()));
+    oldCode.run(tx -> tx.set(article, gale).set(issue, new Old.Issue(List.of(gale))));
+    assertThat(listMapValues()).containsExactly(GALE, TIDE);
+    assertThat(readWithNewCode(article)).isEqualTo(GALE);
+    assertThat(readWithNewCode(issue)).isEqualTo(new Issue(List.of(GALE)));
+  }
+
+  @Test
+  void recordWhoseConstructorDiscardedFieldsIsNotWritten() {
+    Ref<Old.Teaser> teaser = createWithNewCode(new Teaser(TIDE));
+    assertRefused(tx -> tx.create(tx.get(teaser)));
+  }
+
+  private <T> Ref<T> createWithNewCode(Object value) {
+    return new Ref<>(newCode.run(tx -> tx.create(value)).oid());
+  }
+
+  private void setWithNewCode(Ref<?> reference, Object value) {
+    newCode.run(tx -> tx.set(new Ref<>(reference.oid()), value));
+  }
+
+  private Object readWithNewCode(Ref<?> reference) {
+    return newCode.read(tx -> tx.get(new Ref<Object>(reference.oid())));
+  }
+
+  private <T> T readWithOldCode(Ref<T> reference) {
+    return oldCode.read(tx -> tx.get(reference));
+  }
+
+  private List<Article> listMapValues() {
+    return newCode.read(tx -> newMap.select(tx).stream().map(Map.Entry::getValue).toList());
+  }
+
+  private void assertRefused(Action<ObjectTransaction> writes) {
+    assertThatThrownBy(() -> oldCode.execute(writes))
+        .isInstanceOf(SchemaException.class)
+        .hasMessageContaining("license");
+  }
+}
