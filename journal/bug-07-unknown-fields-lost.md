@@ -11,18 +11,20 @@ class. It trusted any instance that had some fields attached, however old. And a
 
 **Fix.** One rule, in `RecordChanges`: count the records that are removed and added, each with its unknown fields. If a removal of
 fields remains, no added record may be a version of it: neither a new instance of a type that can replace it, nor an instance from
-an earlier snapshot with its location or value and other fields. Each write applies the rule, and `FieldLossCheck` applies it to
+an earlier snapshot that has other fields and is no longer stored where it was read. Each write applies the rule, and `FieldLossCheck` applies it to
 their sum before the commit. A record whose constructor discarded nested fields cannot be written. `copyFields` crosses subtypes.
 
 **Rejected.**
 - Inheriting fields across subtypes: the other subtype may use the name for another type, which makes the object unreadable.
 - Counting fields without their records: two records that exchange a flag cancel out.
 - Refusing every instance from an earlier transaction: storing one in another object is documented.
+- Refusing it only at the location that it came from. The property test found a field that was reverted after a move.
 - Attaching the fields to the constructor's copy, which may be a shared constant.
 - Loading everything that `removeAll` or `clear` removes. They load only the key range in which the transaction has read unknown
   fields. So a blind removal, like the `delete` of an object, counts as intended, also beside a copy from an earlier transaction.
 
 **Cost.** Each write hashes the nested records of the old and the new value. A transaction keeps those that differ until it is
-discarded. While two code versions run, an unrelated removal and addition in one transaction need `clearFields`. No format changed.
+discarded. An earlier instance that replaces unknown fields costs a read of its source.
+While two code versions run, an unrelated removal and addition in one transaction need `clearFields`. No format changed.
 
 **Tests.** `FieldLossTest` and `FieldHistoryPropertyTest`.

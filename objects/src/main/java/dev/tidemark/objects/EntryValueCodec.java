@@ -1,5 +1,6 @@
 package dev.tidemark.objects;
 
+import dev.tidemark.client.MapHandle;
 import dev.tidemark.tree.TreeEntry;
 import java.lang.reflect.Type;
 import java.util.Arrays;
@@ -29,8 +30,7 @@ sealed interface EntryValueCodec {
    */
   Encoded encode(Object value, @Nullable Decoded previous, RecordChanges changes);
 
-  /** Decodes an entry of the map with the root {@code rootOid}. */
-  Decoded decode(long rootOid, TreeEntry entry);
+  Decoded decode(MapHandle map, TreeEntry entry);
 
   /** Returns whether a stored value may have fields that its replacement must keep. */
   boolean needsPreviousEntry();
@@ -63,7 +63,7 @@ sealed interface EntryValueCodec {
     }
 
     @Override
-    public Decoded decode(long rootOid, TreeEntry entry) {
+    public Decoded decode(MapHandle map, TreeEntry entry) {
       if (entry.value().length > 0
           || entry.referencedOids().length != keyReferenceCount + (isReference ? 1 : 0)) {
         throw new SchemaException(
@@ -115,16 +115,25 @@ sealed interface EntryValueCodec {
     }
 
     @Override
-    public Decoded decode(long rootOid, TreeEntry entry) {
+    public Decoded decode(MapHandle map, TreeEntry entry) {
       try {
         return Decoder.decode(
             entry.value().length > 0 ? entry.value() : encodeReference(entry),
-            new ValueSource(rootOid, entry.key()),
+            createSource(map, entry.key()),
             decoder ->
                 Objects.requireNonNull(decoder.readNullable(codec), "it is an empty Optional"));
       } catch (RuntimeException e) {
         throw new SchemaException("Cannot decode the map value: " + e.getMessage(), e);
       }
+    }
+
+    private ValueSource createSource(MapHandle map, byte[] key) {
+      return new ValueSource(
+          map.rootOid(),
+          snapshot -> {
+            TreeEntry entry = snapshot.openMap(map).findEntry(key);
+            return entry == null ? null : decode(map, entry);
+          });
     }
 
     private byte[] encodeReference(TreeEntry entry) {
@@ -134,7 +143,7 @@ sealed interface EntryValueCodec {
       }
       long oid = entry.referencedOids()[0];
       return Encoder.encode(
-              entry, null, false, new RecordChanges(0), encoder -> encoder.writeReference(oid))
+              entry, null, false, new RecordChanges(), encoder -> encoder.writeReference(oid))
           .data();
     }
   }

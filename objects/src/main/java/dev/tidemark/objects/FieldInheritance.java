@@ -63,7 +63,7 @@ final class FieldInheritance {
       }
       inheritedFields.put(value, stored);
       decrementCount(inheritableFields, stored);
-    } else if (own.isOlderThan(snapshotTid) && own.source.location.equals(stored.source.location)) {
+    } else if (own.isOlderThan(snapshotTid) && own.source.oid == stored.source.oid) {
       own.checkContains(stored);
     } else if (!own.values.keySet().containsAll(stored.values.keySet())) {
       // Merging would mix the fields of two records, and not merging would drop some.

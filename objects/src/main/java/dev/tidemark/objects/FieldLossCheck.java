@@ -13,15 +13,30 @@ import org.jspecify.annotations.Nullable;
  * move of a modified record to another key, map or object does. One thread uses it at a time.
  */
 final class FieldLossCheck {
+  private final ObjectDatabase database;
   private final Transaction transaction;
   private final RecordChanges changes;
   private final Map<MapHandle, KeyInterval> readKeysByMap = new HashMap<>();
   private boolean hasRemovedFields;
   private boolean isScheduled;
 
-  FieldLossCheck(Transaction transaction) {
+  FieldLossCheck(ObjectDatabase database, Transaction transaction) {
+    this.database = database;
     this.transaction = transaction;
-    changes = new RecordChanges(transaction.getSnapshotTid());
+    changes = createChanges();
+  }
+
+  /** Returns the empty changes of one write. */
+  RecordChanges createChanges() {
+    long snapshotTid = transaction.getSnapshotTid();
+    return new RecordChanges(
+        snapshotTid,
+        source -> {
+          // A snapshot of its own lacks this transaction's writes, and adds no read check.
+          try (ObjectSnapshot separate = database.beginAt(snapshotTid)) {
+            return source.findValue(separate);
+          }
+        });
   }
 
   /** Adds the {@code writeChanges} of the write that replaced {@code previous}. */

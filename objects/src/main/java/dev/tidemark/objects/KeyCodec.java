@@ -143,6 +143,10 @@ record KeyCodec(
     return type.isRecord() && type != Ref.class;
   }
 
+  boolean containsEnum() {
+    return type.isEnum() || components.stream().anyMatch(KeyCodec::containsEnum);
+  }
+
   Object decode(byte[] key) {
     return reader.apply(new KeyReader(key));
   }

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonToken;
 
 /**
  * The registered types, and the stored form of a whole object ({@link ObjectHeader}). Immutable.
@@ -51,7 +52,7 @@ final class ObjectCodec {
    * @throws SchemaException if it would not read back equal, or cannot replace {@code previous}
    */
   Encoded encodeObject(Object value, @Nullable Decoded previous) {
-    return encodeObject(value, previous, null, new RecordChanges(0));
+    return encodeObject(value, previous, null, new RecordChanges());
   }
 
   /** Also stores {@code membership}, unless it is null, and fills the empty {@code changes}. */
@@ -79,7 +80,8 @@ final class ObjectCodec {
       if (!ObjectHeader.isTypedObject(data)) {
         throw new SchemaException("it was not written as a typed object");
       }
-      return Decoder.decode(data, new ValueSource(oid), this::readObject);
+      return Decoder.decode(
+          data, new ValueSource(oid, snapshot -> findObject(snapshot, oid)), this::readObject);
     } catch (SchemaException e) {
       throw createDecodingException(oid, e);
     }
@@ -96,7 +98,8 @@ final class ObjectCodec {
       return ObjectHeader.isTypedObject(data)
           && test.test(
               (ObjectHeader)
-                  Decoder.decode(data, new ValueSource(oid), ObjectHeader::readHeader).value());
+                  Decoder.decode(data, new ValueSource(oid, _ -> null), ObjectHeader::readHeader)
+                      .value());
     } catch (SchemaException e) {
       throw createDecodingException(oid, e);
     }
@@ -124,6 +127,11 @@ final class ObjectCodec {
     return formerHashes.isEmpty() ? header : header.withFormerTypes(formerHashes);
   }
 
+  private @Nullable Decoded findObject(ObjectSnapshot snapshot, long oid) {
+    byte[] data = snapshot.unwrap().loadVersion(oid).data();
+    return data == null ? null : decodeObject(oid, data);
+  }
+
   private Object readObject(Decoder decoder) {
     ObjectHeader header = ObjectHeader.readHeader(decoder);
     decoder.recordHeader(header);
@@ -131,7 +139,8 @@ final class ObjectCodec {
     if (type == Node.class) {
       throw new SchemaException("it is a node of a sorted collection or a counter");
     }
-    return RecordCodec.getInstance(type).read(decoder);
+    decoder.expectToken(JsonToken.START_OBJECT);
+    return RecordCodec.getInstance(type).readFields(decoder, true);
   }
 
   private static SchemaException createDecodingException(long oid, SchemaException cause) {

@@ -31,7 +31,7 @@ public final class ObjectTransaction extends ObjectSnapshot {
   ObjectTransaction(ObjectDatabase database, Transaction transaction) {
     super(database, transaction);
     this.transaction = transaction;
-    fieldLossCheck = new FieldLossCheck(transaction);
+    fieldLossCheck = new FieldLossCheck(database, transaction);
   }
 
   @Override
@@ -188,7 +188,7 @@ public final class ObjectTransaction extends ObjectSnapshot {
   }
 
   void createAt(long oid, Object value, @Nullable Membership membership) {
-    RecordChanges changes = new RecordChanges(getSnapshotTid());
+    RecordChanges changes = fieldLossCheck.createChanges();
     Encoded encoded = database.codec.encodeObject(value, null, membership, changes);
     writtenObjectBytes += encoded.data().length;
     transaction.create(oid, encoded.data(), References.of(encoded.referencedOids()));
@@ -198,7 +198,7 @@ public final class ObjectTransaction extends ObjectSnapshot {
 
   void storeAt(
       long oid, Object value, @Nullable Decoded previous, @Nullable Membership membership) {
-    RecordChanges changes = new RecordChanges(getSnapshotTid());
+    RecordChanges changes = fieldLossCheck.createChanges();
     Encoded encoded = database.codec.encodeObject(value, previous, membership, changes);
     writtenObjectBytes += encoded.data().length;
     transaction.store(oid, encoded.data(), References.of(encoded.referencedOids()));

@@ -38,7 +38,13 @@ public final class PersistentSortedMap<K, V> {
   /** Null unless this handle was read from a record. */
   final @Nullable ValueKinds valueKinds;
 
+  /** False if the stored handle does not tell one enum from another, or from a string. */
+  final boolean hasKeyTypeNames;
+
   private final EntryValueCodec valueCodec;
+
+  /** Whether a write must first compare the key's enums with stored keys. */
+  private volatile boolean needsKeySample;
 
   PersistentSortedMap(MapHandle handle, KeyCodec keyCodec, EntryValueCodec valueCodec) {
     this(handle, keyCodec, valueCodec, null);
@@ -49,6 +55,17 @@ public final class PersistentSortedMap<K, V> {
       KeyCodec keyCodec,
       EntryValueCodec valueCodec,
       @Nullable ValueKinds valueKinds) {
+    this(handle, keyCodec, valueCodec, valueKinds, true);
+  }
+
+  PersistentSortedMap(
+      MapHandle handle,
+      KeyCodec keyCodec,
+      EntryValueCodec valueCodec,
+      @Nullable ValueKinds valueKinds,
+      boolean hasKeyTypeNames) {
+    this.hasKeyTypeNames = hasKeyTypeNames;
+    needsKeySample = !hasKeyTypeNames && keyCodec.containsEnum();
     this.valueKinds = valueKinds;
     this.handle = handle;
     this.keyCodec = keyCodec;
@@ -163,7 +180,7 @@ public final class PersistentSortedMap<K, V> {
 
   /**
    * Removes all {@code keys}. It loads nothing, unless this transaction has read values with {@link
-   * UnknownFields} from the map.
+   * UnknownFields} from the map, or version 0.1 created it.
    */
   public PersistentSortedMap<K, V> removeAll(
       ObjectTransaction transaction, Collection<? extends K> keys) {
@@ -172,7 +189,8 @@ public final class PersistentSortedMap<K, V> {
         () -> {
           MapWriter map = openForWriting(transaction);
           List<byte[]> encodedKeys = keys.stream().map(this::encodeKey).toList();
-          KeyInterval checked = transaction.fieldLossCheck.findReadKeys(handle);
+          KeyInterval checked =
+              isKindUnknown() ? KeyInterval.ALL : transaction.fieldLossCheck.findReadKeys(handle);
           if (checked != null) {
             map.loadPaths(encodedKeys.stream().filter(checked::contains).toList());
           }
@@ -204,7 +222,17 @@ public final class PersistentSortedMap<K, V> {
 
   /** Removes all entries, without deleting the objects that they refer to. */
   public PersistentSortedMap<K, V> clear(ObjectTransaction transaction) {
-    runOrDoom(transaction, () -> openForClearing(transaction).clear());
+    runOrDoom(
+        transaction,
+        () -> {
+          var _ = openForWriting(transaction);
+          if (isKindUnknown()) {
+            var _ =
+                new KeyRange<>(transaction, this, entry -> valueCodec.decode(handle, entry))
+                    .findFirst(); // Throws if it has another type.
+          }
+          openForClearing(transaction).clear();
+        });
     return this;
   }
 
@@ -260,8 +288,7 @@ public final class PersistentSortedMap<K, V> {
 
   @SuppressWarnings("unchecked")
   private V decodeValue(ObjectSnapshot snapshot, TreeEntry entry) {
-    Decoded decoded =
-        valueCodec.decode(handle.rootOid(), entry).recordRead(snapshot.getSnapshotTid());
+    Decoded decoded = valueCodec.decode(handle, entry).recordRead(snapshot.getSnapshotTid());
     if (!decoded.unknownFields().isEmpty() && snapshot instanceof ObjectTransaction transaction) {
       transaction.fieldLossCheck.recordReadKey(handle, entry.key());
     }
@@ -278,8 +305,7 @@ public final class PersistentSortedMap<K, V> {
     if (entry == null) {
       return Optional.empty();
     }
-    Decoded decoded =
-        valueCodec.decode(handle.rootOid(), entry).recordRead(transaction.getSnapshotTid());
+    Decoded decoded = valueCodec.decode(handle, entry).recordRead(transaction.getSnapshotTid());
     transaction.fieldLossCheck.recordRemoval(decoded);
     return Optional.of((V) decoded.value());
   }
@@ -299,15 +325,14 @@ public final class PersistentSortedMap<K, V> {
         transaction,
         () -> {
           MapWriter map = openForWriting(transaction);
-          boolean isKindUnknown = valueKinds != null && valueKinds.stored() == null;
-          boolean needsPrevious = isKindUnknown || valueCodec.needsPreviousEntry();
+          boolean needsPrevious = isKindUnknown() || valueCodec.needsPreviousEntry();
           if (needsPrevious) {
             preload(transaction, keys);
           }
           for (K key : keys) {
             Encoded encodedKey = keyCodec.encode(key);
             TreeEntry previous = needsPrevious ? map.findEntry(encodedKey.data()) : null;
-            if (isKindUnknown) {
+            if (isKindUnknown()) {
               var _ = decodeOptionalValue(transaction, previous); // Throws if it has another type.
             }
             map.put(createEntry(transaction, encodedKey, values.apply(key), previous));
@@ -319,7 +344,27 @@ public final class PersistentSortedMap<K, V> {
     if (valueKinds != null) {
       valueKinds.checkWritable();
     }
+    if (needsKeySample) {
+      needsKeySample = !checkKeySample(transaction);
+    }
     return transaction.openMap(handle);
+  }
+
+  /** Throws unless the lowest or the highest stored key decodes. Returns false if there is none. */
+  private boolean checkKeySample(ObjectTransaction transaction) {
+    // A snapshot of its own keeps these reads out of a serializable transaction's checks.
+    try (ObjectSnapshot separate = transaction.database.beginAt(transaction.getSnapshotTid())) {
+      KeyRange<K, K> keys = new KeyRange<>(separate, this, this::decodeKey);
+      try {
+        return keys.findFirst().isPresent();
+      } catch (SchemaException _) {
+        return keys.descending().findFirst().isPresent();
+      }
+    }
+  }
+
+  private boolean isKindUnknown() {
+    return valueKinds != null && valueKinds.stored() == null;
   }
 
   private void fillMap(ObjectTransaction transaction, Iterator<? extends Map.Entry<K, V>> entries) {
@@ -350,8 +395,8 @@ public final class PersistentSortedMap<K, V> {
     Decoded replaced =
         previous == null || !valueCodec.needsPreviousEntry()
             ? null
-            : valueCodec.decode(handle.rootOid(), previous);
-    RecordChanges changes = new RecordChanges(transaction.getSnapshotTid());
+            : valueCodec.decode(handle, previous);
+    RecordChanges changes = transaction.fieldLossCheck.createChanges();
     Encoded encoded = valueCodec.encode(Objects.requireNonNull(value, "value"), replaced, changes);
     transaction.fieldLossCheck.recordWrite(changes, replaced);
     long[] valueOids = encoded.referencedOids();

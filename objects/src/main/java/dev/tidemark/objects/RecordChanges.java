@@ -2,9 +2,9 @@ package dev.tidemark.objects;
 
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +36,16 @@ final class RecordChanges {
   /** The types of the whole objects that were written without unknown fields. */
   private final Set<Class<?>> objectTypes = new HashSet<>();
 
-  RecordChanges(long snapshotTid) {
+  private final Function<ValueSource, @Nullable Decoded> sourceReader;
+
+  /** Creates the changes of an encoding outside any transaction, where no instance is outdated. */
+  RecordChanges() {
+    this(0, _ -> null);
+  }
+
+  /** {@code sourceReader} returns the value of a source in the snapshot {@code snapshotTid}. */
+  RecordChanges(long snapshotTid, Function<ValueSource, @Nullable Decoded> sourceReader) {
+    this.sourceReader = sourceReader;
     this.snapshotTid = snapshotTid;
   }
 
@@ -89,36 +98,54 @@ final class RecordChanges {
 
   /** Throws if an added record may be a removed one without its current unknown fields. */
   void checkNoFieldLost() {
-    Map<Class<?>, UnknownFields> removedByType = new HashMap<>();
-    Map<Object, Set<UnknownFields>> removedByValueOrLocation = new HashMap<>();
-    Set<Class<?>> newTypes = new HashSet<>();
+    Map<Class<?>, Set<UnknownFields>> removedByType = new HashMap<>();
     changes.forEach(
-        (key, change) -> {
-          UnknownFields fields = change.fields();
-          if (change.count() > 0 && key.unknownValues().isEmpty()) {
-            newTypes.add(key.value().getClass());
-          } else if (change.count() < 0 && fields != null && fields.source != null) {
-            removedByType.put(fields.type, fields);
-            for (Object item : List.of(key.value(), fields.source.location)) {
-              removedByValueOrLocation.computeIfAbsent(item, _ -> new HashSet<>()).add(fields);
-            }
+        (_, change) -> {
+          if (change.count() < 0 && change.fields() != null && !change.fields().values.isEmpty()) {
+            removedByType
+                .computeIfAbsent(change.fields().type, _ -> new HashSet<>())
+                .add(change.fields());
           }
         });
-    for (UnknownFields removed : removedByType.values()) {
-      if (objectTypes.contains(removed.type)
-          || newTypes.stream().anyMatch(type -> TypeFilter.canReplace(type, removed.type))) {
-        throw removed.createAmbiguityException();
-      }
+    Map<ValueSource, Set<Key>> recordsBySource = new HashMap<>();
+    removedByType.forEach((type, removed) -> checkRemoval(type, removed, recordsBySource));
+  }
+
+  /**
+   * A new instance may be the copy of any removed record. An instance from an earlier snapshot may
+   * be its outdated version, unless that instance is still stored where it was read.
+   */
+  private void checkRemoval(
+      Class<?> type, Set<UnknownFields> removed, Map<ValueSource, Set<Key>> recordsBySource) {
+    if (objectTypes.contains(type)) {
+      throw removed.iterator().next().createAmbiguityException();
     }
     changes.forEach(
         (key, change) -> {
+          if (change.count() < 0 || !TypeFilter.canReplace(key.value().getClass(), type)) {
+            return;
+          }
+          if (key.unknownValues().isEmpty()) {
+            throw removed.iterator().next().createAmbiguityException();
+          }
           UnknownFields earlier = change.fields();
-          if (change.count() > 0 && earlier != null && earlier.source != null) {
-            for (Object item : List.of(key.value(), earlier.source.location)) {
-              removedByValueOrLocation.getOrDefault(item, Set.of()).forEach(earlier::checkContains);
-            }
+          if (earlier != null
+              && earlier.source != null
+              && !recordsBySource
+                  .computeIfAbsent(earlier.source, this::listRecords)
+                  .contains(key)) {
+            removed.forEach(earlier::checkContains);
           }
         });
+  }
+
+  private Set<Key> listRecords(ValueSource source) {
+    RecordChanges removal = new RecordChanges();
+    Decoded value = sourceReader.apply(source);
+    if (value != null) {
+      removal.removeRecords(value, false);
+    }
+    return removal.changes.keySet();
   }
 
   private void addChange(Key key, Change change) {

@@ -141,17 +141,22 @@ final class RecordCodec implements ValueCodec {
   @Override
   public Object read(Decoder decoder) {
     decoder.expectToken(JsonToken.START_OBJECT);
-    return readFields(decoder);
+    return readFields(decoder, false);
   }
 
-  /** Reads the remaining fields of an open CBOR map. */
-  Object readFields(Decoder decoder) {
+  /**
+   * Reads the remaining fields of an open CBOR map.
+   *
+   * @param isTypeKnown whether the caller has read the stored record's type
+   */
+  Object readFields(Decoder decoder, boolean isTypeKnown) {
     Field[] fields = getFields();
     @Nullable Object[] values = new Object[fields.length];
     boolean[] present = new boolean[fields.length];
     Map<String, Bytes> unknownValues = null;
     int firstNestedIndex = decoder.countUnknownFields();
-    if (decoder.parser.nextName(ID_FIELD)) {
+    boolean hasId = decoder.parser.nextName(ID_FIELD);
+    if (hasId) {
       decoder.parser.nextToken();
       identity.checkId(decoder.readLong());
       advanceToField(decoder, fields, 0);
@@ -185,6 +190,9 @@ final class RecordCodec implements ValueCodec {
       }
     }
     if (unknownValues != null) {
+      if (!isTypeKnown && !hasId) {
+        checkNotHandle(unknownValues.keySet(), present);
+      }
       readAliases(decoder, unknownValues, values, present);
     }
     for (int index = 0; index < values.length; index++) {
@@ -196,6 +204,7 @@ final class RecordCodec implements ValueCodec {
       }
     }
     Object instance = shape.createInstance(values);
+    checkUnchanged(instance, values, present);
     if (checkImmutable(decoder, instance, values)) {
       decoder.markDetachedFields(instance, firstNestedIndex);
     }
@@ -247,6 +256,30 @@ final class RecordCodec implements ValueCodec {
               "%s has different stored values under its alias %s and another of its names. Move the obsolete name to @StoredType(removedFields)"
                   .formatted(getQualifiedName(field), alias));
         }
+      }
+    }
+  }
+
+  /** A sorted collection's handle, like a nested record of version 0.1, has no type ID. */
+  private void checkNotHandle(Set<String> unknownNames, boolean[] present) {
+    for (String name : TreeHandleCodec.REQUIRED_FIELDS) {
+      Integer index = indexByName.get(name);
+      if (index == null ? !unknownNames.contains(name) : !present[index]) {
+        return;
+      }
+    }
+    throw new SchemaException(
+        "the stored value is a sorted collection, not a %s. Declare it as a PersistentSortedMap or PersistentSortedSet"
+            .formatted(type.getSimpleName()));
+  }
+
+  /** The constructor may supply the value of an absent field, but must keep each stored one. */
+  private void checkUnchanged(Object instance, @Nullable Object[] values, boolean[] present) {
+    for (int index = 0; index < values.length; index++) {
+      if (present[index] && !shape.hasComponent(instance, index, values[index])) {
+        throw new SchemaException(
+            "the constructor changes the stored value of %s. Let the canonical constructor keep it, and normalize new values in a factory method"
+                .formatted(getQualifiedName(getFields()[index])));
       }
     }
   }

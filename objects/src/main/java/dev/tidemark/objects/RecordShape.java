@@ -8,6 +8,7 @@ import java.lang.reflect.RecordComponent;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -104,6 +105,12 @@ final class RecordShape {
     return invokeGetter(fields, instance, index);
   }
 
+  /** Returns whether the field or the accessor of a component gives {@code expected}. */
+  boolean hasComponent(Object instance, int index, @Nullable Object expected) {
+    return Objects.equals(expected, getField(instance, index))
+        || Objects.equals(expected, invokeGetter(accessors, instance, index));
+  }
+
   Object createInstance(@Nullable Object[] values) {
     try {
       return constructor.invokeExact(values);
@@ -116,7 +123,13 @@ final class RecordShape {
    * Throws unless a read, which passes {@code values} to the constructor, gives an equal record.
    */
   void checkReconstructible(Object instance, @Nullable Object[] values) {
-    if (!createInstance(values).equals(instance)) {
+    Object copy = createInstance(values);
+    boolean isEqual = copy.equals(instance);
+    // An overridden equals may ignore a component, which a read compares too.
+    for (int index = 0; isEqual && index < values.length; index++) {
+      isEqual = hasComponent(copy, index, values[index]);
+    }
+    if (!isEqual) {
       throw new SchemaException(
           instance.getClass().getName()
               + " would not read back equal: its canonical constructor, applied to the results of its accessors, gives a different value. Make the constructor idempotent, and return each component unchanged");

@@ -30,6 +30,6 @@ final class SealedCodec implements ValueCodec {
               throw new SchemaException(
                   "the stored record does not name its type. Declare it as that record type");
         };
-    return RecordCodec.getInstance(type).readFields(decoder);
+    return RecordCodec.getInstance(type).readFields(decoder, true);
   }
 }

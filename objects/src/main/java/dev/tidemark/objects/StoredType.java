@@ -7,7 +7,8 @@ import java.lang.annotation.Target;
 
 /**
  * Controls how a record type is stored. Without {@link #name}, the stored name is the simple class
- * name, and another class of that simple name cannot read the data.
+ * name, and another class of that simple name cannot read the data. On an enum, only the names
+ * apply, and only to the keys of sorted collections.
  */
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.TYPE)

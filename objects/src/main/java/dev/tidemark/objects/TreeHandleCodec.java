@@ -2,6 +2,7 @@ package dev.tidemark.objects;
 
 import dev.tidemark.client.MapHandle;
 import java.lang.reflect.Type;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonToken;
 
@@ -9,9 +10,12 @@ import tools.jackson.core.JsonToken;
  * Stores a {@link PersistentSortedMap} or {@link PersistentSortedSet} in a record's field, as
  * {@code {"root": ref, "maxNodeBytes": int, "key": layout, "keyType": description, "value": kind}}.
  * Version 0.1 stored neither of the last two. Such a handle gets a description when its record is
- * next written, but never a kind, because only its entries tell which kinds it holds.
+ * next written, but never a kind, because only its entries tell which kinds it holds. For the same
+ * reason, a handle of version 0.1 or 0.2 never gets the names of its key's enums.
  */
 final class TreeHandleCodec implements ValueCodec {
+  static final List<String> REQUIRED_FIELDS = List.of("root", "maxNodeBytes", "key");
+
   private final KeyCodec keyCodec;
   private final EntryValueCodec valueCodec;
   private final boolean isSet;
@@ -38,7 +42,7 @@ final class TreeHandleCodec implements ValueCodec {
     encoder.generator.writeNumberProperty("maxNodeBytes", map.handle.maxNodeBytes());
     encoder.generator.writeStringProperty("key", keyCodec.layout());
     encoder.generator.writeName("keyType");
-    writeKeyType(encoder, keyCodec);
+    writeKeyType(encoder, keyCodec, map.hasKeyTypeNames);
     String valueKind = map.valueKinds == null ? valueCodec.getValueKind() : map.valueKinds.stored();
     if (valueKind != null) {
       encoder.generator.writeStringProperty("value", valueKind);
@@ -61,8 +65,9 @@ final class TreeHandleCodec implements ValueCodec {
               .formatted(layout, keyCodec.type().getName(), keyCodec.layout()));
     }
     String storedKind = null;
+    boolean hasKeyTypeNames = false;
     if ("keyType".equals(decoder.parser.nextName())) {
-      checkKeyType(decoder, keyCodec);
+      hasKeyTypeNames = checkKeyType(decoder, keyCodec);
       if ("value".equals(decoder.parser.nextName())) {
         decoder.parser.nextToken();
         storedKind = decoder.readString();
@@ -72,15 +77,24 @@ final class TreeHandleCodec implements ValueCodec {
     decoder.expectToken(JsonToken.END_OBJECT);
     PersistentSortedMap<Object, Boolean> map =
         new PersistentSortedMap<>(
-            handle, keyCodec, valueCodec, new ValueKinds(storedKind, valueCodec.getValueKind()));
+            handle,
+            keyCodec,
+            valueCodec,
+            new ValueKinds(storedKind, valueCodec.getValueKind()),
+            hasKeyTypeNames);
     return isSet ? new PersistentSortedSet<>(map) : map;
   }
 
   /**
-   * Describes what a key's bytes omit: null for a scalar, and for a record a map of its type ID and
-   * its components' descriptions by name, in order.
+   * Describes what a key's bytes omit: the type's name for a string or an enum, null for another
+   * scalar, and for a record a map of its type ID and its components' descriptions by name, in
+   * order.
    */
-  private static void writeKeyType(Encoder encoder, KeyCodec codec) {
+  private static void writeKeyType(Encoder encoder, KeyCodec codec, boolean hasTypeNames) {
+    if (hasTypeNames && (codec.type() == String.class || codec.type().isEnum())) {
+      encoder.generator.writeString(TypeIdentity.getInstance(codec.type()).name);
+      return;
+    }
     if (!codec.isRecord()) {
       encoder.generator.writeNull();
       return;
@@ -90,20 +104,33 @@ final class TreeHandleCodec implements ValueCodec {
         TypeIdentity.ID_FIELD, TypeIdentity.getInstance(codec.type()).id);
     for (int index = 0; index < codec.components().size(); index++) {
       encoder.generator.writeName(codec.componentNames().get(index).name());
-      writeKeyType(encoder, codec.components().get(index));
+      writeKeyType(encoder, codec.components().get(index), hasTypeNames);
     }
     encoder.generator.writeEndObject();
   }
 
-  /** Reads the description that starts at the next token, and compares it with {@code codec}. */
-  private static void checkKeyType(Decoder decoder, KeyCodec codec) {
+  /**
+   * Reads the description that starts at the next token, and compares it with {@code codec}.
+   * Returns whether it names the type of every string and enum.
+   */
+  private static boolean checkKeyType(Decoder decoder, KeyCodec codec) {
     boolean isStoredRecord = decoder.parser.nextToken() == JsonToken.START_OBJECT;
     if (isStoredRecord != codec.isRecord()) {
       throw createKeyTypeException(codec, isStoredRecord ? "a record" : "a scalar", "another type");
     }
-    if (!isStoredRecord) {
-      return;
+    if (decoder.parser.hasToken(JsonToken.VALUE_STRING)) {
+      String storedName = decoder.readString();
+      if (TypeIdentity.getInstance(codec.type()).streamNames().noneMatch(storedName::equals)) {
+        throw new SchemaException(
+            "the stored keys have the type %1$s, not %2$s. Annotate a renamed enum with @StoredType(name = \"%1$s\"); build a new collection to change the key type"
+                .formatted(storedName, codec.type().getName()));
+      }
+      return true;
     }
+    if (!isStoredRecord) {
+      return codec.type() != String.class && !codec.type().isEnum();
+    }
+    boolean hasTypeNames = true;
     decoder.advanceToField(TypeIdentity.ID_FIELD);
     TypeIdentity.getInstance(codec.type()).checkId(decoder.readLong());
     for (int index = 0; index < codec.components().size(); index++) {
@@ -113,12 +140,13 @@ final class TreeHandleCodec implements ValueCodec {
         throw createKeyTypeException(
             codec, storedName == null ? "no component" : storedName, names.name());
       }
-      checkKeyType(decoder, codec.components().get(index));
+      hasTypeNames &= checkKeyType(decoder, codec.components().get(index));
     }
     String extraName = decoder.parser.nextName();
     if (extraName != null) {
       throw createKeyTypeException(codec, extraName, "no component");
     }
+    return hasTypeNames;
   }
 
   private static SchemaException createKeyTypeException(

@@ -1,23 +1,32 @@
 package dev.tidemark.objects;
 
+import dev.tidemark.client.ObjectNotFoundException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The object or map entry that one value was decoded from. Thread-safe. */
 final class ValueSource {
-  /** An object's OID, or the OID of a map's root with an entry's key. */
-  record Location(long oid, Bytes key) {}
-
-  final Location location;
+  /** The OID of the object or of the map's root. */
+  final long oid;
 
   /** The latest snapshot that returned the value. Transactions share a decoded object. */
   private final AtomicLong lastReadTid = new AtomicLong();
 
-  ValueSource(long oid) {
-    this(oid, Encoded.NO_DATA);
+  private final Function<ObjectSnapshot, @Nullable Decoded> reader;
+
+  ValueSource(long oid, Function<ObjectSnapshot, @Nullable Decoded> reader) {
+    this.oid = oid;
+    this.reader = reader;
   }
 
-  ValueSource(long rootOid, byte[] key) {
-    location = new Location(rootOid, new Bytes(key));
+  /** Returns the source's value in {@code snapshot}, or null if it is absent or unreadable. */
+  @Nullable Decoded findValue(ObjectSnapshot snapshot) {
+    try {
+      return reader.apply(snapshot);
+    } catch (ObjectNotFoundException | SchemaException _) {
+      return null;
+    }
   }
 
   void recordRead(long snapshotTid) {
@@ -26,7 +35,7 @@ final class ValueSource {
     }
   }
 
-  /** Returns whether the location may hold a later value in the snapshot {@code snapshotTid}. */
+  /** Returns whether the source may hold a later value in the snapshot {@code snapshotTid}. */
   boolean isOlderThan(long snapshotTid) {
     return lastReadTid.get() < snapshotTid;
   }

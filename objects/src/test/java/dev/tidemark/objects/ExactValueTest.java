@@ -34,6 +34,22 @@ class ExactValueTest {
     }
   }
 
+  record Revision(int id, int number) {
+    Revision {
+      number++;
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Revision revision && id == revision.id;
+    }
+
+    @Override
+    public int hashCode() {
+      return id;
+    }
+  }
+
   record Masked(String password) {
     @Override
     public String password() {
@@ -94,6 +110,7 @@ class ExactValueTest {
         Arguments.of(new Groups(lists, Map.of()), "equal elements"),
         Arguments.of(new Groups(Set.of(), labels), "equal elements"),
         Arguments.of(new Escaped("a&b"), "idempotent"),
+        Arguments.of(new Revision(1, 1), "idempotent"),
         Arguments.of(new Masked("secret"), "would not read back equal"),
         Arguments.of(
             new SortedInPlace(Map.of("a", new ArrayList<>())), "UnsupportedOperationException"),

@@ -180,6 +180,11 @@ class FieldLossTest {
     newCode.run(tx -> newMap.put(tx, 1, new Draft("Ebb", "radio")));
     assertRefused(tx -> oldMap.put(tx, 1, earlier));
     assertRefused(tx -> oldMap.remove(tx, 1).ifPresent(_ -> oldMap.put(tx, 3, earlier)));
+    newCode.run(tx -> newMap.put(tx, 3, newMap.remove(tx, 1).orElseThrow()));
+    assertRefused(tx -> oldMap.put(tx, 3, earlier));
+    Ref<Old.Issue> issue = createWithNewCode(new Issue(List.of(new Draft("Ebb", "radio"))));
+    newCode.run(tx -> newMap.delete(tx));
+    assertRefused(tx -> tx.set(issue, new Old.Issue(List.of(earlier))));
   }
 
   @Test
@@ -187,8 +192,9 @@ class FieldLossTest {
     Ref<Old.Article> article = createWithNewCode(TIDE);
     Ref<Old.Issue> issue = createWithNewCode(new Issue(List.of(TIDE)));
     Old.Article gale = oldCode.read(tx -> oldMap.get(tx, 2).orElseThrow());
+    oldCode.run(tx -> tx.set(article, gale));
+    oldCode.run(tx -> tx.set(issue, new Old.Issue(List.of(gale))));
     oldCode.run(tx -> oldMap.put(tx, 2, oldMap.put(tx, 1, gale).orElseThrow()));
-    oldCode.run(tx -> tx.set(article, gale).set(issue, new Old.Issue(List.of(gale))));
     assertThat(listMapValues()).containsExactly(GALE, TIDE);
     assertThat(readWithNewCode(article)).isEqualTo(GALE);
     assertThat(readWithNewCode(issue)).isEqualTo(new Issue(List.of(GALE)));

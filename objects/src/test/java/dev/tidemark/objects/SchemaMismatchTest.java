@@ -3,6 +3,7 @@ package dev.tidemark.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.client.MapHandle;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.util.HexFormat;
@@ -68,6 +69,44 @@ class SchemaMismatchTest {
   @StoredType(name = "Box")
   record BannedBox(Banned value) {}
 
+  @StoredType(name = "Box")
+  record ClampedBox(long value) {
+    ClampedBox {
+      value = Math.clamp(value, 1, 100);
+    }
+  }
+
+  @StoredType(name = "Box")
+  record EmptyBox() {}
+
+  enum Section {
+    NEWS
+  }
+
+  enum Region {
+    EAST
+  }
+
+  @StoredType(name = "Section")
+  enum Department {
+    NEWS
+  }
+
+  @StoredType(name = "Box")
+  record SectionsBox(PersistentSortedSet<Section> value) {}
+
+  @StoredType(name = "Box")
+  record RegionsBox(PersistentSortedSet<Region> value) {}
+
+  @StoredType(name = "Box")
+  record DepartmentsBox(PersistentSortedSet<Department> value) {}
+
+  @StoredType(name = "Box")
+  record NamesBox(PersistentSortedSet<String> value) {}
+
+  @StoredType(name = "Box")
+  record NestedBox(Site value) {}
+
   sealed interface Status {}
 
   record Active(String changedBy) implements Status {}
@@ -108,6 +147,14 @@ class SchemaMismatchTest {
   static Stream<Arguments> listRefusedReads() {
     return Stream.of(
         Arguments.of(new OptionalBox(Optional.empty()), LongBox.class, "a primitive cannot hold"),
+        Arguments.of(
+            new LongBox(500), ClampedBox.class, "changes the stored value of ClampedBox.value"),
+        Arguments.of(
+            new NamesBox(createHandle(String.class)), NestedBox.class, "is a sorted collection"),
+        Arguments.of(
+            new SectionsBox(createHandle(Section.class)), RegionsBox.class, "type Section"),
+        Arguments.of(new SectionsBox(createHandle(Section.class)), NamesBox.class, "type Section"),
+        Arguments.of(new NamesBox(createHandle(String.class)), SectionsBox.class, "type String"),
         Arguments.of(new TextBox(null), ListBox.class, "differs from an empty collection"),
         Arguments.of(new LongBox((1L << 53) + 1), DoubleBox.class, "no exact double"),
         Arguments.of(new LongBox(Long.MAX_VALUE), DoubleBox.class, "no exact double"),
@@ -124,6 +171,11 @@ class SchemaMismatchTest {
     return Stream.of(
         Arguments.of(new LongBox(1L << 53), new DoubleBox(0x1p53)),
         Arguments.of(new OptionalBox(Optional.of(5L)), new LongBox(5)),
+        Arguments.of(new LongBox(50), new ClampedBox(50)),
+        Arguments.of(new EmptyBox(), new ClampedBox(1)),
+        Arguments.of(
+            new SectionsBox(createHandle(Section.class)),
+            new DepartmentsBox(createHandle(Department.class))),
         Arguments.of(new TextBox("7"), new BigIntegerBox(BigInteger.valueOf(7))),
         Arguments.of(new TextBox("text"), new RenamedBox(0)),
         Arguments.of(new LongBox(500), new DefaultBox(0)),
@@ -191,6 +243,32 @@ class SchemaMismatchTest {
   }
 
   @Test
+  void handleWithoutEnumNameRefusesWritesOfAnotherEnum() {
+    ObjectDatabase sectionCode = SERVER.openDatabase(SectionsBox.class);
+    ObjectDatabase regionCode = ObjectDatabase.open(sectionCode.getClient(), RegionsBox.class);
+    Ref<SectionsBox> sections =
+        sectionCode.run(
+            tx -> {
+              var map =
+                  PersistentSortedSet.create(tx, Section.class)
+                      .addAll(tx, List.of(Section.NEWS))
+                      .map;
+              return tx.create(
+                  new SectionsBox(
+                      new PersistentSortedSet<>(
+                          new PersistentSortedMap<>(
+                              map.handle, map.keyCodec, EntryValueCodec.NONE, null, false))));
+            });
+    Ref<RegionsBox> regions = new Ref<>(sections.oid());
+    regionCode.run(tx -> tx.update(regions, same -> same));
+    assertThatThrownBy(() -> regionCode.run(tx -> tx.get(regions).value().add(tx, Region.EAST)))
+        .isInstanceOf(SchemaException.class)
+        .hasMessageContaining("no constant NEWS");
+    boolean isAdded = sectionCode.run(tx -> tx.get(sections).value().add(tx, Section.NEWS));
+    assertThat(isAdded).isFalse();
+  }
+
+  @Test
   void setAndMapAreNotReadAsEachOther() {
     ObjectDatabase setCode = SERVER.openDatabase(LinkSet.class);
     ObjectDatabase mapCode = ObjectDatabase.open(setCode.getClient(), LinkMap.class);
@@ -224,6 +302,12 @@ class SchemaMismatchTest {
     newCode.run(tx -> newLinks.put(tx, key, Optional.empty()));
     assertThatThrownBy(() -> oldCode.read(tx -> oldLinks.get(tx, key)))
         .isInstanceOf(SchemaException.class);
+  }
+
+  private static <K> PersistentSortedSet<K> createHandle(Class<K> keyType) {
+    return new PersistentSortedSet<>(
+        new PersistentSortedMap<>(
+            new MapHandle(5, 4096), KeyCodec.create(keyType), EntryValueCodec.NONE));
   }
 
   private static byte[] encodeObject(Object value) {

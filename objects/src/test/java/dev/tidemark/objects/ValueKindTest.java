@@ -57,6 +57,22 @@ class ValueKindTest {
         .hasMessageContainingAll("\"record\"", "\"none\"");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void bulkRemovalDoesNotRemoveValuesOfAnotherKind(boolean hasStoredKind) {
+    Ref<ProfileMap> holder = createProfiles(hasStoredKind);
+    PersistentSortedSet<Long> set = rewriteHolder(holder, KeySet.class).entries();
+    assertThatThrownBy(() -> database.run(tx -> set.removeAll(tx, List.of(1L))))
+        .isInstanceOf(SchemaException.class);
+    assertThatThrownBy(() -> database.run(tx -> set.clear(tx))).isInstanceOf(SchemaException.class);
+    database.run(
+        tx -> {
+          var map = tx.get(holder).entries().putAll(tx, Map.of(2L, PROFILE));
+          assertThat(map.removeAll(tx, List.of(2L)).select(tx).countEntries()).isEqualTo(1);
+          assertThat(map.clear(tx).select(tx).countEntries()).isZero();
+        });
+  }
+
   @Test
   void compatibleValueTypeCanWrite() {
     ObjectDatabase longCode = ObjectDatabase.open(database.getClient(), LongMap.class);

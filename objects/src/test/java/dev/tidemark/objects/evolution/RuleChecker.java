@@ -53,7 +53,7 @@ final class RuleChecker {
       return value;
     }
 
-    private static PersistentSortedMap<Integer, Object> getMap(
+    static PersistentSortedMap<Integer, Object> getMap(
         ObjectSnapshot snapshot, Ref<Object> holder) {
       return getCollection(snapshot, holder);
     }

@@ -48,10 +48,14 @@ sealed interface TypeModel {
   record Component(String annotation, String name, TypeModel type) {}
 
   /** The record has no {@code StoredType} annotation if {@code storedName} is empty. */
-  record RecordType(String name, String storedName, List<Component> components)
+  record RecordType(String name, String storedName, List<Component> components, String body)
       implements TypeModel {
+    RecordType(String name, String storedName, List<Component> components) {
+      this(name, storedName, components, "");
+    }
+
     RecordType withComponents(List<Component> newComponents) {
-      return new RecordType(name, storedName, newComponents);
+      return new RecordType(name, storedName, newComponents, body);
     }
 
     @Override
@@ -73,8 +77,8 @@ sealed interface TypeModel {
       String annotation = storedName.isEmpty() ? "" : "@StoredType(name = \"" + storedName + "\")";
       declarations.put(
           name,
-          "%s public record %s(%s) %s {}"
-              .formatted(annotation, name, parameters, implementsClause));
+          "%s public record %s(%s) %s {%s}"
+              .formatted(annotation, name, parameters, implementsClause, body));
       return name;
     }
   }
