@@ -9,8 +9,9 @@ import java.util.UUID;
 
 /**
  * The words of a text, as the keys of a {@linkplain Index#declareMultiValued multi-valued index}. A
- * word is a run of letters, digits and combining marks, and its key is {@link #createKey}. An index
- * whose function returns this class encodes the keys without a string for each. Immutable.
+ * word is a run of letters, digits and combining marks other than enclosing ones, and its key is
+ * {@link #createKey}. An index whose function returns this class encodes the keys without a string
+ * for each. Immutable.
  *
  * <p>Stored indexes depend on these rules, so they never change.
  */

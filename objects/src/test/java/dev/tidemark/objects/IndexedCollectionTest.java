@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.client.ConflictException;
 import dev.tidemark.client.Isolation;
+import dev.tidemark.client.TidemarkException;
 import dev.tidemark.objects.StoredCollection.StoredIndex;
+import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.tree.TreeEntry;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -253,6 +255,35 @@ class IndexedCollectionTest {
             "bySlug", Post.class, String.class, value -> value.day() == 39 ? null : value.slug());
     other.openCollection(name, Post.class, skipsOne, BY_SECTION, BY_WORD);
     assertWritesRefused(other, post, "bySlug");
+  }
+
+  @Test
+  @ExpectedFailure(bug = 55, message = "Expecting code to raise a throwable")
+  void byteLevelWriteKeepsUniqueKeys() {
+    Ref<Post> post = insertPosts(1).getFirst();
+    byte[] earlier = database.getClient().read(tx -> tx.loadVersion(post.oid()).data());
+    database.run(tx -> tx.set(post, createPost(1)));
+    insertPosts(1);
+    assertThatThrownBy(() -> database.run(tx -> tx.unwrap().store(post.oid(), earlier)))
+        .isInstanceOf(TidemarkException.class);
+  }
+
+  @Test
+  @ExpectedFailure(bug = 55, message = "Expecting code to raise a throwable")
+  void changedFunctionKeepsUniqueKeys() {
+    insertPosts(20);
+    Post post = new Post("Tide", "news", 1, "t", "a");
+    database.run(tx -> posts.insert(tx, post));
+    ObjectDatabase other = SERVER.openDatabase(Post.class);
+    var lowerCase =
+        Index.declareUnique(
+            "bySlug", Post.class, String.class, value -> value.slug().toLowerCase(Locale.ROOT));
+    assertThatThrownBy(
+            () -> {
+              var changed = other.openCollection(name, Post.class, lowerCase, BY_SECTION, BY_WORD);
+              other.run(tx -> changed.insert(tx, post));
+            })
+        .isInstanceOfAny(SchemaException.class, UniqueViolationException.class);
   }
 
   @Test

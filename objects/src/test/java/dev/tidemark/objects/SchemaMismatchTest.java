@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.client.MapHandle;
+import dev.tidemark.testing.ExpectedFailure;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.util.HexFormat;
@@ -135,6 +136,16 @@ class SchemaMismatchTest {
   @StoredType(name = "Site")
   record ReorderedSite(PersistentSortedSet<ReorderedKey> keys) {}
 
+  record Edge(int source, int target) {}
+
+  @StoredType(name = "Edge")
+  record ReorderedEdge(int target, int source) {}
+
+  record Graph(PersistentSortedMap<Edge, String> edges) {}
+
+  @StoredType(name = "Graph")
+  record ReorderedGraph(PersistentSortedMap<ReorderedEdge, String> edges) {}
+
   @StoredType(name = "Links")
   record LinkSet(PersistentSortedSet<Ref<Object>> links) {}
 
@@ -240,6 +251,20 @@ class SchemaMismatchTest {
             .run(tx -> tx.create(new Site(PersistentSortedSet.create(tx, StoryKey.class))));
     assertThatThrownBy(() -> SERVER.openDatabase(ReorderedSite.class).read(tx -> tx.get(site)))
         .hasMessageContainingAll("stored keys have section", "has slug");
+  }
+
+  @Test
+  @ExpectedFailure(bug = 56, message = "Expecting code to raise a throwable")
+  void reorderedKeyComponentsOfFirstFormatAreRefused() {
+    // [1, "Graph", {"edges": {"root": 39(1), "maxNodeBytes": 4096, "key": "integer,integer"}}]
+    byte[] graph =
+        HexFormat.of()
+            .parseHex(
+                "d9d9f78301654772617068bf656564676573bf64726f6f74d827016c6d61784e6f64654279746573"
+                    + "191000636b65796f696e74656765722c696e7465676572ffff");
+    assertThat(decodeObject(graph, Graph.class)).isInstanceOf(Graph.class);
+    assertThatThrownBy(() -> decodeObject(graph, ReorderedGraph.class))
+        .isInstanceOf(SchemaException.class);
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.tidemark.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -18,6 +19,15 @@ class WordsTest {
     assertThat(Words.createKey("a".repeat(65)))
         .hasSize(37)
         .isNotEqualTo(Words.createKey("a".repeat(66)));
+  }
+
+  @Test
+  @ExpectedFailure(bug = 76, message = "[\"a1\", \"b\"]")
+  void enclosingMarkIsPartOfAWord() {
+    String word = "a1" + Character.toString(0x20e3) + "b";
+    List<String> keys = new ArrayList<>();
+    Words.splitText(word).forEach(keys::add);
+    assertThat(keys).containsExactly(word);
   }
 
   @Test
