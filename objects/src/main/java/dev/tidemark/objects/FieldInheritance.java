@@ -29,6 +29,10 @@ final class FieldInheritance {
   private final Map<UnknownFields, Integer> inheritableFields = new HashMap<>();
 
   private final IdentityHashMap<Object, UnknownFields> inheritedFields = new IdentityHashMap<>();
+
+  /** For each instance that inherits, its matched positions that have not been written yet. */
+  private final IdentityHashMap<Object, Integer> positionCounts = new IdentityHashMap<>();
+
   private final long snapshotTid;
 
   FieldInheritance(Object value, Decoded previous, boolean isWholeObject, long snapshotTid) {
@@ -47,6 +51,10 @@ final class FieldInheritance {
   /** Returns the fields to write with {@code instance}, which has {@code ownFields} attached. */
   @Nullable UnknownFields resolveFields(Object instance, @Nullable UnknownFields ownFields) {
     UnknownFields inherited = inheritedFields.get(instance);
+    if (inherited != null && !decrementCount(positionCounts, instance)) {
+      // The same instance is also in a position that had other fields, or none.
+      throw inherited.createAmbiguityException();
+    }
     return inherited != null ? inherited : ownFields;
   }
 
@@ -61,7 +69,7 @@ final class FieldInheritance {
       if (value.getClass() != previous.getClass()) {
         throw stored.createAmbiguityException();
       }
-      inheritedFields.put(value, stored);
+      inheritFields(value, stored);
       decrementCount(inheritableFields, stored);
     } else if (own.isOlderThan(snapshotTid) && own.source.oid == stored.source.oid) {
       own.checkContains(stored);
@@ -78,10 +86,11 @@ final class FieldInheritance {
       if (own != null && fields != null && own.isOlderThan(snapshotTid)) {
         own.checkContains(fields);
       } else if (own == null
-          && !inheritedFields.containsKey(value)
+          && fields != null
+          && fields.equals(inheritedFields.getOrDefault(value, fields))
           && value.getClass() == previous.getClass()
           && decrementCount(inheritableFields, fields)) {
-        inheritedFields.put(value, fields);
+        inheritFields(value, fields);
       }
       matchComponents(value, previous);
     } else if (value instanceof Optional<?> optional && previous instanceof Optional<?> replaced) {
@@ -98,6 +107,11 @@ final class FieldInheritance {
       Map<?, ?> replacedValues = new HashMap<>(replaced); // Accepts a null key.
       map.forEach((key, item) -> matchValues(item, replacedValues.get(key)));
     }
+  }
+
+  private void inheritFields(Object instance, UnknownFields fields) {
+    inheritedFields.put(instance, fields);
+    positionCounts.merge(instance, 1, Integer::sum);
   }
 
   private void matchComponents(Object value, Object previous) {

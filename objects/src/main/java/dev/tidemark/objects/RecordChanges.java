@@ -14,7 +14,15 @@ import org.jspecify.annotations.Nullable;
  * removed one. One thread uses it at a time.
  */
 final class RecordChanges {
-  private record Key(Object value, Map<String, Bytes> unknownValues) {}
+  /** With {@code sourceOid}, an equal record of another object or map cancels no removal. */
+  private record Key(Object value, Map<String, Bytes> unknownValues, long sourceOid) {
+    Key(Object value, @Nullable UnknownFields fields) {
+      this(
+          value,
+          fields == null ? Map.of() : fields.values,
+          (fields == null || fields.source == null) ? 0 : fields.source.oid);
+    }
+  }
 
   /**
    * The additions minus the removals of one {@link Key}.
@@ -57,7 +65,7 @@ final class RecordChanges {
         UnknownFields.listDetached(previous.unknownFields(), previous.value())) {
       // A constructor replaced this record with a copy, which only seems to have no fields.
       detachedTypes.add(fields.type);
-      addChange(new Key(new Object(), fields.values), new Change(-1, fields));
+      addChange(new Key(new Object(), fields), new Change(-1, fields));
     }
     RecordShape.visitValues(
         previous.value(),
@@ -67,9 +75,9 @@ final class RecordChanges {
               && !(isWholeObject && item == previous.value())) {
             UnknownFields fields = UnknownFields.find(item);
             if (fields != null) {
-              addChange(new Key(item, fields.values), new Change(-1, fields));
+              addChange(new Key(item, fields), new Change(-1, fields));
             } else if (!detachedTypes.contains(item.getClass())) {
-              addChange(new Key(item, Map.of()), new Change(-1, null));
+              addChange(new Key(item, null), new Change(-1, null));
             }
           }
         });
@@ -78,10 +86,10 @@ final class RecordChanges {
   /** Counts {@code instance}, which is written with {@code fields}, as added. */
   void addRecord(Object instance, @Nullable UnknownFields fields) {
     if (fields == null) {
-      addChange(new Key(instance, Map.of()), new Change(1, null));
+      addChange(new Key(instance, null), new Change(1, null));
     } else if (!fields.isCleared()) {
       addChange(
-          new Key(fields.getOriginal(instance), fields.values),
+          new Key(fields.getOriginal(instance), fields),
           new Change(1, fields.isOlderThan(snapshotTid) ? fields : null));
     }
   }

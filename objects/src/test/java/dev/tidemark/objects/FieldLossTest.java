@@ -201,6 +201,30 @@ class FieldLossTest {
   }
 
   @Test
+  void instanceInTwoPositionsInheritsOnlyEqualFields() {
+    Old.Draft shared = new Old.Draft("Tide");
+    Old.Issue replacement = new Old.Issue(List.of(shared, shared));
+    Ref<Old.Issue> issue = createWithNewCode(new Issue(List.of(TIDE, TIDE)));
+    oldCode.run(tx -> tx.set(issue, replacement));
+    assertThat(readWithNewCode(issue)).isEqualTo(new Issue(List.of(TIDE, TIDE)));
+    for (Draft second : List.of(new Draft("Tide", "web"), GALE)) {
+      setWithNewCode(issue, new Issue(List.of(TIDE, second)));
+      assertRefused(tx -> tx.set(issue, replacement));
+    }
+  }
+
+  @Test
+  void otherRecordWithEqualFieldsDoesNotHideALoss() {
+    Ref<Old.Issue> issue = createWithNewCode(new Issue(List.of(TIDE)));
+    for (Draft other : List.of(new Draft("Gale", TIDE.license()), TIDE)) {
+      Ref<Old.Draft> appended = createWithNewCode(other);
+      assertRefused(
+          tx ->
+              tx.set(issue, new Old.Issue(List.of(new Old.Draft("High tide"), tx.get(appended)))));
+    }
+  }
+
+  @Test
   void recordWhoseConstructorDiscardedFieldsIsNotWritten() {
     Ref<Old.Teaser> teaser = createWithNewCode(new Teaser(TIDE));
     assertRefused(tx -> tx.create(tx.get(teaser)));
