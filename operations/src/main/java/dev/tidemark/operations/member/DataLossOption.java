@@ -3,8 +3,8 @@ package dev.tidemark.operations.member;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.config.ServerConfig;
-import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.node.DataDirectory;
+import dev.tidemark.server.node.HistoryEnd;
 import java.io.IOException;
 import picocli.CommandLine.Option;
 
@@ -18,12 +18,11 @@ final class DataLossOption {
   /** Refuses with the description {@code risk}, unless the operator has accepted it. */
   void checkAccepted(String risk, ServerConfig config, DataDirectory directory) throws IOException {
     if (!accepted) {
-      long lastTid =
-          directory.getState().readCheckpoint(config.get(Settings.DATABASE_ID)).getLastTid();
+      HistoryEnd end = HistoryEnd.readFrom(config, directory);
       throw new CommandException(
           ExitCode.USAGE,
-          "%s%nThis server's checkpoint is at TID %s, and its log may hold more. Nothing was changed; to proceed, add --accept-data-loss."
-              .formatted(risk, lastTid));
+          "%s%nThis server's data ends at term %s, index %s and TID %s. Nothing was changed; to proceed, add --accept-data-loss."
+              .formatted(risk, end.position().term(), end.position().index(), end.tid()));
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.tidemark.operations.member;
 
 import static dev.tidemark.operations.member.TestCluster.runMember;
 import static dev.tidemark.server.command.ExitCode.SUCCESS;
+import static dev.tidemark.server.command.ExitCode.USAGE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,7 +20,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A member returns with a commit that the other members' trusted disks lack. */
+/** A commit that only one server holds stays recoverable. */
 class DivergedMemberTest {
   /** A starting server purges nothing for 3.2 s. */
   private static final Duration PURGE_DELAY = Duration.ofSeconds(5);
@@ -67,6 +68,27 @@ class DivergedMemberTest {
           ReadTransaction tx = client.beginRead()) {
         assertThat(tx.load(oid)).isEqualTo(value);
       }
+    }
+  }
+
+  @Test
+  void recoveryReportsACommitThatOnlyTheLogHolds() {
+    try (LocalCluster cluster =
+        TestCluster.configure(directory)
+            .setting("storage.checkpoint_interval", "1h")
+            .serverCount(1)
+            .create()
+            .start()) {
+      long tid;
+      try (TidemarkClient client = connectClient(cluster.getServers());
+          Transaction transaction = client.begin()) {
+        long _ = transaction.create(new byte[1]);
+        tid = transaction.commit();
+      }
+      cluster.killServer(0);
+
+      assertThat(runMember(USAGE, "recover", "--config", cluster.getDirectory().getConfigFile(0)))
+          .containsPattern("term \\d+, index \\d+ and TID " + tid);
     }
   }
 
