@@ -60,6 +60,12 @@ final class ClusterBinding {
 
   /** Returns whether the client may use the server at {@code address}, and binds it if so. */
   boolean acceptServer(String address, Identity server) {
+    // A disk of release 0.1 from before the cluster grew has the cluster's ID.
+    if (server.standalone() && !singleAddress) {
+      recordRefusal(
+          address + " leads to a standalone server, which cannot be one of several addresses");
+      return false;
+    }
     ClusterIdentity cluster = server.cluster();
     if (isBoundTo(cluster)
         || cluster.equals(chosenCluster)

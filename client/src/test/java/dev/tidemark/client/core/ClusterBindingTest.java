@@ -24,6 +24,20 @@ class ClusterBindingTest extends ScriptedSession {
       new Identity(ClusterIdentity.createInitial(new UUID(9, 9)), false, List.of());
 
   @Test
+  void standaloneServerWithTheClustersIdIsNotUsed() {
+    breakConnection();
+    ScriptedConnection refused = server;
+    server.push(
+        new Welcome(
+            Verdict.RESUME,
+            new HistoryPosition(DATABASE, EPOCH, START_TID),
+            new Identity(IDENTITY.cluster(), true, List.of()),
+            Duration.ofHours(6).toMillis()));
+
+    assertThat(refused.isClosed()).isTrue();
+  }
+
+  @Test
   void anotherDatabaseAtEveryAddressIsOnlyUnavailable() {
     cacheVersion(X, 5);
     breakConnection();

@@ -144,6 +144,13 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
   @Override
   public boolean acceptsPeer(Hello peer) {
     if (isStandalone()) {
+      // Release 0.1 let a single voter grow into a cluster with the same ID.
+      if (peer.membersIndex() > log.getTail().getCommitPoint().membersIndex()
+          && peer.members().stream().anyMatch(settings.getSelf()::isSameServer)) {
+        thread.fail(
+            new IOException(
+                "This standalone server's disk is older than its cluster, in which it now has peers. Move its data aside, list the current [[members]] and start it empty"));
+      }
       return false;
     }
     if (hello.isRemovedAccordingTo(peer) && !isJoining()) {

@@ -4,12 +4,17 @@ import static dev.tidemark.replication.LogCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.replication.LogCluster;
 import dev.tidemark.replication.LogCluster.Node;
 import dev.tidemark.replication.LogCluster.State;
+import dev.tidemark.replication.LogPosition;
+import dev.tidemark.replication.LogSettings;
+import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.FaultyCluster.Backup;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +36,34 @@ class DivergedHistoryTest {
   @AfterEach
   void stopCluster() throws IOException {
     cluster.close();
+  }
+
+  @Test
+  void standaloneServerStopsWhenItsGrownClusterContactsIt() {
+    cluster = new FaultyCluster(directory, 3);
+    cluster.commit();
+    List<Member> members = new ArrayList<>(cluster.waitForLeader().getLog().getMembers());
+    Node node = cluster.addNode(false);
+    members.add(node.getMember());
+    cluster.waitForLeader().getLog().changeMembers(members).join();
+    node.stop();
+
+    LogSettings settings =
+        new LogSettings(
+            directory.resolve("old-disk"),
+            cluster.getSettings(node).databaseId(),
+            node.getMember().id(),
+            List.of(node.getMember().toVoter()),
+            cluster.getSettings(node).listenAddress(),
+            FaultyCluster.ELECTION_TIMEOUT,
+            LogCluster.RETAINED_BYTES,
+            true,
+            null);
+    try (MicroRaftLog standalone = new MicroRaftLog(settings)) {
+      standalone.start(node, LogPosition.START);
+      waitUntil("the standalone server stops", () -> !cluster.getFailures().isEmpty());
+    }
+    assertThat(cluster.getFailures().removeFirst()).hasMessageContaining("now has peers");
   }
 
   @Test
