@@ -9,8 +9,13 @@ import dev.tidemark.protocol.transport.ControlClient;
 import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.server.admin.HistoryCommands;
 import dev.tidemark.server.command.ConnectionOptions;
+import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.server.command.Failures;
 import java.nio.file.Path;
-import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +23,15 @@ import org.jspecify.annotations.Nullable;
 public final class Cluster implements AutoCloseable {
   private static final long CACHE_BYTES = 32L << 20;
 
+  /**
+   * The refusals that every server would repeat. Any other concerns only the server that gave it.
+   */
+  private static final Set<ErrorCode> CLUSTER_WIDE_CODES =
+      Set.of(ErrorCode.INVALID_REQUEST, ErrorCode.PERMISSION_DENIED, ErrorCode.SNAPSHOT_TOO_OLD);
+
   private final ConnectionOptions options;
   private final TidemarkClient client;
+  private volatile int preferredIndex;
 
   public Cluster(ConnectionOptions options, String commandName) {
     this.options = options;
@@ -67,21 +79,35 @@ public final class Cluster implements AutoCloseable {
     return callAnyServer(server -> HistoryCommands.locate(server, earlier, tid));
   }
 
-  /** Runs {@code call} on the first server that is available for it. */
+  /**
+   * Runs {@code call} on one server after another until it succeeds, starting with the server of
+   * the last success. If all fail, the result is transient if any of their failures is.
+   */
   public <T> T callAnyServer(Function<ControlClient, T> call) {
-    Iterator<String> addresses = options.getServers().iterator();
-    while (true) {
-      try (ControlClient server = connect(addresses.next())) {
-        return call.apply(server);
+    List<String> addresses = options.getServers();
+    int firstIndex = preferredIndex;
+    ErrorCode code = null;
+    Set<String> reasons = new LinkedHashSet<>();
+    for (int offset = 0; offset < addresses.size(); offset++) {
+      int index = (firstIndex + offset) % addresses.size();
+      try (ControlClient server = connect(addresses.get(index))) {
+        T result = call.apply(server);
+        preferredIndex = index;
+        return result;
       } catch (ControlException failure) {
-        boolean concernsOneServer =
-            failure.getCode() == ErrorCode.UNAVAILABLE
-                || failure.getCode() == ErrorCode.DAMAGED_RECORD;
-        if (!concernsOneServer || !addresses.hasNext()) {
+        if (CLUSTER_WIDE_CODES.contains(failure.getCode())) {
           throw failure;
         }
+        code = code != null && isTransient(code) ? code : failure.getCode();
+        reasons.add(String.valueOf(failure.getMessage()));
       }
     }
+    throw new ControlException(Objects.requireNonNull(code), String.join("; ", reasons));
+  }
+
+  /** Returns whether a call that failed with {@code code} may succeed later. */
+  public static boolean isTransient(ErrorCode code) {
+    return Failures.getExitCode(code) == ExitCode.UNAVAILABLE;
   }
 
   @Override

@@ -3,7 +3,6 @@ package dev.tidemark.operations.backup;
 import dev.tidemark.client.UnavailableException;
 import dev.tidemark.operations.Cluster;
 import dev.tidemark.operations.archive.Archive;
-import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.server.admin.CommitListing;
 import dev.tidemark.server.command.ConnectionOptions;
@@ -68,20 +67,29 @@ public final class BackupCommand implements Callable<Integer> {
           () ->
               "Backed up through TID %s (%s)."
                   .formatted(lastTid, Objects.requireNonNullElse(lastTime, "time unknown")));
-      while (follow) {
-        Thread.sleep(FOLLOW_INTERVAL);
-        updateIfAvailable(writer);
+      if (follow) {
+        followCluster(writer, archive);
       }
     }
     return ExitCode.SUCCESS.getCode();
+  }
+
+  private static void followCluster(BackupWriter writer, Archive archive)
+      throws IOException, InterruptedException {
+    try (BackupScrubber scrubber = new BackupScrubber(archive)) {
+      while (true) {
+        Thread.sleep(FOLLOW_INTERVAL);
+        scrubber.checkNoDamage();
+        updateIfAvailable(writer);
+      }
+    }
   }
 
   private static void updateIfAvailable(BackupWriter writer) throws IOException {
     try {
       writer.update();
     } catch (UnavailableException | ControlException failure) {
-      if (failure instanceof ControlException refusal
-          && refusal.getCode() != ErrorCode.UNAVAILABLE) {
+      if (failure instanceof ControlException refusal && !Cluster.isTransient(refusal.getCode())) {
         throw failure;
       }
       System.err.println("Waiting for the cluster: " + Text.escape(failure.toString()));

@@ -69,7 +69,7 @@ final class BackupWriter {
 
   /**
    * New commits are restorable only with every earlier file. The first update reads them all; the
-   * later ones of {@code --follow} notice only a missing or truncated file.
+   * later ones of {@code --follow} leave the checksums to a {@link BackupScrubber}.
    */
   private void checkFiles(BackupManifest manifest) throws IOException {
     try {
@@ -81,20 +81,23 @@ final class BackupWriter {
         archive.verifyFiles(manifest.listFiles());
       }
     } catch (CommandException damage) {
-      throw new CommandException(
-          damage.getExitCode(),
-          damage.getMessage()
-              + ". The backup cannot be restored to its end; start one in a new directory",
-          damage);
+      throw addAdvice(damage);
     }
+  }
+
+  static CommandException addAdvice(CommandException damage) {
+    return new CommandException(
+        damage.getExitCode(),
+        damage.getMessage()
+            + ". The backup cannot be restored to its end; start one in a new directory",
+        damage);
   }
 
   private BackupManifest copyBase(ControlClient server, long pinnedTid) {
     Location pinned = HistoryCommands.locate(server, null, pinnedTid);
-    try {
+    try (StateDownload download = new StateDownload(server)) {
       archive.writeManifest(createManifest(List.of(), 0, pinned));
       Path base = archive.resolve(BackupManifest.BASE_DIRECTORY);
-      StateDownload download = new StateDownload(server);
       // Asked after the export, so the files hold every version above this horizon.
       long firstTid = HistoryCommands.locate(server, pinned.position(), pinnedTid).horizonTid();
       Progress progress = new Progress("Copying", download.getSizeBytes());
@@ -170,9 +173,7 @@ final class BackupWriter {
     if (targetTid > start.tid()) {
       Increment last = increments.isEmpty() ? null : increments.getLast();
       boolean small = last != null && last.exact() && last.file().sizeBytes() < MIN_INCREMENT_BYTES;
-      Increment added =
-          cluster.callAnyServer(
-              server -> writeIncrement(server, small ? last : null, start, targetTid));
+      Increment added = writeIncrement(small ? last : null, start, targetTid);
       extended = added.afterTid() < start.tid() ? increments.removeLast() : null;
       increments.add(added);
       lastTid = added.lastTid();
@@ -204,22 +205,25 @@ final class BackupWriter {
             .formatted(increment.afterTid(), increment.lastTid()));
   }
 
-  /** Writes every version if the server still has them, or else those at {@code targetTid}. */
+  /** Writes every version if any server still has them, or else those at {@code targetTid}. */
   private Increment writeIncrement(
-      ControlClient server, @Nullable Increment prefix, HistoryPosition start, long targetTid) {
+      @Nullable Increment prefix, HistoryPosition start, long targetTid) {
     for (boolean exact : List.of(true, false)) {
+      var request = new CommitPages.Request(start, start.tid() + 1, 0, targetTid, exact);
       try {
-        return downloadIncrement(
-            server,
-            exact ? prefix : null,
-            new CommitPages.Request(start, start.tid() + 1, 0, targetTid, exact));
+        return cluster.callAnyServer(
+            server -> {
+              try {
+                return downloadIncrement(server, exact ? prefix : null, request);
+              } catch (IOException failure) {
+                throw new UncheckedIOException(failure);
+              }
+            });
       } catch (ControlException refusal) {
         if (refusal.getCode() != ErrorCode.SNAPSHOT_TOO_OLD
             && refusal.getCode() != ErrorCode.CHANGES_EXPIRED) {
           throw refusal;
         }
-      } catch (IOException failure) {
-        throw new UncheckedIOException(failure);
       }
     }
     throw new CommandException(

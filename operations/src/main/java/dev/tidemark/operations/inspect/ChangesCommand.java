@@ -3,8 +3,10 @@ package dev.tidemark.operations.inspect;
 import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.operations.Cluster;
 import dev.tidemark.protocol.CommitTime;
+import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Tids;
 import dev.tidemark.protocol.transport.ControlClient;
+import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.server.admin.CommitListing;
 import dev.tidemark.server.admin.CommitListing.Page;
 import dev.tidemark.server.command.CommandException;
@@ -56,6 +58,11 @@ public final class ChangesCommand implements Callable<Integer> {
       long lastTid = latest.getSnapshotTid();
       long sinceTid = cluster.getClient().findEquivalentTid(convertSinceToTid(lastTid));
       cluster.callAnyServer(server -> listCommits(server, sinceTid, lastTid));
+    } catch (ControlException failure) {
+      if (failure.getCode() != ErrorCode.CHANGES_EXPIRED) {
+        throw failure;
+      }
+      throw new CommandException(ExitCode.USAGE, String.valueOf(failure.getMessage()), failure);
     }
     return ExitCode.SUCCESS.getCode();
   }
@@ -116,9 +123,9 @@ public final class ChangesCommand implements Callable<Integer> {
     return time.isKnown() && !Tids.toInstant(latestMicros).isAfter(since.toInstant());
   }
 
-  private CommandException createExpiredException() {
-    return new CommandException(
-        ExitCode.USAGE,
+  private ControlException createExpiredException() {
+    return new ControlException(
+        ErrorCode.CHANGES_EXPIRED,
         "--since: the change log does not reach back to "
             + since
             + ". It covers changes.exact_retention, and nothing before a restore");

@@ -1,10 +1,12 @@
 package dev.tidemark.operations.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.operations.Cluster;
+import dev.tidemark.operations.CommandOutcome;
 import dev.tidemark.operations.archive.Archive;
 import dev.tidemark.operations.archive.ArchivedObject;
 import dev.tidemark.operations.backup.BackupManifest.ArchivedCommit;
@@ -31,6 +33,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -51,6 +55,41 @@ class BackupTest {
   void stopServer() {
     client.close();
     server.close();
+  }
+
+  @Test
+  void followingBackupExitsAtDamageToAnEarlierFile() throws Exception {
+    Path backup = directory.resolve("backup");
+    assertThat(runBackup()).isZero();
+    long firstTid = BackupManifest.readFrom(Archive.openForReading(backup)).position().tid();
+    storeText(TidemarkClient.ROOT_OID, "increment");
+    FutureTask<CommandOutcome> run =
+        new FutureTask<>(
+            () ->
+                CommandOutcome.runCommand(
+                    new BackupCommand(),
+                    "--servers",
+                    server.getAddress(),
+                    "--output",
+                    backup,
+                    "--follow"));
+    Thread.ofPlatform().start(run);
+    try {
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(
+              () ->
+                  BackupManifest.readFrom(Archive.openForReading(backup)).position().tid()
+                      > firstTid);
+      Path file = backup.resolve("base/checkpoint");
+      byte[] content = Files.readAllBytes(file);
+      content[0] ^= 1;
+      Files.write(file, content, StandardOpenOption.WRITE);
+
+      run.get(1, TimeUnit.MINUTES).assertFailure(ExitCode.CORRUPTION, "fails its checksum");
+    } finally {
+      run.cancel(true);
+    }
   }
 
   @Test

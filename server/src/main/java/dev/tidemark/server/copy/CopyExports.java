@@ -149,7 +149,11 @@ public final class CopyExports implements CopySource {
   private synchronized Lease renewLease(UUID exportId) {
     Lease lease = leases.get(exportId);
     if (lease == null) {
-      throw new ControlException(ErrorCode.INVALID_REQUEST, "Export " + exportId + " has expired");
+      throw new ControlException(
+          ErrorCode.UNAVAILABLE,
+          "Export "
+              + exportId
+              + " has expired, or the server has less than storage.min_free_space");
     }
     lease.lastUseNanos = System.nanoTime();
     return lease;

@@ -2,6 +2,7 @@ package dev.tidemark.server.copy;
 
 import dev.tidemark.protocol.io.Disk;
 import dev.tidemark.protocol.transport.ControlClient;
+import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.server.copy.CopySource.Export;
 import dev.tidemark.server.copy.CopySource.ExportRequest;
 import dev.tidemark.server.copy.CopySource.ExportedFile;
@@ -13,7 +14,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 
 /** A store copy for a backup, which is no member and follows no log afterwards. */
-public final class StateDownload {
+public final class StateDownload implements AutoCloseable {
   private final CopySource source;
   private final Export export;
 
@@ -42,7 +43,16 @@ public final class StateDownload {
                 chunkListener.accept(copiedBytes - reportedBytes.getAndSet(copiedBytes)));
     download.prepareDirectory();
     download.copyFiles();
-    source.releaseExport(export.id());
     return export.files().stream().map(ExportedFile::path).toList();
+  }
+
+  /** Releases the export, also after a failed copy. */
+  @Override
+  public void close() {
+    try {
+      source.releaseExport(export.id());
+    } catch (ControlException _) {
+      // The export expires by itself, and a complete copy stays valid.
+    }
   }
 }

@@ -188,7 +188,9 @@ public final class SessionGroup {
         session.onMessage(requestId, message);
       } else if (message instanceof Hello hello) {
         startClientSession(hello);
-      } else if (message instanceof ControlHello hello && !closed) {
+      } else if (message instanceof ControlHello && closed) {
+        Session.close(connection, ErrorCode.UNAVAILABLE, "The server is stopping");
+      } else if (message instanceof ControlHello hello) {
         startControlSession(hello.clusterId());
       } else if (message instanceof Identify) {
         sendIdentity(requestId);

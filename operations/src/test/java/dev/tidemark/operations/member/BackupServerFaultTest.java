@@ -1,0 +1,137 @@
+package dev.tidemark.operations.member;
+
+import static dev.tidemark.server.command.ExitCode.SUCCESS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.client.Transaction;
+import dev.tidemark.operations.Cluster;
+import dev.tidemark.operations.backup.BackupCommand;
+import dev.tidemark.operations.inspect.ChangesCommand;
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.io.FileTrees;
+import dev.tidemark.protocol.transport.ControlClient;
+import dev.tidemark.protocol.transport.ControlException;
+import dev.tidemark.server.command.Commands;
+import dev.tidemark.server.command.ConnectionOptions;
+import dev.tidemark.server.node.ServerStatus;
+import dev.tidemark.testkit.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.Random;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The first listed server has a fault, and the other two are well. */
+class BackupServerFaultTest {
+  @TempDir Path directory;
+  @TempDir Path backup;
+
+  @Test
+  void commandsReadTheChangesFromAnotherServer() throws IOException {
+    try (LocalCluster cluster = TestCluster.configure(directory).create().start()) {
+      runBackup(cluster);
+      long tid = createObject(cluster, 100);
+      cluster.stopServer(0);
+      Path changeFile =
+          FileTrees.listFiles(cluster.getDataDirectory(0).resolve("state/changes")).stream()
+              .filter(file -> file.toString().endsWith(".changes"))
+              .max(Path::compareTo)
+              .orElseThrow();
+      byte[] content = Files.readAllBytes(changeFile);
+      content[content.length - 1] ^= 1;
+      Files.write(changeFile, content);
+      TestCluster.restartServer(cluster, 0);
+
+      assertThat(runBackup(cluster)).containsIgnoringWhitespaces("\"gaps\":[]");
+      assertThat(
+              TestCluster.runCommand(
+                  new ChangesCommand(),
+                  SUCCESS,
+                  "--servers",
+                  cluster.getServers(),
+                  "--since",
+                  "1970-01-01T00:00:00Z"))
+          .contains(Long.toString(tid));
+    }
+  }
+
+  @Test
+  void firstBackupLeavesAServerThatDropsItsExport() {
+    try (LocalCluster cluster =
+        TestCluster.configure(directory)
+            .setting("storage.min_free_space", index -> index == 0 ? "1000TiB" : "16MiB")
+            .setting("replication.copy_rate", index -> index == 0 ? "1MiB" : "100MiB")
+            .create()
+            .start()) {
+      TestCluster.waitUntil(
+          "a server with space is the primary", () -> cluster.findPrimary().orElse(0) != 0);
+      createObject(cluster, 12 << 20);
+      runBackup(cluster);
+    }
+  }
+
+  @Test
+  void callStartsAtTheLastSuccessfulServerAndTriesAll() {
+    try (LocalCluster servers = TestCluster.configure(directory).create().start()) {
+      ConnectionOptions options = new ConnectionOptions();
+      Commands.createCommandLine(options).parseArgs("--servers", servers.getServers());
+      try (Cluster cluster = new Cluster(options, "test")) {
+        assertThat(
+                cluster.callAnyServer(createCall(ErrorCode.OVERLOADED, ErrorCode.MALFORMED_FRAME)))
+            .isEqualTo(2);
+        assertThat(cluster.callAnyServer(createCall())).isEqualTo(2);
+        assertThat(cluster.callAnyServer(createCall(ErrorCode.UNAVAILABLE))).isZero();
+        assertThatThrownBy(
+                () ->
+                    cluster.callAnyServer(
+                        createCall(
+                            ErrorCode.CHANGES_EXPIRED,
+                            ErrorCode.UNAVAILABLE,
+                            ErrorCode.CHANGES_EXPIRED)))
+            .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+      }
+    }
+  }
+
+  /** Returns a call that fails once with each code, and then returns the server's member ID. */
+  private static Function<ControlClient, Integer> createCall(ErrorCode... codes) {
+    Queue<ErrorCode> remainingCodes = new ArrayDeque<>(List.of(codes));
+    return server -> {
+      if (!remainingCodes.isEmpty()) {
+        throw new ControlException(remainingCodes.remove(), "injected");
+      }
+      return ServerStatus.fetch(server).memberId();
+    };
+  }
+
+  private String runBackup(LocalCluster cluster) {
+    return TestCluster.runCommand(
+        new BackupCommand(),
+        SUCCESS,
+        "--servers",
+        cluster.getServers(),
+        "--output",
+        backup,
+        "--format",
+        "json");
+  }
+
+  /** Returns the TID of a commit that server 0 has applied. */
+  private static long createObject(LocalCluster cluster, int sizeBytes) {
+    byte[] data = new byte[sizeBytes];
+    new Random(1).nextBytes(data);
+    try (TidemarkClient client = CheckedLoad.connect(cluster.getClientAddress(0))) {
+      long oid = client.run((Transaction tx) -> tx.create(data));
+      try (var tx = client.beginRead()) {
+        return tx.getStartTid(oid);
+      }
+    }
+  }
+}
