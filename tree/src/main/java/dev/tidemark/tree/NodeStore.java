@@ -30,4 +30,12 @@ public interface NodeStore extends NodeSource {
   }
 
   void deleteNode(long oid);
+
+  /**
+   * Returns whether {@code oid} is unreadable, so that nothing merges with it and a clear leaves
+   * its descendants behind. That changes the result, so only a forced recovery may return true.
+   */
+  default boolean isLost(long oid) {
+    return false;
+  }
 }

@@ -147,7 +147,7 @@ public final class TreeUpdate {
       }
       int sizeBytes = changed.getSizeBytes();
       boolean underfull = isUnderfull(child, changed, getMinBytes(childStart, next));
-      if (underfull && parent.getEntryCount() > 1) {
+      if (underfull && parent.getEntryCount() > 1 && !store.isLost(getSiblingOid(parent, index))) {
         changedParent = mergeChild(parent, index, changed);
       } else if (sizeBytes > maxNodeBytes) {
         changedParent = replaceChildren(parent, index, index + 1, splitNode(changed, next - 1));
@@ -158,10 +158,15 @@ public final class TreeUpdate {
     return changedParent;
   }
 
-  /** Merges a child with its right sibling, or else its left one, and returns the new parent. */
+  /** Returns a child's right sibling, or else its left one. */
+  private static long getSiblingOid(TreeNode parent, int index) {
+    return parent.getChildOid(index + 1 == parent.getEntryCount() ? index - 1 : index + 1);
+  }
+
+  /** Merges a child with its sibling, and returns the new parent. */
   private TreeNode mergeChild(TreeNode parent, int index, TreeNode child) {
     boolean last = index + 1 == parent.getEntryCount();
-    TreeNode sibling = store.getNode(parent.getChildOid(last ? index - 1 : index + 1));
+    TreeNode sibling = store.getNode(getSiblingOid(parent, index));
     TreeNode merged = last ? sibling.mergeWith(child) : child.mergeWith(sibling);
     int start = last ? index - 1 : index;
     return replaceChildren(parent, start, start + 2, splitEvenly(merged));
@@ -235,7 +240,7 @@ public final class TreeUpdate {
 
   private void deleteDescendants(TreeNode node) {
     for (int index = 0; !node.isLeaf() && index < node.getEntryCount(); index++) {
-      if (node.level() > 1) {
+      if (node.level() > 1 && !store.isLost(node.getChildOid(index))) {
         deleteDescendants(store.getNode(node.getChildOid(index)));
       }
       store.deleteNode(node.getChildOid(index));

@@ -7,10 +7,6 @@ import static dev.tidemark.server.command.ExitCode.USAGE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.client.CommitOutcomeUnknownException;
-import dev.tidemark.client.MapHandle;
-import dev.tidemark.client.MapWriter;
-import dev.tidemark.client.NodeCache;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.protocol.io.FileTrees;
@@ -20,7 +16,6 @@ import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.node.DataDirectory;
 import dev.tidemark.testkit.LocalCluster;
-import dev.tidemark.tree.TreeEntry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -132,53 +127,6 @@ class SuccessorClusterTest {
   }
 
   @Test
-  void recoversStandaloneServerWhoseLogWritesADamagedLeaf() throws IOException {
-    try (LocalCluster source = startSource(1)) {
-      MapHandle handle;
-      try (TidemarkClient client = CheckedLoad.connect(source.getServers())) {
-        handle = client.run(tx -> tx.createMap(256));
-        client.run(tx -> putKeys(tx, handle, IntStream.range(1000, 1200)));
-      }
-      source.stop();
-      for (Path file : FileTrees.listFiles(source.getDataDirectory(0).resolve("state/objects"))) {
-        if (file.toString().endsWith(".segment")) {
-          String content = Files.readString(file, StandardCharsets.ISO_8859_1);
-          Files.writeString(
-              file, content.replace("key-1100", "damaged!"), StandardCharsets.ISO_8859_1);
-        }
-      }
-      long oid = createObject(source.start().getServers());
-      try (TidemarkClient client =
-          TidemarkClient.builder()
-              .servers(source.getServers())
-              .inMemoryCache()
-              .commitTimeout(Duration.ofSeconds(2))
-              .connect()) {
-        assertThatThrownBy(() -> putKeys(client.begin(), handle, IntStream.of(1100)).commit())
-            .isInstanceOf(CommitOutcomeUnknownException.class);
-      }
-      assertThatThrownBy(source::start).hasMessageContaining("damaged");
-      assertThat(runConvert(ExitCode.CORRUPTION, source, findAddresses(3))).contains("damaged");
-
-      Path configFile = source.getDirectory().getConfigFile(0);
-      runMember(SUCCESS, "recover", "--config", configFile, "--accept-data-loss");
-
-      checkObject(source.start().getServers(), oid);
-      try (TidemarkClient client = CheckedLoad.connect(source.getServers());
-          Transaction transaction = client.begin()) {
-        transaction.openMap(handle, NodeCache.NONE).clear();
-        putKeys(transaction, handle, IntStream.of(1100)).commit();
-      }
-    }
-  }
-
-  private static Transaction putKeys(Transaction transaction, MapHandle handle, IntStream keys) {
-    MapWriter map = transaction.openMap(handle, NodeCache.NONE);
-    keys.forEach(key -> map.put(TreeEntry.ofKey(("key-" + key).getBytes(StandardCharsets.UTF_8))));
-    return transaction;
-  }
-
-  @Test
   void refusesToConvertStateThatIsOlderThanItsLog() {
     try (LocalCluster source =
         TestCluster.configure(sourceDirectory).serverCount(1).create().start()) {
@@ -265,7 +213,7 @@ class SuccessorClusterTest {
     assertThat(createObject(servers)).isGreaterThan(oid);
   }
 
-  private static String findAddresses(int count) {
+  static String findAddresses(int count) {
     // Each server's replication port is 100 above its client port.
     int firstPort = FreePorts.findRange(100 + count);
     return IntStream.range(firstPort, firstPort + count)

@@ -101,6 +101,7 @@ final class DiskValidation {
       if (conflict != null) {
         return conflict;
       }
+      validation.readRequiredNodes();
     }
     return null;
   }

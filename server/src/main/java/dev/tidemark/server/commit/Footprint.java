@@ -18,7 +18,8 @@ import java.util.function.LongFunction;
  *     only those that create a map do
  * @param deletedOids in ascending order, with the roots of deleted maps
  * @param loggedWrites the writes that change something
- * @param readsVerified whether {@link ResidentReads} has matched every entry that the vote read
+ * @param readsVerified whether {@link ResidentReads} has matched every entry that the vote read,
+ *     and found every node that apply may need
  */
 record Footprint(
     Vote vote,

@@ -5,12 +5,13 @@ import dev.tidemark.server.state.NodeCachingStore;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.tree.MalformedTreeException;
 import dev.tidemark.tree.NodeSource;
+import dev.tidemark.tree.RequiredNodes;
 import java.io.UncheckedIOException;
 import java.util.List;
 
 /**
  * Compares the checksums of the entries that a vote read with nodes in memory, on any thread and
- * without locks (M2).
+ * without locks (M2). It also checks that the {@link RequiredNodes} of its writes are in memory.
  *
  * <p>It reads at a TID from the snapshot on. The vote passes only if none of those keys was written
  * after its snapshot, and then the entries were the same throughout. So a match is final. Anything
@@ -20,28 +21,41 @@ final class ResidentReads {
   /** More would hold up the receiving thread's other connections for a millisecond. */
   private static final int MAX_READS = 512;
 
+  /** An operation costs only a search of the inner nodes. */
+  private static final int MAX_OPERATIONS = 2048;
+
   private ResidentReads() {}
 
   static boolean areVerified(Vote vote, List<MapFootprint> maps, CommitContext context) {
-    long readCount = 0;
-    for (MapFootprint map : maps) {
-      readCount += map.write().reads().size();
-    }
-    if (readCount == 0) {
+    if (maps.isEmpty()) {
       return true;
     }
+    long readCount = 0;
+    long operationCount = 0;
+    for (MapFootprint map : maps) {
+      if (map.writesEveryKey() && !map.write().action().isCreate()) {
+        return false;
+      }
+      readCount += map.write().reads().size();
+      operationCount += map.keyIds().length;
+    }
     long publishedTid = context.state().get().getLastTid();
-    if (readCount > MAX_READS || publishedTid < vote.snapshotTid()) {
+    if (readCount > MAX_READS
+        || operationCount > MAX_OPERATIONS
+        || publishedTid < vote.snapshotTid()) {
       return false;
     }
     NodeCachingStore store = context.environment().store();
     NodeSource nodes = store.viewResidentNodes(publishedTid);
     try {
       for (MapFootprint map : maps) {
-        if (!map.write().reads().isEmpty()
-            && !(isOwnedRoot(store, map.rootOid(), publishedTid) && map.matchesReads(nodes))) {
+        if (map.write().reads().isEmpty() && map.keyIds().length == 0) {
+          continue;
+        }
+        if (!isOwnedRoot(store, map.rootOid(), publishedTid) || !map.matchesReads(nodes)) {
           return false;
         }
+        RequiredNodes.readNodes(nodes, store::isCached, map.rootOid(), map.write());
       }
     } catch (NodeCachingStore.NotResidentException
         | MalformedTreeException

@@ -2,11 +2,11 @@ package dev.tidemark.server.commit;
 
 import dev.tidemark.protocol.Message.Conflict;
 import dev.tidemark.server.state.NodeCachingStore;
-import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.KeyOperations;
 import dev.tidemark.tree.MapWrite;
 import dev.tidemark.tree.NodeSource;
+import dev.tidemark.tree.RequiredNodes;
 import dev.tidemark.tree.TreeEntry;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -22,7 +22,7 @@ final class StoredMapValidation {
   /** What apply holds for a leaf that it only deletes. */
   private static final int DELETED_LEAF_BYTES = 512;
 
-  private final ObjectStore store;
+  private final NodeCachingStore store;
   private final NodeSource nodes;
   private final MapFootprint map;
   private final MapWrite write;
@@ -53,6 +53,11 @@ final class StoredMapValidation {
   long computeLeafBytes() {
     return (long) collectWrittenLeaves().size()
         * (map.writesEveryKey() ? DELETED_LEAF_BYTES : write.maxNodeBytes());
+  }
+
+  /** Repairs the nodes that apply may need, or throws: a logged commit cannot be refused. */
+  void readRequiredNodes() {
+    RequiredNodes.readNodes(nodes, store::isCached, map.rootOid(), write);
   }
 
   /** Every operation versions its leaf, so this may report a needless conflict but misses none. */

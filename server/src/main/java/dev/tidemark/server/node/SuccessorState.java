@@ -2,25 +2,34 @@ package dev.tidemark.server.node;
 
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Tids;
+import dev.tidemark.protocol.io.Disk;
+import dev.tidemark.protocol.io.DurableFiles;
 import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.replication.microraft.OfflineLog;
 import dev.tidemark.server.ServerCounters;
+import dev.tidemark.server.ServerSettings;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
+import dev.tidemark.server.state.CommitEvaluator;
 import dev.tidemark.server.state.DataEnd;
 import dev.tidemark.server.state.MapEvaluator;
 import dev.tidemark.server.state.NodeCachingStore;
 import dev.tidemark.server.state.ReplicatedState;
+import dev.tidemark.server.state.SalvagingEvaluator;
 import dev.tidemark.server.state.StateMachine;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.DamagedRecordException;
-import dev.tidemark.storage.FileChangeLog;
+import dev.tidemark.storage.ForwardingObjectStore;
+import dev.tidemark.storage.MemoryChangeLog;
 import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.StoreFiles;
 import dev.tidemark.storage.segment.SegmentObjectStore;
+import dev.tidemark.storage.segment.StoreVerifier;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
@@ -41,8 +50,8 @@ public final class SuccessorState {
    * Fills {@code target} with every commit in the store of {@code source} or the intact part of its
    * {@code log}, and returns the last TID of the old history in it.
    *
-   * @param dataLossAccepted whether the replay ends, rather than fails, at a commit that changes a
-   *     damaged node of a map
+   * @param dataLossAccepted whether the replay drops the writes into a damaged node of a map,
+   *     rather than fails
    */
   public static long build(
       ServerConfig config,
@@ -54,13 +63,12 @@ public final class SuccessorState {
     ReplicatedState checkpoint = source.getState().readCheckpoint(config.get(Settings.DATABASE_ID));
     FileTrees.deleteTree(target.path());
     if (Files.exists(source.getState().getObjectsDirectory())) {
-      ClusterDirectory.copyTree(
-          source.getState().getObjectsDirectory(), target.getObjectsDirectory());
+      copyStore(source.getState().getObjectsDirectory(), target.getObjectsDirectory());
     }
     ReplicatedState state;
     DataEnd end;
     try (ObjectStore store = SegmentObjectStore.open(target.getObjectsDirectory())) {
-      state = replayLog(config, checkpoint, log, store, target, dataLossAccepted);
+      state = replayLog(checkpoint, log, store, dataLossAccepted);
       store.sync();
       // The store may hold commits whose entries the log has lost, with OIDs that those issued.
       long lastTid = Math.max(state.getLastTid(), store.getLastTid());
@@ -74,6 +82,7 @@ public final class SuccessorState {
           source.getPath()
               + " holds no data; use another server, 'tidemark restore' or 'tidemark init'");
     }
+    reportDamagedObjects(target);
     target.startNewCluster(state, end);
     return end.lastSharedTid();
   }
@@ -90,40 +99,70 @@ public final class SuccessorState {
     }
   }
 
-  private static ReplicatedState replayLog(
-      ServerConfig config,
-      ReplicatedState checkpoint,
-      OfflineLog log,
-      ObjectStore store,
-      StateDirectory target,
-      boolean dataLossAccepted)
-      throws IOException {
-    // A new cluster starts a new change log, so this one only serves the replay.
-    try (ChangeLog changeLog =
-        FileChangeLog.open(target.getChangesDirectory(), checkpoint.getLastTid())) {
-      StateMachine machine =
-          new StateMachine(
-              checkpoint,
-              store,
-              changeLog,
-              new MapEvaluator(new NodeCachingStore(store)),
-              config.createServerSettings().changeTailBytes(),
-              new ServerCounters(),
-              (_, _) -> {});
-      try {
-        log.replayCommands(machine::apply);
-      } catch (DamagedRecordException damage) {
-        if (!dataLossAccepted) {
-          throw damage;
-        }
-        LOGGER.warn(
-            "The commits after TID {} are dropped, because the replay needs a damaged node of a map: {}. Replace that map before it is written again",
-            Math.max(machine.getState().getLastTid(), store.getLastTid()),
-            damage.getMessage());
-      }
-      return machine.getState();
-    } finally {
-      FileTrees.deleteTree(target.getChangesDirectory());
+  private static void copyStore(Path source, Path target) throws IOException {
+    DurableFiles.createDirectories(target);
+    for (Path file : FileTrees.listFiles(source)) {
+      StoreFiles.copyZeroFilled(Disk.SYSTEM, file, target.resolve(file.getFileName()));
     }
+    DurableFiles.syncDirectory(target);
+  }
+
+  /** Damaged records are no reason to refuse, since this may be the last copy of the others. */
+  private static void reportDamagedObjects(StateDirectory state) throws IOException {
+    long[] oids = StoreVerifier.inspectStore(state.getObjectsDirectory(), () -> {}).damagedOids();
+    if (oids.length > 0) {
+      LOGGER.warn(
+          "{} objects are damaged in the new cluster, the first with OID {}; 'tidemark verify' lists them",
+          oids.length,
+          oids[0]);
+    }
+  }
+
+  private static ReplicatedState replayLog(
+      ReplicatedState checkpoint, OfflineLog log, ObjectStore store, boolean dataLossAccepted)
+      throws IOException {
+    try {
+      return applyEntries(checkpoint, log, store, new MapEvaluator(new NodeCachingStore(store)));
+    } catch (DamagedRecordException damage) {
+      if (!dataLossAccepted) {
+        throw damage;
+      }
+      return salvageLog(checkpoint, log, store);
+    }
+  }
+
+  /** The first pass stores nothing, and only finds the OIDs that clients were given. */
+  private static ReplicatedState salvageLog(
+      ReplicatedState checkpoint, OfflineLog log, ObjectStore store) throws IOException {
+    ObjectStore storeAheadOfLog =
+        new ForwardingObjectStore(store) {
+          @Override
+          public long getLastTid() {
+            return Long.MAX_VALUE;
+          }
+        };
+    ReplicatedState stateWithoutNodes =
+        applyEntries(checkpoint, log, storeAheadOfLog, new SalvagingEvaluator(storeAheadOfLog, 0));
+    long firstNodeOid =
+        findEndOid(store, SalvagingEvaluator.computeFirstNodeOid(stateWithoutNodes));
+    return applyEntries(checkpoint, log, store, new SalvagingEvaluator(store, firstNodeOid));
+  }
+
+  private static ReplicatedState applyEntries(
+      ReplicatedState checkpoint, OfflineLog log, ObjectStore store, CommitEvaluator evaluator)
+      throws IOException {
+    // A new cluster starts a new change log. This one is ahead of every commit, and so takes none.
+    ChangeLog changeLog = new MemoryChangeLog(Long.MAX_VALUE);
+    StateMachine machine =
+        new StateMachine(
+            checkpoint,
+            store,
+            changeLog,
+            evaluator,
+            ServerSettings.DEFAULTS.changeTailBytes(),
+            new ServerCounters(),
+            (_, _) -> {});
+    log.replayCommands(machine::apply);
+    return machine.getState();
   }
 }

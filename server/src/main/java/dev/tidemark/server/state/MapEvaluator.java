@@ -3,6 +3,7 @@ package dev.tidemark.server.state;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Write;
+import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.Patch;
 import dev.tidemark.tree.KeyOperations;
 import dev.tidemark.tree.MapWrite;
@@ -24,17 +25,29 @@ import org.jspecify.annotations.Nullable;
  * the node cache current. Whether a version is whole or a patch depends on that cache, and so
  * differs between servers; its bytes do not.
  *
- * <p>The vote has checked the operations, and the servers own the nodes, so nothing here may
- * refuse: a node that can be neither read nor repaired stops the server.
+ * <p>The vote has checked the operations and read the nodes, which the servers own, so nothing here
+ * may refuse. A node that was damaged since and cannot be repaired stops the server: its content
+ * decides the OIDs of all later objects. {@link SalvagingEvaluator} continues in a new cluster.
  */
 public final class MapEvaluator implements CommitEvaluator {
+  /** The signature of {@link TreeUpdate#applyWrite}. */
+  interface TreeUpdater {
+    void applyWrite(NodeStore nodes, long rootOid, MapWrite write);
+  }
+
   private final NodeCachingStore store;
+  private final TreeUpdater updater;
   private final LeafHints leafHints = new LeafHints();
 
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the prefetching loads.
   private int touchedSum;
 
   public MapEvaluator(NodeCachingStore store) {
+    this(store, TreeUpdate::applyWrite);
+  }
+
+  MapEvaluator(NodeCachingStore store, TreeUpdater updater) {
+    this.updater = updater;
     this.store = store;
   }
 
@@ -45,8 +58,14 @@ public final class MapEvaluator implements CommitEvaluator {
 
   @Override
   public Result evaluateCommit(Command.Commit commit, long previousTid, LongSupplier oidAllocator) {
-    return store.updateTable(
-        commit.tid(), table -> evaluateWrites(commit, previousTid, oidAllocator, table));
+    try {
+      return store.updateTable(
+          commit.tid(), table -> evaluateWrites(commit, previousTid, oidAllocator, table));
+    } catch (DamagedRecordException damage) {
+      throw new DamagedRecordException(
+          "Commit %s needs a damaged node of a map. If no server can apply it, use 'tidemark member recover': %s"
+              .formatted(commit.tid(), damage.getMessage()));
+    }
   }
 
   private Result evaluateWrites(
@@ -58,7 +77,7 @@ public final class MapEvaluator implements CommitEvaluator {
       if (write.isMapWrite()) {
         byte[] envelope = Compression.expand(Objects.requireNonNull(write.envelope()));
         ChangedNodes nodes = new ChangedNodes(table, commit.tid(), previousTid, oidAllocator);
-        TreeUpdate.applyWrite(
+        updater.applyWrite(
             nodes, write.oid(), MapWrite.decode(Envelope.viewData(ByteBuffer.wrap(envelope))));
         nodes.collectVersions(write, versions, patches, changedOids);
       } else {

@@ -76,6 +76,15 @@ public final class NodeCachingStore extends ForwardingObjectStore {
     return oid -> readNode(oid, tid, false);
   }
 
+  /** Returns whether apply would find the node {@code oid} in memory, and delays its eviction. */
+  public boolean isCached(long oid) {
+    CachedNode node = table.findNode(oid);
+    if (node != null) {
+      node.markReferenced();
+    }
+    return node != null;
+  }
+
   @Override
   public Version load(long oid, long snapshotTid) {
     Version version = findPatchedVersion(oid, snapshotTid);

@@ -6,7 +6,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Appends a commit's patches to their stream. A commit may have hundreds of about 70 bytes each, so
@@ -29,9 +29,10 @@ final class PatchAppender {
   /**
    * Returns the number of appended bytes.
    *
-   * @param wholeWriter stores a patch whose chain is full as a whole version
+   * @param wholeWriter stores a patch whose chain is full as a whole version. It returns false if
+   *     the chain is damaged, which the patch then extends
    */
-  long appendPatches(long tid, List<Patch> patches, Consumer<Patch> wholeWriter) {
+  long appendPatches(long tid, List<Patch> patches, Predicate<Patch> wholeWriter) {
     long byteCount = 0;
     for (int start = 0; start < patches.size(); start += BATCH_SIZE) {
       List<Patch> batch = patches.subList(start, Math.min(patches.size(), start + BATCH_SIZE));
@@ -41,7 +42,7 @@ final class PatchAppender {
     return byteCount;
   }
 
-  private void appendBatch(long tid, List<Patch> batch, Consumer<Patch> wholeWriter) {
+  private void appendBatch(long tid, List<Patch> batch, Predicate<Patch> wholeWriter) {
     // In a loop of their own, the cache misses of the index overlap.
     for (int index = 0; index < batch.size(); index++) {
       Patch patch = batch.get(index);
@@ -55,13 +56,13 @@ final class PatchAppender {
     buffer.clear();
     for (int index = 0; index < batch.size(); index++) {
       long previousAddress = previousAddresses[index];
-      if (RecordAddress.getChainLength(previousAddress) < Patch.MAX_CHAIN_LENGTH) {
+      if (RecordAddress.getChainLength(previousAddress) < Patch.MAX_CHAIN_LENGTH
+          || !wholeWriter.test(batch.get(index))) {
         long offset = startOffset + buffer.position();
         RecordHeader header = encodeRecord(tid, batch.get(index), previousAddress);
         addresses[index] = RecordAddress.encodePatchAddress(segment.id, offset, header);
       } else {
         addresses[index] = RecordAddress.NONE;
-        wholeWriter.accept(batch.get(index));
       }
     }
     store.patchWriter.appendBytes(

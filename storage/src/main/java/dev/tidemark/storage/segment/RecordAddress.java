@@ -1,6 +1,7 @@
 package dev.tidemark.storage.segment;
 
 import dev.tidemark.protocol.Invariant;
+import dev.tidemark.storage.Patch;
 
 /**
  * The location of a record in 64 bits, so that readers get it atomically. The size is a
@@ -34,7 +35,9 @@ final class RecordAddress {
   static long encodePatchAddress(int segmentId, long offset, RecordHeader header) {
     Invariant.check(offset <= MAX_OFFSET, "a record offset fits its address", offset, MAX_OFFSET);
     int sizeBit = header.getRecordBytes() > SMALL_PATCH_RECORD_BYTES ? LARGE_PATCH_BIT : 0;
-    int chainLength = getChainLength(header.previousAddress()) + 1;
+    // Only a damaged chain grows beyond the limit.
+    int chainLength =
+        Math.min(Patch.MAX_CHAIN_LENGTH, getChainLength(header.previousAddress()) + 1);
     return (long) segmentId << 40 | offset << 10 | PATCH_BITS | sizeBit | chainLength;
   }
 

@@ -105,12 +105,7 @@ public final class SegmentObjectStore implements ObjectStore {
       }
       // A patch counts as history at once, and its base when the chain ends.
       supersededBytes +=
-          patchAppender.appendPatches(
-              tid,
-              patches,
-              patch ->
-                  store.history.addBytes(
-                      tid, appendVersion(tid, patch.oid(), patch.createEnvelope(this))));
+          patchAppender.appendPatches(tid, patches, patch -> tryAppendWhole(tid, patch));
       store.history.addBytes(tid, supersededBytes);
       store.lastTid = tid;
     } catch (RuntimeException | Error e) {
@@ -120,6 +115,20 @@ public final class SegmentObjectStore implements ObjectStore {
     } finally {
       store.writeLock.unlock();
     }
+  }
+
+  /** Returns false if the version on which {@code patch} builds is damaged. */
+  private boolean tryAppendWhole(long tid, Patch patch) {
+    long address = store.index.getAddress(patch.oid());
+    RecordHeader head = reader.readHeader(address, patch.oid(), Version.OPEN);
+    byte[] base =
+        head == null || head.tid() != patch.baseTid() ? null : reader.readEnvelope(address, head);
+    if (base == null) {
+      return false;
+    }
+    store.history.addBytes(
+        tid, appendVersion(tid, patch.oid(), Patch.applyPatches(base, List.of(patch))));
+    return true;
   }
 
   /** Returns the size of the whole record that the version supersedes. */

@@ -16,6 +16,7 @@ import dev.tidemark.storage.MemoryObjectStore;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.Patch;
 import dev.tidemark.storage.StoreFiles;
+import dev.tidemark.storage.TestFiles;
 import dev.tidemark.tree.KeyOperations;
 import dev.tidemark.tree.KeyOperations.Kind;
 import dev.tidemark.tree.KeyOperations.Operation;
@@ -179,6 +180,27 @@ final class PatchChainTest {
     await().atMost(Duration.ofSeconds(60)).until(() -> store.getHistoryBytes() >= data.length);
     store.setHorizon(store.getLastTid());
     assertThat(store.getHistoryBytes()).isZero();
+  }
+
+  @Test
+  void aDamagedFullChainFailsOnlyItsLoadsUntilItIsRepaired() throws IOException {
+    openStore(1 << 20, NEVER);
+    applyCommit(List.of(createLeaf(0)), List.of());
+    syncStores();
+    store.close();
+    TestFiles.flipByte(directory.resolve(Segment.formatName(1)), RecordHeader.MAX_BYTES);
+    openStore(1 << 20, NEVER);
+
+    for (int count = 0; count < 3 * Patch.MAX_CHAIN_LENGTH; count++) {
+      applyCommit(List.of(), List.of(createPatch(0)));
+    }
+    syncStores();
+
+    long lastTid = store.getLastTid();
+    assertThatThrownBy(() -> store.load(0, lastTid)).isInstanceOf(DamagedRecordException.class);
+    store.repair(model.load(0, lastTid));
+    applyCommit(List.of(), List.of(createPatch(0)));
+    assertVersionsMatch(lastTid);
   }
 
   @Test

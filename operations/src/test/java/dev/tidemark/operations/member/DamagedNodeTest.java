@@ -1,0 +1,195 @@
+package dev.tidemark.operations.member;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.client.MapHandle;
+import dev.tidemark.client.MapWriter;
+import dev.tidemark.client.NodeCache;
+import dev.tidemark.client.ReadTransaction;
+import dev.tidemark.client.RefusedException;
+import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.client.Transaction;
+import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.testkit.LocalCluster;
+import dev.tidemark.tree.TreeEntry;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A standalone server with a map whose leaf of {@link #DAMAGED_KEY} is damaged. */
+class DamagedNodeTest {
+  private static final int FIRST_KEY = 10_000;
+  private static final int DAMAGED_KEY = 20_000;
+  private static final int END_KEY = 30_000;
+
+  @TempDir Path directory;
+  private LocalCluster cluster;
+  private MapHandle handle;
+
+  @BeforeEach
+  void createMap() {
+    cluster =
+        TestCluster.configure(directory.resolve("source"))
+            .setting("storage.checkpoint_interval", "1h")
+            .serverCount(1)
+            .create();
+    try (TidemarkClient client = CheckedLoad.connect(cluster.start().getServers())) {
+      handle = client.run(tx -> tx.createMap(256));
+      putKeys(client.begin(), handle, listInitialKeys()).commit();
+    }
+    cluster.stop();
+    cluster.start();
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void refusesOnlyTheWritesThatNeedTheLeaf() throws IOException {
+    damageLeaf();
+    try (TidemarkClient client = CheckedLoad.connect(cluster.getServers())) {
+      int[] lostKeys = listInitialKeys().filter(key -> isLost(client, key)).toArray();
+      assertThat(lostKeys).contains(DAMAGED_KEY).hasSizeLessThan(20);
+
+      assertThatThrownBy(() -> putKeys(client.begin(), handle, IntStream.of(DAMAGED_KEY)).commit())
+          .isInstanceOf(RefusedException.class)
+          .hasMessageContaining("DAMAGED_RECORD");
+      // These removals would merge the previous leaf with the damaged one.
+      assertThatThrownBy(
+              () ->
+                  removeKeys(client.begin(), listInitialKeys().filter(key -> key < lostKeys[0]))
+                      .commit())
+          .isInstanceOf(RefusedException.class)
+          .hasMessageContaining("DAMAGED_RECORD");
+      putKeys(client.begin(), handle, IntStream.of(lostKeys[0] - 1)).commit();
+      assertThat(hasKey(client, handle, lostKeys[0] - 1)).isTrue();
+      checkMapCanBeCleared(client);
+    }
+  }
+
+  @Test
+  void recoveryKeepsEveryWriteOutsideTheLeaf() throws IOException {
+    Map<Long, Integer> numbersByOid = new HashMap<>();
+    MapHandle otherHandle;
+    try (TidemarkClient client = CheckedLoad.connect(cluster.getServers())) {
+      assertThat(hasKey(client, handle, DAMAGED_KEY)).isTrue(); // The server caches the leaf.
+      damageLeaf();
+      putKeys(client.begin(), handle, IntStream.of(DAMAGED_KEY)).commit();
+      // This splits the leaf, and so shifts every later OID.
+      putKeys(
+              client.begin(),
+              handle,
+              IntStream.concat(
+                  IntStream.of(FIRST_KEY + 1), IntStream.range(DAMAGED_KEY, DAMAGED_KEY + 99)))
+          .commit();
+      removeKeys(client.begin(), listInitialKeys().filter(key -> key < DAMAGED_KEY)).commit();
+      long firstOid = client.allocateOids(5000);
+      otherHandle = client.run(tx -> tx.createMap(256));
+      Transaction transaction = putKeys(client.begin(), otherHandle, listInitialKeys());
+      for (int number = 0; number < 5000; number++) {
+        transaction.create(firstOid + number, encodeValue(number));
+        numbersByOid.put(firstOid + number, number);
+      }
+      transaction.commit();
+    }
+    cluster.killServer(0);
+
+    assertThatThrownBy(cluster::start).hasMessageContaining("damaged");
+    assertThat(
+            TestCluster.runMember(
+                ExitCode.CORRUPTION,
+                "convert",
+                "--config",
+                cluster.getDirectory().getConfigFile(0),
+                "--directory",
+                directory.resolve("target"),
+                "--servers",
+                SuccessorClusterTest.findAddresses(3)))
+        .contains("damaged");
+    TestCluster.runMember(
+        ExitCode.SUCCESS,
+        "recover",
+        "--config",
+        cluster.getDirectory().getConfigFile(0),
+        "--accept-data-loss");
+
+    try (TidemarkClient client = CheckedLoad.connect(cluster.start().getServers());
+        Transaction transaction = client.begin()) {
+      numbersByOid.forEach(
+          (oid, number) -> assertThat(transaction.load(oid)).isEqualTo(encodeValue(number)));
+      assertThat(listInitialKeys()).allMatch(key -> hasKey(client, otherHandle, key));
+      assertThat(hasKey(client, handle, FIRST_KEY + 1)).isTrue();
+      assertThat(isLost(client, DAMAGED_KEY + 1)).isTrue();
+      assertThat(listInitialKeys().filter(key -> !isLost(client, key)))
+          .hasSizeGreaterThan(180)
+          .allMatch(key -> hasKey(client, handle, key) == (key > DAMAGED_KEY));
+      checkMapCanBeCleared(client);
+    }
+  }
+
+  private void checkMapCanBeCleared(TidemarkClient client) {
+    Transaction transaction = client.begin();
+    transaction.openMap(handle, NodeCache.NONE).clear();
+    putKeys(transaction, handle, IntStream.of(DAMAGED_KEY)).commit();
+    assertThat(hasKey(client, handle, DAMAGED_KEY)).isTrue();
+  }
+
+  private void damageLeaf() throws IOException {
+    Path file = cluster.getDataDirectory(0).resolve("state/objects/00000001.segment");
+    byte[] bytes = Files.readAllBytes(file);
+    String value = new String(encodeValue(DAMAGED_KEY), StandardCharsets.ISO_8859_1);
+    bytes[new String(bytes, StandardCharsets.ISO_8859_1).indexOf(value)] ^= 1;
+    Files.write(file, bytes);
+  }
+
+  private boolean isLost(TidemarkClient client, int key) {
+    try {
+      var _ = hasKey(client, handle, key);
+      return false;
+    } catch (RefusedException refusal) {
+      assertThat(refusal).hasMessageContaining("DAMAGED_RECORD");
+      return true;
+    }
+  }
+
+  private static boolean hasKey(TidemarkClient client, MapHandle map, int key) {
+    return client.read(
+        (ReadTransaction transaction) ->
+            transaction.openMap(map, NodeCache.NONE).findEntry(encodeKey(key)) != null);
+  }
+
+  private static Transaction putKeys(Transaction transaction, MapHandle map, IntStream keys) {
+    MapWriter writer = transaction.openMap(map, NodeCache.NONE);
+    keys.forEach(key -> writer.put(new TreeEntry(encodeKey(key), encodeValue(key), new long[0])));
+    return transaction;
+  }
+
+  private Transaction removeKeys(Transaction transaction, IntStream keys) {
+    MapWriter writer = transaction.openMap(handle, NodeCache.NONE);
+    keys.forEach(key -> writer.remove(encodeKey(key)));
+    return transaction;
+  }
+
+  private static IntStream listInitialKeys() {
+    return IntStream.iterate(FIRST_KEY, key -> key < END_KEY, key -> key + 100);
+  }
+
+  private static byte[] encodeKey(int number) {
+    return ("k" + number).getBytes(StandardCharsets.UTF_8);
+  }
+
+  private static byte[] encodeValue(int number) {
+    return ("value" + number).getBytes(StandardCharsets.UTF_8);
+  }
+}
