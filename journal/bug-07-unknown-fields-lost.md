@@ -26,5 +26,7 @@ their sum before the commit. A record whose constructor discarded nested fields 
 **Cost.** Each write hashes the nested records of the old and the new value. A transaction keeps those that differ until it is
 discarded. An earlier instance that replaces unknown fields costs a read of its source.
 While two code versions run, an unrelated removal and addition in one transaction need `clearFields`. No format changed.
+An uncommitted update of an object with 20 nested records took 5.0 to 5.3 µs, against 3.1 to 3.2 µs in 0.2.0 (three alternating runs on
+a busy host, each the best of 15 rounds). Without nested records it was not slower.
 
 **Tests.** `FieldLossTest` and `FieldHistoryPropertyTest`.

@@ -271,19 +271,7 @@ class SchemaMismatchTest {
   void handleWithoutEnumNameRefusesWritesOfAnotherEnum() {
     ObjectDatabase sectionCode = SERVER.openDatabase(SectionsBox.class);
     ObjectDatabase regionCode = ObjectDatabase.open(sectionCode.getClient(), RegionsBox.class);
-    Ref<SectionsBox> sections =
-        sectionCode.run(
-            tx -> {
-              var map =
-                  PersistentSortedSet.create(tx, Section.class)
-                      .addAll(tx, List.of(Section.NEWS))
-                      .map;
-              return tx.create(
-                  new SectionsBox(
-                      new PersistentSortedSet<>(
-                          new PersistentSortedMap<>(
-                              map.handle, map.keyCodec, EntryValueCodec.NONE, null, false))));
-            });
+    Ref<SectionsBox> sections = createSetWithoutEnumName(sectionCode);
     Ref<RegionsBox> regions = new Ref<>(sections.oid());
     regionCode.run(tx -> tx.update(regions, same -> same));
     assertThatThrownBy(() -> regionCode.run(tx -> tx.get(regions).value().add(tx, Region.EAST)))
@@ -291,6 +279,16 @@ class SchemaMismatchTest {
         .hasMessageContaining("no constant NEWS");
     boolean isAdded = sectionCode.run(tx -> tx.get(sections).value().add(tx, Section.NEWS));
     assertThat(isAdded).isFalse();
+  }
+
+  @Test
+  @ExpectedFailure(bug = 20, message = "Expecting code to raise a throwable")
+  void handleWithoutEnumNameRefusesWritesOfStrings() {
+    Ref<NamesBox> names =
+        new Ref<>(createSetWithoutEnumName(SERVER.openDatabase(SectionsBox.class)).oid());
+    ObjectDatabase stringCode = SERVER.openDatabase(NamesBox.class);
+    assertThatThrownBy(() -> stringCode.run(tx -> tx.get(names).value().add(tx, "east")))
+        .isInstanceOf(SchemaException.class);
   }
 
   @Test
@@ -327,6 +325,20 @@ class SchemaMismatchTest {
     newCode.run(tx -> newLinks.put(tx, key, Optional.empty()));
     assertThatThrownBy(() -> oldCode.read(tx -> oldLinks.get(tx, key)))
         .isInstanceOf(SchemaException.class);
+  }
+
+  /** Stores the handle as version 0.2 does. */
+  private static Ref<SectionsBox> createSetWithoutEnumName(ObjectDatabase sectionCode) {
+    return sectionCode.run(
+        tx -> {
+          var map =
+              PersistentSortedSet.create(tx, Section.class).addAll(tx, List.of(Section.NEWS)).map;
+          return tx.create(
+              new SectionsBox(
+                  new PersistentSortedSet<>(
+                      new PersistentSortedMap<>(
+                          map.handle, map.keyCodec, EntryValueCodec.NONE, null, false))));
+        });
   }
 
   private static <K> PersistentSortedSet<K> createHandle(Class<K> keyType) {
