@@ -40,7 +40,7 @@ public final class WritableSnapshot extends Snapshot {
   private final Long2ObjectOpenHashMap<Write> writes = new Long2ObjectOpenHashMap<>(4);
   private final Long2LongOpenHashMap checkedTids = new Long2LongOpenHashMap(0);
 
-  /** The checked objects that must also be unchanged since the snapshot, whatever TID they name. */
+  /** The objects that must also be unchanged since the snapshot, whatever TID they name. */
   private final LongOpenHashSet snapshotCheckedOids = new LongOpenHashSet(0);
 
   private final MapWrites maps = new MapWrites();
@@ -88,6 +88,9 @@ public final class WritableSnapshot extends Snapshot {
       writes.put(oid, new Write(oid, condition, envelope));
     }
     writtenBytes = newBytes;
+    if (previous != null && previous.readTid() == AS_READ && condition != AS_READ) {
+      snapshotCheckedOids.add(oid);
+    }
   }
 
   /** Returns the operations on a map. */
@@ -311,7 +314,9 @@ public final class WritableSnapshot extends Snapshot {
     long[] checkedOids = sendsChecks ? collectCheckedOids(mapWrites) : new long[0];
     checkObjectCount((long) writes.size() + checkedOids.length);
     long[] resolvedTids = new long[checkedOids.length];
-    Arrays.setAll(resolvedTids, index -> resolveCondition(checkedOids[index], AS_READ));
+    Arrays.setAll(
+        resolvedTids,
+        index -> resolveCondition(checkedOids[index], checkedTids.get(checkedOids[index])));
     votedRequest =
         new CommitRequest(
             point,
@@ -405,7 +410,9 @@ public final class WritableSnapshot extends Snapshot {
   private long resolveCondition(long oid, long writeCondition) {
     long condition = mergeConditions(oid, writeCondition, checkedTids.get(oid));
     if (condition > point.tid()
-        && (snapshotCheckedOids.contains(oid) || (serializable && readTids.containsKey(oid)))) {
+        && (writeCondition == AS_READ
+            || snapshotCheckedOids.contains(oid)
+            || (serializable && readTids.containsKey(oid)))) {
       // No version both starts after the snapshot and is the snapshot's.
       throw new ConflictException(point.tid(), new long[] {oid}, new long[] {condition});
     }

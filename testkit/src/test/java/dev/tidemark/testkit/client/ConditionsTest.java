@@ -74,11 +74,22 @@ class ConditionsTest {
     assertThat(exists).isEqualTo(laterWriteCount == 2);
   }
 
-  @Test
-  void explicitTidDoesNotReplaceTheCheckAgainstTheSnapshot() {
+  @ParameterizedTest
+  @ValueSource(strings = {"check", "store", "two stores", "delete", "map", "serializable"})
+  void explicitTidDoesNotReplaceAConditionOnTheSnapshot(String variant) {
     long oid = createText(client, "first");
-    Transaction transaction = client.begin().checkCurrent(oid);
-    transaction.storeIfCurrent(oid, storeText(client, oid, "second"), encode("third"));
+    Transaction transaction = client.begin();
+    long newTid = storeText(client, oid, "second");
+    byte[] data = transaction.load(oid);
+    switch (variant) {
+      case "check" -> transaction.checkCurrent(oid).storeIfCurrent(oid, newTid, data);
+      case "store" -> transaction.checkCurrent(oid, newTid).store(oid, data);
+      case "two stores" -> transaction.store(oid, data).storeIfCurrent(oid, newTid, data);
+      case "delete" -> transaction.delete(oid).checkCurrent(oid, newTid);
+      case "map" -> transaction.checkCurrent(oid, newTid).replaceWithMap(new MapHandle(oid, 256));
+      default ->
+          transaction.setIsolation(Isolation.SERIALIZABLE).checkCurrent(oid, newTid).create(data);
+    }
 
     assertThatThrownBy(transaction::commit).isInstanceOf(ConflictException.class);
     assertThat(readLatestText(client, oid)).isEqualTo("second");
