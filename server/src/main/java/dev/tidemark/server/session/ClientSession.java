@@ -253,7 +253,11 @@ final class ClientSession extends Session {
             verdict,
             position,
             context.createIdentity(),
-            context.settings().maxSnapshotAge().toMillis()));
+            context
+                .settings()
+                .historyRetention()
+                .plus(context.settings().maxSnapshotAge())
+                .toMillis()));
     cursor =
         new InvalidationCursor(connection, context, group.jobs, position.tid(), this::flushStream);
     return cursor;
