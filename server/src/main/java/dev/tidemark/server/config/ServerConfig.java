@@ -10,6 +10,7 @@ import dev.tidemark.replication.Member;
 import dev.tidemark.server.ServerSettings;
 import dev.tidemark.server.command.CommandException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
@@ -27,6 +28,8 @@ public final class ServerConfig {
 
   /** The default tail fits the smallest heap. */
   private static final int HEAP_BYTES_PER_TAIL_BYTE = 25;
+
+  private static final String DEBIAN_HOST_ADDRESS = "127.0.1.1";
 
   public static final String FILE_NAME = "tidemark.toml";
 
@@ -123,11 +126,28 @@ public final class ServerConfig {
   }
 
   public String getListenAddress() {
-    return values.find(Settings.LISTEN).orElse(self.clientAddress());
+    return values.find(Settings.LISTEN).orElseGet(() -> chooseListenAddress(self.clientAddress()));
   }
 
   public String getPeerListenAddress() {
-    return values.find(Settings.PEER_LISTEN).orElse(self.peerAddress());
+    return values
+        .find(Settings.PEER_LISTEN)
+        .orElseGet(() -> chooseListenAddress(self.peerAddress()));
+  }
+
+  /**
+   * Debian's hosts file maps the machine's own name to 127.0.1.1, which no other host can reach.
+   * Only TLS makes it safe to listen on every interface instead.
+   */
+  private String chooseListenAddress(String ownAddress) {
+    if (findCertificateDirectory().isEmpty() || ownAddress.startsWith(DEBIAN_HOST_ADDRESS + ":")) {
+      return ownAddress;
+    }
+    InetSocketAddress resolved = Addresses.resolve(ownAddress);
+    return !resolved.isUnresolved()
+            && resolved.getAddress().getHostAddress().equals(DEBIAN_HOST_ADDRESS)
+        ? "0.0.0.0:" + resolved.getPort()
+        : ownAddress;
   }
 
   public Optional<String> findMetricsAddress() {

@@ -46,6 +46,20 @@ class ServerConfigTest {
   }
 
   @Test
+  void hostThatResolvesToDebiansLoopbackEntryListensOnEveryInterfaceOnlyWithTls()
+      throws IOException {
+    // Another spelling of 127.0.1.1 stands for a name in the hosts file.
+    String text = MINIMAL.replace("127.0.0.1", "2130706689");
+    Map<String, String> tls = Map.of("network.certificates", "certificates");
+
+    assertThat(readConfig(text, tls).listListenAddresses())
+        .containsExactly("0.0.0.0:7400", "0.0.0.0:7500");
+    assertThat(readConfig(text, Map.of()).getListenAddress()).isEqualTo("2130706689:7400");
+    assertThat(readConfig(MINIMAL.replace("127.0.0.1", "127.0.1.1"), tls).getListenAddress())
+        .isEqualTo("127.0.1.1:7400");
+  }
+
+  @Test
   void theDefaultsAreThoseOfTheCore() throws IOException {
     assertThat(readConfig(MINIMAL, Map.of()).createServerSettings())
         .usingRecursiveComparison()
