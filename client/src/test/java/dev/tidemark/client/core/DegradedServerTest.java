@@ -7,6 +7,7 @@ import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Hello;
 import dev.tidemark.protocol.Message.Verdict;
 import dev.tidemark.protocol.Message.Welcome;
+import dev.tidemark.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -50,5 +51,18 @@ class DegradedServerTest extends ScriptedSession {
     assertThat(silent.isClosed()).isTrue();
     assertThat(server).isNotIn(degraded, silent);
     server.expect(Hello.class);
+  }
+
+  @Test
+  @ExpectedFailure(bug = 98, message = "connections after an unanswered load")
+  void clientTriesAnotherServerWhileItsOwnAnswersOnlyPings() {
+    ScriptedConnection slow = server;
+    var _ = begin().load(X);
+    for (int step = 0; step < 30; step++) {
+      scheduler.advance(Duration.ofMillis(100));
+      slow.answerLastPing();
+    }
+
+    assertThat(connections).as("connections after an unanswered load").hasSizeGreaterThan(1);
   }
 }

@@ -1,0 +1,75 @@
+package dev.tidemark.testkit.client;
+
+import static dev.tidemark.testkit.client.Texts.createText;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.client.cache.CacheLimits;
+import dev.tidemark.client.cache.ObjectCache;
+import dev.tidemark.client.cache.ObjectCaches;
+import dev.tidemark.client.core.ClientCore;
+import dev.tidemark.client.core.SessionObserver;
+import dev.tidemark.client.core.SessionOptions;
+import dev.tidemark.protocol.Message.Invalidations;
+import dev.tidemark.protocol.transport.SocketTransport;
+import dev.tidemark.testkit.EmbeddedServer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+/** An {@link OutOfMemoryError} ends the delivery of one batch, and then its log call. */
+class FailedDeliveryTest implements SessionObserver {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  private final AtomicBoolean deliveryFails = new AtomicBoolean();
+  private final AtomicBoolean logCallFails = new AtomicBoolean(true);
+
+  @Test
+  void sessionDoesNotContinueBehindAnUndeliveredBatch() {
+    try (EmbeddedServer server = EmbeddedServer.start();
+        TidemarkClient writer = server.createClientBuilder().connect();
+        ObjectCache cache = ObjectCaches.openInMemory(CacheLimits.ofCapacity(1 << 20));
+        SocketTransport transport = new SocketTransport("test", 1)) {
+      SessionOptions options =
+          new SessionOptions(
+              "test",
+              List.of(server.getAddress()),
+              false,
+              TIMEOUT,
+              TIMEOUT,
+              TIMEOUT,
+              TIMEOUT,
+              TIMEOUT,
+              Duration.ZERO);
+      ClientCore core =
+          new ClientCore(
+              options, transport.createScheduler(), transport, new Random(1), cache, this);
+      core.chooseSnapshot().join();
+      deliveryFails.set(true);
+      createText(writer, "undelivered");
+
+      assertThat(core.chooseLatestSnapshot())
+          .failsWithin(TIMEOUT)
+          .withThrowableThat()
+          .withMessageContaining("stopped after an internal error");
+    }
+    assertThat(logCallFails).isFalse();
+  }
+
+  @Override
+  public void onInvalidations(Invalidations batch) {
+    if (deliveryFails.getAndSet(false)) {
+      throw new OutOfMemoryError() {
+        @Override
+        public String getMessage() {
+          if (logCallFails.getAndSet(false)) {
+            throw new OutOfMemoryError("injected into the log call");
+          }
+          return "injected into the delivery";
+        }
+      };
+    }
+  }
+}
