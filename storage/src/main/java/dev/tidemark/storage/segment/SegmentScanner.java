@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class SegmentScanner implements CommitScanner {
   private static final int BUFFER_BYTES = 128 << 10;
+
+  /**
+   * Bounds what one read of a commit scans and returns. A delta returns far more than it stores.
+   */
   private static final int MAX_COMMIT_BYTES = 4 << 20;
 
   private final StoreState store;
@@ -66,12 +70,16 @@ final class SegmentScanner implements CommitScanner {
         skipRecord(header);
         header = RecordHeader.parseHeader(buffer, 0);
       }
-      long endOffset = offset + MAX_COMMIT_BYTES;
-      for (; header != null && header.tid() == tid && offset < endOffset; header = peekHeader()) {
+      long byteCount = 0;
+      for (;
+          header != null && header.tid() == tid && byteCount < MAX_COMMIT_BYTES;
+          header = peekHeader()) {
         Write write = readWrite(header);
         if (write != null) {
           writes.add(write);
         }
+        byte[] envelope = write == null ? null : write.envelope();
+        byteCount += Math.max(header.getRecordBytes(), envelope == null ? 0 : envelope.length);
         skipRecord(header);
       }
       if (header == null) {

@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -201,6 +202,27 @@ final class PatchChainTest {
     store.repair(model.load(0, lastTid));
     applyCommit(List.of(), List.of(createPatch(0)));
     assertVersionsMatch(lastTid);
+  }
+
+  @Test
+  void aScanOfDeltasIsBoundedByTheBytesThatItReturns() throws IOException {
+    openStore(32 << 20, NEVER);
+    byte[] data = new byte[30_000];
+    random.nextBytes(data);
+    for (long tid = 1; tid <= 2; tid++) {
+      data[0]++;
+      byte[] envelope = Envelope.encode(data, new long[0]);
+      store.apply(
+          tid,
+          LongStream.range(0, 500).mapToObj(oid -> new Write(oid, Write.BLIND, envelope)).toList());
+    }
+    store.sync();
+
+    List<Write> writes = store.createScanner().scanCommit(2, 0);
+
+    assertThat(listPatchFiles()).isNotEmpty();
+    assertThat(writes.stream().mapToInt(write -> write.envelope().length).sum())
+        .isBetween(data.length, 5 << 20);
   }
 
   @Test
