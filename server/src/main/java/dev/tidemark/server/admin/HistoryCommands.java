@@ -8,6 +8,7 @@ import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.protocol.transport.Role;
 import dev.tidemark.server.ServerCore;
 import dev.tidemark.server.command.Json;
+import dev.tidemark.server.copy.PeerBackedChangeLog;
 import dev.tidemark.server.node.AdminCommands;
 import dev.tidemark.server.node.Replica;
 import dev.tidemark.server.state.ReplicatedState;
@@ -34,6 +35,16 @@ public final class HistoryCommands {
   private HistoryCommands() {}
 
   public static void register(AdminCommands commands, Supplier<Replica> replica) {
+    commands.register(
+        PeerBackedChangeLog.COMMAND,
+        Role.SERVER,
+        body -> {
+          PeerBackedChangeLog.Request request =
+              Json.decode(body, PeerBackedChangeLog.Request.class);
+          Replica current = replica.get();
+          awaitTid(current.getCore(), request.lastTid());
+          return Json.encode(current.getChangeLog().findCommit(request.commitId()));
+        });
     commands.register(
         LOCATE,
         Role.READ,

@@ -6,6 +6,7 @@ import dev.tidemark.server.ServerCore;
 import dev.tidemark.server.ServerEnvironment;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
+import dev.tidemark.server.copy.PeerBackedChangeLog;
 import dev.tidemark.server.copy.RemoteRepairSource;
 import dev.tidemark.server.copy.RepairRequest;
 import dev.tidemark.server.copy.RepairingStore;
@@ -18,12 +19,16 @@ import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.segment.SegmentObjectStore;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /** The object store, the change log and the protocol core over one state directory. Thread-safe. */
 public final class Replica implements AutoCloseable {
+
+  /** Longer than a peer waits for the TID of the request. */
+  private static final Duration OUTCOME_TIMEOUT = Duration.ofSeconds(3);
 
   private final Resources resources = new Resources();
   private final ObjectStore store;
@@ -51,7 +56,10 @@ public final class Replica implements AutoCloseable {
           new ServerEnvironment(
               config.getSelf().id(),
               new NodeCachingStore(repairingStore),
-              changeLog,
+              new PeerBackedChangeLog(
+                  changeLog,
+                  resources.add(node.createPeerConnections(OUTCOME_TIMEOUT)),
+                  node::listPeers),
               node.log(),
               state::writeCheckpoint,
               node.diskSpace(),
