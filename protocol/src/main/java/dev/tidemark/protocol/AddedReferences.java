@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +58,17 @@ public final class AddedReferences {
 
   public static long[] readReferences(byte @Nullable [] envelope) {
     return envelope == null ? NONE : readReferences(ByteBuffer.wrap(envelope));
+  }
+
+  /** Like {@link #readReferences(byte[])}, without an array of the list. */
+  public static LongStream streamReferences(byte @Nullable [] envelope) {
+    try {
+      return envelope == null
+          ? LongStream.empty()
+          : Envelope.streamReferencedOids(Compression.expand(envelope));
+    } catch (IllegalArgumentException | BufferUnderflowException _) {
+      return LongStream.empty();
+    }
   }
 
   /** Most writes change a short part of a list, so the common prefix and suffix are skipped. */

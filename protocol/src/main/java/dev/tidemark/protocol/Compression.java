@@ -19,6 +19,7 @@ import net.jpountz.lz4.LZ4SafeDecompressor;
 public final class Compression {
   private static final int MIN_COMPRESSED_BYTES = 256;
   private static final int MAX_SMALL_BYTES = 32 << 10;
+  private static final int MAX_READ_AHEAD_REFERENCES = 1 << 16;
   private static final int HEADER_BYTES = Envelope.HEADER_BYTES + Integer.BYTES;
   private static final LZ4Compressor COMPRESSOR = Lz4Library.FACTORY.fastCompressor();
   private static final LZ4SafeDecompressor DECOMPRESSOR = Lz4Library.FACTORY.safeDecompressor();
@@ -65,7 +66,7 @@ public final class Compression {
    */
   public static boolean isWellFormed(byte[] envelope) {
     try {
-      Envelope.getReferencedOids(expand(envelope));
+      var _ = Envelope.streamReferencedOids(expand(envelope));
       return true;
     } catch (IllegalArgumentException | BufferUnderflowException _) {
       return false;
@@ -73,17 +74,14 @@ public final class Compression {
   }
 
   /**
-   * Returns the references of an intact envelope, to read ahead. Version 0.1 saved malformed lists,
-   * which only a read of that object reports.
+   * Returns the first references of an intact envelope, to read ahead. Version 0.1 saved malformed
+   * lists, which only a read of that object reports.
    */
   public static long[] findValidReferences(byte[] envelope) {
-    try {
-      return Arrays.stream(Envelope.getReferencedOids(expand(envelope)))
-          .filter(oid -> oid >= 0 && oid <= Limits.MAX_OID)
-          .toArray();
-    } catch (IllegalArgumentException | BufferUnderflowException _) {
-      return AddedReferences.NONE;
-    }
+    return AddedReferences.streamReferences(envelope)
+        .limit(MAX_READ_AHEAD_REFERENCES)
+        .filter(oid -> oid >= 0 && oid <= Limits.MAX_OID)
+        .toArray();
   }
 
   /** Returns at least the length of {@link #expand(byte[])}'s result, without expanding. */

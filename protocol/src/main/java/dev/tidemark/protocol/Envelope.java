@@ -2,6 +2,7 @@ package dev.tidemark.protocol;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 
 /**
@@ -94,16 +95,31 @@ public final class Envelope {
 
   /** Reads the reference list of the envelope at the position of {@code envelope}, and moves it. */
   public static long[] getReferencedOids(ByteBuffer envelope) {
+    long[] oids = new long[readReferenceCount(envelope)];
+    for (int index = 0; index < oids.length; index++) {
+      oids[index] = Varints.get(envelope);
+    }
+    return oids;
+  }
+
+  /**
+   * Checks the reference list, and then decodes it on demand: its array may take eight times the
+   * size of {@code envelope}.
+   */
+  public static LongStream streamReferencedOids(byte[] envelope) {
+    ByteBuffer references = ByteBuffer.wrap(envelope);
+    int count = readReferenceCount(references);
+    var _ = viewData(ByteBuffer.wrap(envelope));
+    return LongStream.range(0, count).map(_ -> Varints.get(references));
+  }
+
+  private static int readReferenceCount(ByteBuffer envelope) {
     long count = Varints.get(skipHeader(envelope));
     if (count < 0 || count > envelope.remaining()) {
       throw new IllegalArgumentException(
           "The envelope lists " + count + " references in " + envelope.remaining() + " bytes");
     }
-    long[] oids = new long[(int) count];
-    for (int index = 0; index < oids.length; index++) {
-      oids[index] = Varints.get(envelope);
-    }
-    return oids;
+    return (int) count;
   }
 
   /** Returns whether the envelope that fills {@code envelope} lists {@code count < 128} or more. */

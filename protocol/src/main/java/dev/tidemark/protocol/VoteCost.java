@@ -13,6 +13,9 @@ public final class VoteCost {
   /** Operations are expanded, and each key gets an offset, an ID and a lock. */
   private static final int MAP_WRITE_RATIO = 3;
 
+  /** The decoded form of a map write, its footprint, and its entry among the range locks. */
+  private static final int MAP_BYTES = 384;
+
   private VoteCost() {}
 
   /** {@code lockCount} counts the checked objects and the targets of added references. */
@@ -24,7 +27,8 @@ public final class VoteCost {
       // A server asks before it has checked the envelopes.
       if (envelope != null && envelope.length > Envelope.HEADER_BYTES) {
         long expandedBytes = Compression.getExpandedBytes(envelope);
-        costBytes += write.isMapWrite() ? MAP_WRITE_RATIO * expandedBytes : envelope.length;
+        costBytes +=
+            write.isMapWrite() ? MAP_BYTES + MAP_WRITE_RATIO * expandedBytes : envelope.length;
         maxExpandedBytes = Math.max(maxExpandedBytes, expandedBytes);
       }
     }

@@ -20,6 +20,7 @@ import dev.tidemark.replication.LogListener;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.ReplicatedLog;
+import dev.tidemark.server.state.CheckpointCodec;
 import dev.tidemark.server.state.NodeCachingStore;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.MemoryChangeLog;
@@ -43,13 +44,14 @@ final class ScriptedServer {
 
   final ManualScheduler scheduler = new ManualScheduler();
   final NodeCachingStore store = new NodeCachingStore(new MemoryObjectStore());
-  final MemoryChangeLog changeLog = new MemoryChangeLog(0);
+  final MemoryChangeLog changeLog;
   final ServerCore core;
   final List<ReplicatedState> checkpoints = new ArrayList<>();
+  final List<Member> members;
   long freeBytes = 1L << 40;
   Instant wallTime = Instant.parse("2027-01-01T00:00:00Z");
   private final Queue<byte[]> uncommittedEntries = new ArrayDeque<>();
-  private long term = 1;
+  private long term;
   private long lastIndex;
   private long commitCount;
   private boolean committing = true;
@@ -62,6 +64,23 @@ final class ScriptedServer {
   }
 
   ScriptedServer(long heapBytes, int changeTailBytes) {
+    this(
+        heapBytes,
+        changeTailBytes,
+        ReplicatedState.createEmpty(new UUID(1, 2)),
+        1,
+        new ArrayList<>(List.of(SELF)));
+  }
+
+  private ScriptedServer(
+      long heapBytes,
+      int changeTailBytes,
+      ReplicatedState checkpoint,
+      long term,
+      List<Member> members) {
+    this.members = members;
+    this.term = term;
+    changeLog = new MemoryChangeLog(checkpoint.getLastTid());
     ServerEnvironment environment =
         new ServerEnvironment(
             0,
@@ -91,7 +110,7 @@ final class ScriptedServer {
         new ServerCore(
             createSettings(heapBytes, changeTailBytes).withHistoryRetention(Duration.ofHours(1)),
             environment,
-            ReplicatedState.createEmpty(new UUID(1, 2)));
+            checkpoint);
     core.start();
     core.onLeaderChanged(term, SELF);
     runDueTasks();
@@ -115,6 +134,20 @@ final class ScriptedServer {
         changeTailBytes,
         defaults.maxInlineCommitBytes(),
         heapBytes);
+  }
+
+  /** Returns another server that starts from this one's state, which must have no commits. */
+  ScriptedServer createNextPrimary() {
+    return new ScriptedServer(
+        ServerSettings.DEFAULTS.heapBytes(),
+        ServerSettings.DEFAULTS.changeTailBytes(),
+        CheckpointCodec.decode(CheckpointCodec.encode(core.getState())),
+        term + 1,
+        members);
+  }
+
+  void submitBarrier(Message.Barrier barrier) {
+    new Client(new Message.ControlHello("standby", null), Role.SERVER).submit(barrier);
   }
 
   void runDueTasks() {
@@ -151,7 +184,7 @@ final class ScriptedServer {
 
   /** Connects a client whose cache is valid up to {@code position}. */
   Client connectAt(HistoryPosition position) {
-    return new Client(position);
+    return new Client(new Hello("test", position), Role.WRITE);
   }
 
   private void commitEntries() {
@@ -169,6 +202,7 @@ final class ScriptedServer {
     final List<Message> received = new ArrayList<>();
     private final Map<Long, Message> replies = new HashMap<>();
     private final ConnectionHandler handler = core.accept(this);
+    private final Role role;
     private long lastRequestId;
     private boolean writable = true;
     private boolean closed;
@@ -179,8 +213,9 @@ final class ScriptedServer {
 
     Runnable onPong = () -> {};
 
-    private Client(HistoryPosition position) {
-      submit(new Hello("test", position));
+    private Client(Message hello, Role role) {
+      this.role = role;
+      submit(hello);
     }
 
     long submit(Message request) {
@@ -212,7 +247,7 @@ final class ScriptedServer {
       return createVote(finish, 0, new long[0], targets, List.of(write));
     }
 
-    private Vote createVote(
+    Vote createVote(
         boolean finish,
         long reservationId,
         long[] checkedOids,
@@ -286,7 +321,7 @@ final class ScriptedServer {
 
     @Override
     public Role getRemoteRole() {
-      return Role.WRITE;
+      return role;
     }
 
     @Override
@@ -322,7 +357,7 @@ final class ScriptedServer {
 
     @Override
     public List<Member> getMembers() {
-      return List.of(SELF);
+      return members;
     }
 
     @Override

@@ -14,8 +14,8 @@ import java.util.Arrays;
  * </pre>
  */
 public final class NodeCodec {
-  /** No tree is higher, since every inner node starts with at least two children. */
-  private static final int MAX_LEVEL = 64;
+  /** No tree is higher. Version 0.2 took over trees of level 64, whose roots could then split. */
+  private static final int MAX_LEVEL = 128;
 
   private static final int UNSIGNED_TYPE = 0x00;
   private static final int BYTES_TYPE = 0x40;

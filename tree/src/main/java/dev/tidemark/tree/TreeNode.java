@@ -26,7 +26,7 @@ public record TreeNode(
   /** The root of a tree without entries. */
   public static final TreeNode EMPTY = of(0, KeyInterval.ALL.lowKey(), null, new byte[0]);
 
-  static TreeNode of(int level, byte[] lowKey, byte @Nullable [] highKey, byte[] data) {
+  public static TreeNode of(int level, byte[] lowKey, byte @Nullable [] highKey, byte[] data) {
     return new TreeNode(level, lowKey, highKey, data, TreeEntry.findOffsets(data, 0));
   }
 

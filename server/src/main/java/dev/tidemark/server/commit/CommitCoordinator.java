@@ -21,12 +21,17 @@ import dev.tidemark.protocol.Message.Reserve;
 import dev.tidemark.protocol.Message.Saved;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.transport.Scheduler;
+import dev.tidemark.replication.Member;
 import dev.tidemark.server.ServerEnvironment;
 import dev.tidemark.server.state.Command;
 import dev.tidemark.server.state.Entry;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.server.state.Timeline;
 import dev.tidemark.storage.DamagedRecordException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -48,6 +53,8 @@ final class CommitCoordinator implements PrimaryEndpoint {
   private final Proposer proposer;
   private final DiskBudget diskBudget;
   private final CommitMemory memory;
+  private final OidBudget oidBudget = new OidBudget();
+  private final Map<Integer, Long> loggedHeapBytesByMemberId = new HashMap<>();
   private final Votes votes;
   private final HorizonPolicy horizonPolicy;
   private boolean ready;
@@ -61,7 +68,7 @@ final class CommitCoordinator implements PrimaryEndpoint {
     this.proposer = new Proposer(term, context);
     this.diskBudget =
         new DiskBudget(() -> context.environment().log().listVoterIds(), scheduler.getNanos());
-    this.votes = new Votes(context, proposer, diskBudget, memory);
+    this.votes = new Votes(context, proposer, diskBudget, oidBudget, memory);
     this.lastTickNanos = scheduler.getNanos();
     this.horizonPolicy = new HorizonPolicy(context.settings(), lastTickNanos);
     RandomGenerator random = context.environment().random();
@@ -121,6 +128,9 @@ final class CommitCoordinator implements PrimaryEndpoint {
     ReplicatedState state = context.state().get();
     proposer.continueAfter(state.getLastTid());
     votes.startAfter(state.getLastTid());
+    List<Member> members = context.environment().log().getMembers();
+    state.getHeapBytesByMemberId().forEach((id, bytes) -> memory.recordHeap(id, bytes, members));
+    memory.recordHeap(context.environment().memberId(), context.settings().heapBytes(), members);
 
     diskBudget.recordReport(
         context.environment().memberId(), context.getAvailableBytes(), scheduler.getNanos());
@@ -156,6 +166,11 @@ final class CommitCoordinator implements PrimaryEndpoint {
   }
 
   private void allocateOids(AllocateOids allocation, Consumer<PrimaryReply> reply) {
+    Refused refusal = oidBudget.acquireOids(allocation.count());
+    if (refusal != null) {
+      reply.accept(refusal);
+      return;
+    }
     LongConsumer answer =
         firstOid ->
             reply.accept(
@@ -170,14 +185,23 @@ final class CommitCoordinator implements PrimaryEndpoint {
 
   private void logBarrier(Barrier barrier) {
     long nowNanos = scheduler.getNanos();
-    memory.recordHeap(
-        barrier.memberId(), barrier.heapBytes(), context.environment().log().getMembers());
+    recordHeap(barrier.memberId(), barrier.heapBytes());
     horizonPolicy.pin(barrier.oldestSnapshotTid(), nowNanos);
     diskBudget.recordReport(barrier.memberId(), barrier.availableBytes(), nowNanos);
     context
         .clock()
         .recordReading(barrier.memberId(), barrier.wallMicros(), barrier.clusterMicros());
     proposer.propose(new Command.Confirm(barrier.memberId(), barrier.nonce()), null);
+  }
+
+  /** Logs each heap size once in every term, since a server of version 0.2 keeps none. */
+  private void recordHeap(int memberId, long heapBytes) {
+    List<Member> members = context.environment().log().getMembers();
+    memory.recordHeap(memberId, heapBytes, members);
+    if (members.size() > 1
+        && !Objects.equals(loggedHeapBytesByMemberId.put(memberId, heapBytes), heapBytes)) {
+      proposer.propose(new Command.RecordHeap(memberId, heapBytes), null);
+    }
   }
 
   private void tick() {
@@ -188,6 +212,7 @@ final class CommitCoordinator implements PrimaryEndpoint {
     long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - lastTickNanos);
     lastTickNanos += TimeUnit.MILLISECONDS.toNanos(elapsedMillis);
     diskBudget.advanceTick();
+    oidBudget.advanceTime(elapsedMillis);
     ServerEnvironment environment = context.environment();
     Timeline timeline = context.state().get().getTimeline();
     long horizonTid =

@@ -1,6 +1,7 @@
 package dev.tidemark.server.commit;
 
 import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.HeapShare;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Units;
@@ -12,15 +13,20 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The shares of the heap that commits may take, in the units of {@link VoteCost}. Every server
- * applies every commit, so the smallest heap that a member has reported counts. The commit
- * scheduler records reports, and any thread reads the shares.
+ * The shares of the heap that commits may take. A cost is a {@link VoteCost}. Every server applies
+ * every commit, so the smallest heap that a member has reported counts. The commit scheduler
+ * records reports, and any thread reads the shares.
  */
 final class CommitMemory {
+  static final int SIZE_CLASS_COUNT = 3;
+
   /** A commit is reassembled, decoded, logged and staged while others wait for their turn. */
   private static final int HEAP_BYTES_PER_COMMIT_BYTE = 7;
 
-  private static final int HEAP_BYTES_PER_LEAF_BYTE = 5;
+  /** The caps of the other shares leave commits this part of a large heap. */
+  private static final int MIN_SHARE_DIVISOR = 4;
+
+  private static final long MAX_LEAF_BYTES = 2L * Limits.MAX_COMMIT_BYTES;
   private static final int HEAP_BYTES_PER_POOL_BYTE = 32;
   private static final long MAX_POOL_BYTES = 128L << 20;
 
@@ -48,25 +54,59 @@ final class CommitMemory {
     return Math.min(MAX_POOL_BYTES, heapBytes / HEAP_BYTES_PER_POOL_BYTE);
   }
 
-  /** Returns the size of the leaves that one commit may change, which apply holds all at once. */
-  long getMaxLeafBytes() {
-    return Math.min(2L * Limits.MAX_COMMIT_BYTES, heapBytes / HEAP_BYTES_PER_LEAF_BYTE);
+  /** Returns 0 for a small vote, 1 for an announced one, and 2 for one that exceeds the pool. */
+  int getSizeClass(long costBytes) {
+    return costBytes > getPoolBytes() ? 2 : costBytes >= VoteCost.MIN_ANNOUNCED_BYTES ? 1 : 0;
   }
 
   /** Returns the permanent refusal of a commit that costs {@code costBytes}, or null if it fits. */
   @Nullable Refused findRefusal(long costBytes) {
-    long minHeapBytes = heapBytes;
-    long maxCostBytes = minHeapBytes / HEAP_BYTES_PER_COMMIT_BYTE;
+    long maxCostBytes = heapBytes / HEAP_BYTES_PER_COMMIT_BYTE;
     return costBytes <= maxCostBytes
         ? null
-        : new Refused(
-            ErrorCode.INVALID_REQUEST,
-            "The commit needs %s of memory; the limit is %s, because a server has a heap of %s. Use several commits, or start every server with -Xmx%sm or more"
-                .formatted(
-                    Units.formatBytes(costBytes),
-                    Units.formatBytes(maxCostBytes),
-                    Units.formatBytes(minHeapBytes),
-                    // Some collectors report a little less than -Xmx.
-                    Math.ceilDiv(costBytes, 1 << 20) * (HEAP_BYTES_PER_COMMIT_BYTE + 1)));
+        : createRefusal(costBytes, maxCostBytes, costBytes * HEAP_BYTES_PER_COMMIT_BYTE);
+  }
+
+  /** Returns the permanent refusal of a commit whose application takes {@code cost}, or null. */
+  @Nullable Refused findRefusal(CommitCost cost) {
+    if (cost.leafBytes() > MAX_LEAF_BYTES) {
+      return new Refused(
+          ErrorCode.INVALID_REQUEST,
+          "The commit changes %s of leaves; the limit is %s. Use several commits"
+              .formatted(Units.formatBytes(cost.leafBytes()), Units.formatBytes(MAX_LEAF_BYTES)));
+    }
+    return findHeapRefusal(cost.heapBytes());
+  }
+
+  /** Returns the permanent refusal of a request that takes {@code usedBytes} of heap, or null. */
+  @Nullable Refused findHeapRefusal(long usedBytes) {
+    if (fitsHeap(usedBytes)) {
+      return null;
+    }
+    long requiredHeapBytes = heapBytes;
+    while (usedBytes > getShareBytes(requiredHeapBytes)) {
+      requiredHeapBytes += Math.ceilDiv(requiredHeapBytes, 64);
+    }
+    return createRefusal(usedBytes, getShareBytes(heapBytes), requiredHeapBytes);
+  }
+
+  boolean fitsHeap(long usedBytes) {
+    return usedBytes <= getShareBytes(heapBytes);
+  }
+
+  private static long getShareBytes(long heapBytes) {
+    return Math.max(HeapShare.COMMITS.getBytes(heapBytes), heapBytes / MIN_SHARE_DIVISOR);
+  }
+
+  private Refused createRefusal(long neededBytes, long limitBytes, long requiredHeapBytes) {
+    return new Refused(
+        ErrorCode.INVALID_REQUEST,
+        "The commit needs %s of memory; the limit is %s, because a server has a heap of %s. Use several commits, or start every server with -Xmx%sm or more"
+            .formatted(
+                Units.formatBytes(neededBytes),
+                Units.formatBytes(limitBytes),
+                Units.formatBytes(heapBytes),
+                // Some collectors report a little less than -Xmx.
+                Math.ceilDiv(requiredHeapBytes, 7 << 20) * 8));
   }
 }

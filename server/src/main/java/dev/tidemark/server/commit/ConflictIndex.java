@@ -1,12 +1,12 @@
 package dev.tidemark.server.commit;
 
+import dev.tidemark.protocol.HeapShare;
 import dev.tidemark.protocol.Message.PrimaryReply;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.storage.ObjectStore;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSets;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -23,26 +23,24 @@ import org.jspecify.annotations.Nullable;
  * vote keeps its locks (journal/reference-checks.md).
  */
 final class ConflictIndex {
+  /** The result of a validation, with the cost of a vote that is not rejected. */
+  record Verdict(@Nullable PrimaryReply rejection, CommitCost cost) {}
+
   /** The memory of keys, in change log tails. It should outlast nearly every transaction. */
   private static final int KEY_MEMORY_RATIO = 8;
 
-  /** While a reservation pins it, the memory of keys grows to this fraction of the heap. */
-  private static final int HEAP_BYTES_PER_KEY_BYTE = 10;
-
   private final LockTable lockTable = new LockTable();
   private final CommitContext context;
-  private final CommitMemory memory;
   private final ObjectStore store;
   private final RecentCommits recentCommits;
   private final RecentKeys recentKeys;
 
-  ConflictIndex(CommitContext context, CommitMemory memory) {
-    this.memory = memory;
+  ConflictIndex(CommitContext context) {
     this.context = context;
     this.store = context.environment().store();
     // Both hold the end of the change log, so one setting sizes them.
     this.recentCommits = new RecentCommits(context.settings().changeTailBytes());
-    long maxKeyBytes = context.settings().heapBytes() / HEAP_BYTES_PER_KEY_BYTE;
+    long maxKeyBytes = HeapShare.RECENT_KEYS.getBytes(context.settings().heapBytes());
     long keyBytes = (long) KEY_MEMORY_RATIO * context.settings().changeTailBytes();
     this.recentKeys = new RecentKeys(Math.min(keyBytes, maxKeyBytes / 2), maxKeyBytes);
   }
@@ -70,13 +68,16 @@ final class ConflictIndex {
   }
 
   /**
-   * Validates a vote that holds its locks. Passes its rejection, if any, to {@code verdict} on the
-   * commit scheduler: before returning, unless the disk must be read.
+   * Validates a vote that holds its locks. Calls {@code verdict} on the commit scheduler: before
+   * returning, unless the disk must be read.
+   *
+   * @param countsNodes whether the nodes of the vote's maps must be added to {@code cost}
    */
-  void validate(Footprint footprint, Consumer<Optional<PrimaryReply>> verdict) {
+  void validate(
+      Footprint footprint, CommitCost cost, boolean countsNodes, Consumer<Verdict> verdict) {
     PrimaryReply rejection = findEarlyRejection(footprint);
     if (rejection != null) {
-      verdict.accept(Optional.of(rejection));
+      verdict.accept(new Verdict(rejection, cost));
       return;
     }
     LongSet absentTargets = findAbsentTargets(footprint);
@@ -85,22 +86,20 @@ final class ConflictIndex {
         footprint.deletedOids().length > 0 && footprint.vote().snapshotTid() < floorTid;
     boolean belowKeyFloor =
         !footprint.maps().isEmpty() && footprint.vote().snapshotTid() < recentKeys.getFloorTid();
-    long maxLeafBytes = memory.getMaxLeafBytes();
     if (absentTargets.isEmpty()
         && !belowFloor
         && !belowKeyFloor
         && footprint.readsVerified()
-        && !StoredMapValidation.mayExceedLeafBytes(footprint.maps(), maxLeafBytes)) {
-      verdict.accept(Optional.empty());
+        && !countsNodes) {
+      verdict.accept(new Verdict(null, cost));
       return;
     }
     DiskValidation validation =
-        new DiskValidation(
-            context, footprint, absentTargets, floorTid, belowKeyFloor, maxLeafBytes);
+        new DiskValidation(context, footprint, absentTargets, floorTid, belowKeyFloor);
     Executor executor =
         belowFloor ? context.catchUpExecutor() : context.environment().loadExecutor();
-    CompletableFuture<Optional<PrimaryReply>> result =
-        CompletableFuture.supplyAsync(validation::findRejection, executor);
+    CompletableFuture<Verdict> result =
+        CompletableFuture.supplyAsync(() -> validation.computeVerdict(cost, countsNodes), executor);
     // A failed read is rethrown on the commit scheduler, which stops the server.
     var _ =
         result.whenComplete(

@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
  * bytes that it may not include yet are subtracted from it. The commit scheduler owns it.
  */
 final class DiskBudget {
-  /** A commit is written to the log and to the store. */
-  private static final int COPIES_PER_DISK = 2;
-
   /** Servers report every second. One that has stopped is no help to a majority. */
   private static final long REPORT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -46,13 +43,15 @@ final class DiskBudget {
   }
 
   void recordReport(int memberId, long availableBytes, long nowNanos) {
-    reportsByMemberId.put(
-        memberId, new Report(writtenBytes + availableBytes / COPIES_PER_DISK, nowNanos));
+    reportsByMemberId.put(memberId, new Report(writtenBytes + availableBytes, nowNanos));
     lowestLimitBytes =
         reportsByMemberId.values().stream().mapToLong(Report::limitBytes).min().orElseThrow();
   }
 
-  /** Returns the refusal for a commit of {@code sizeBytes}, or null if it fits. */
+  /**
+   * Returns the refusal for a commit that writes {@code sizeBytes} to each disk, or null if it
+   * fits.
+   */
   @Nullable Refused findRefusal(long sizeBytes, long nowNanos) {
     long requiredBytes = admittedBytes + sizeBytes;
     if (requiredBytes <= lowestLimitBytes) {
@@ -90,8 +89,10 @@ final class DiskBudget {
     admittedBytes += sizeBytes;
   }
 
-  void recordApplied(long sizeBytes) {
-    appliedBytes += sizeBytes;
+  /** Replaces the {@code estimatedBytes} that were admitted with the {@code actualBytes}. */
+  void recordApplied(long estimatedBytes, long actualBytes) {
+    admittedBytes += actualBytes - estimatedBytes;
+    appliedBytes += actualBytes;
   }
 
   void advanceTick() {

@@ -1,22 +1,17 @@
 package dev.tidemark.server.commit;
 
-import dev.tidemark.protocol.AddedReferences;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message.Conflict;
 import dev.tidemark.protocol.Message.PrimaryReply;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.Vote;
-import dev.tidemark.protocol.Units;
-import dev.tidemark.protocol.Write;
 import dev.tidemark.server.state.NodeCachingStore;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.tree.MalformedTreeException;
-import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +26,6 @@ final class DiskValidation {
   private final LongSet absentTargets;
   private final long floorTid;
   private final boolean belowKeyFloor;
-  private final long maxLeafBytes;
 
   /**
    * Prepares the checks.
@@ -45,9 +39,7 @@ final class DiskValidation {
       Footprint footprint,
       LongSet absentTargets,
       long floorTid,
-      boolean belowKeyFloor,
-      long maxLeafBytes) {
-    this.maxLeafBytes = maxLeafBytes;
+      boolean belowKeyFloor) {
     this.belowKeyFloor = belowKeyFloor;
     this.context = context;
     this.store = context.environment().store();
@@ -57,7 +49,9 @@ final class DiskValidation {
     this.floorTid = floorTid;
   }
 
-  Optional<PrimaryReply> findRejection() {
+  /** If {@code countsNodes}, the verdict adds the nodes of the maps to {@code knownCost}. */
+  ConflictIndex.Verdict computeVerdict(CommitCost knownCost, boolean countsNodes) {
+    CommitCost cost = knownCost;
     PrimaryReply rejection;
     try {
       rejection = findReferenceToDeletedObject();
@@ -67,6 +61,9 @@ final class DiskValidation {
       if (rejection == null) {
         rejection = findDanglingReference();
       }
+      if (rejection == null && countsNodes) {
+        cost = cost.addNodes(footprint.maps(), store.viewNodes(context.state().get().getLastTid()));
+      }
     } catch (MalformedTreeException e) {
       rejection = new Refused(ErrorCode.DAMAGED_RECORD, e.toString());
     } catch (DamagedRecordException e) {
@@ -75,25 +72,15 @@ final class DiskValidation {
     }
     // The reads are at or above the snapshot, and are arbitrary if the horizon has passed them.
     Refused tooOld = context.state().get().findSnapshotError(vote.snapshotTid());
-    return Optional.ofNullable(tooOld != null ? tooOld : rejection);
+    return new ConflictIndex.Verdict(tooOld != null ? tooOld : rejection, cost);
   }
 
   private @Nullable PrimaryReply findMapRejection() {
-    boolean countsLeaves = StoredMapValidation.mayExceedLeafBytes(footprint.maps(), maxLeafBytes);
-    long leafBytes = 0;
     for (MapFootprint map : footprint.maps()) {
       if (map.write().action().isCreate()) {
         continue;
       }
       StoredMapValidation validation = createMapValidation(map);
-      leafBytes += countsLeaves ? validation.computeLeafBytes() : 0;
-      if (leafBytes > maxLeafBytes) {
-        return new Refused(
-            ErrorCode.INVALID_REQUEST,
-            "The commit changes at least %s of leaves, in map %s and others; the limit is %s, which is at most a fifth of the smallest server heap. Use several commits"
-                .formatted(
-                    Units.formatBytes(leafBytes), map.rootOid(), Units.formatBytes(maxLeafBytes)));
-      }
       Conflict conflict = belowKeyFloor ? validation.findNewerLeaf() : null;
       if (conflict == null && !footprint.readsVerified()) {
         conflict = validation.findCacheFault();
@@ -147,17 +134,7 @@ final class DiskValidation {
     }
     long lastTid = context.state().get().getLastTid();
     Refused refusal = null;
-    LongSet addedTargets =
-        new LongRBTreeSet(
-            AddedReferences.computeTargets(
-                footprint.objectWrites(), write -> loadReferences(write, lastTid)));
-    for (MapFootprint map : footprint.maps()) {
-      createMapValidation(map).collectAddedTargets(absentTargets, addedTargets);
-    }
-    for (long oid : addedTargets) {
-      if (!absentTargets.contains(oid)) {
-        continue;
-      }
+    for (long oid : DanglingReferences.findAddedTargets(footprint, absentTargets, store, lastTid)) {
       long deleteTid = -store.getCurrentTid(oid);
       if (deleteTid > vote.snapshotTid()) {
         return createConflict(oid, deleteTid);
@@ -170,10 +147,6 @@ final class DiskValidation {
   private StoredMapValidation createMapValidation(MapFootprint map) {
     return new StoredMapValidation(
         store, context.state().get().getLastTid(), map, vote.snapshotTid());
-  }
-
-  private long[] loadReferences(Write write, long tid) {
-    return AddedReferences.readReferences(store.load(write.oid(), tid).envelope());
   }
 
   private Refused createDanglingRefusal(long targetOid, long deleteTid) {

@@ -28,6 +28,9 @@ import java.util.Objects;
 final class MapHandover {
   private static final long CURRENT = Version.OPEN - 1;
 
+  /** A higher tree with two children in each inner node would need more OIDs than there are. */
+  private static final int MAX_LEVEL = 40;
+
   private final ObjectStore store;
   private final long rootOid;
   private final int maxNodeBytes;
@@ -102,6 +105,10 @@ final class MapHandover {
   private TreeNode loadNode(long oid, Long2LongOpenHashMap plainTids) {
     Version version = store.load(oid, CURRENT);
     TreeNode node = NodeEnvelopes.decodeNode(oid, version.envelope());
+    if (node.level() > MAX_LEVEL) {
+      throw new MalformedTreeException(
+          "node %s has level %s; the limit is %s".formatted(oid, node.level(), MAX_LEVEL));
+    }
     byte[] envelope = Objects.requireNonNull(version.envelope());
     ObjectKind kind = Envelope.getKind(envelope);
     if (kind == ObjectKind.PLAIN) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReceivedRequest {
   /** What an open request holds besides its contents. */
-  private static final int OVERHEAD_BYTES = 4096;
+  static final int OVERHEAD_BYTES = 4096;
 
   private final PrimaryRequest message;
   private final long costBytes;
@@ -31,12 +31,15 @@ final class ReceivedRequest {
     this.message = message;
     this.costBytes =
         switch (message) {
-          case Vote vote ->
-              VoteCost.computeBytes(
-                  vote.writes(), (long) vote.checkedOids().length + vote.addedReferences().length);
+          case Vote vote -> computeCostBytes(vote);
           case Reserve reserve -> VoteCost.computeBytes(reserve.mapWrites(), reserve.getOidCount());
           default -> 0;
         };
+  }
+
+  static long computeCostBytes(Vote vote) {
+    return VoteCost.computeBytes(
+        vote.writes(), (long) vote.checkedOids().length + vote.addedReferences().length);
   }
 
   PrimaryRequest getMessage() {
@@ -54,20 +57,22 @@ final class ReceivedRequest {
 
   /** Checks and decodes the request, unless that is done. Returns its refusal, or null. */
   @Nullable Refused prepare(CommitContext context, CommitMemory memory) {
-    if (prepared) {
-      return refusal;
-    }
-    prepared = true;
-    // First, since the checks expand what is compressed.
-    refusal =
+    // First, since the checks expand what is compressed. It is repeated, because a new primary
+    // knows the heaps of the other members only once it is ready.
+    Refused tooLarge =
         memory.findRefusal(
             message instanceof Reserve reserve
                 ? Math.max(costBytes, reserve.uploadBytes())
                 : costBytes);
-    String error = refusal == null ? RequestChecks.findError(message, maps) : null;
-    if (error != null) {
-      refusal = new Refused(ErrorCode.INVALID_REQUEST, error);
+    if (tooLarge != null || prepared) {
+      return tooLarge != null ? tooLarge : refusal;
     }
+    prepared = true;
+    String error = RequestChecks.findError(message, maps);
+    refusal =
+        error != null
+            ? new Refused(ErrorCode.INVALID_REQUEST, error)
+            : memory.findHeapRefusal(CommitCost.computeRequestHeapBytes(costBytes, maps));
     if (refusal == null && message instanceof Vote vote) {
       footprint =
           Footprint.createFromVote(vote, maps, ResidentReads.areVerified(vote, maps, context))

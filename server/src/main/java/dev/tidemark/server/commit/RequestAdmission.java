@@ -1,7 +1,6 @@
 package dev.tidemark.server.commit;
 
 import dev.tidemark.protocol.Message.Vote;
-import dev.tidemark.protocol.VoteCost;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
@@ -16,7 +15,7 @@ final class RequestAdmission {
   static final int REFUSED = -1;
 
   private final CommitMemory memory;
-  private final AtomicLongArray heldBytes = new AtomicLongArray(6);
+  private final AtomicLongArray heldBytes = new AtomicLongArray(2 * CommitMemory.SIZE_CLASS_COUNT);
 
   RequestAdmission(CommitMemory memory) {
     this.memory = memory;
@@ -26,7 +25,7 @@ final class RequestAdmission {
   int acquire(ReceivedRequest request) {
     long poolBytes = memory.getPoolBytes();
     long costBytes = request.getCostBytes();
-    int sizeClass = costBytes > poolBytes ? 2 : costBytes >= VoteCost.MIN_ANNOUNCED_BYTES ? 1 : 0;
+    int sizeClass = memory.getSizeClass(costBytes);
     boolean reserved = request.getMessage() instanceof Vote vote && vote.reservationId() != 0;
     int index = 2 * sizeClass + (reserved ? 1 : 0);
     // Finishes, aborts, releases, queries and barriers free resources or keep leases.

@@ -13,11 +13,9 @@ import dev.tidemark.protocol.Message.Saved;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Message.Voted;
 import dev.tidemark.server.state.Command;
-import dev.tidemark.server.state.EntryCodec;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -38,22 +36,25 @@ final class Votes {
   private final Map<CommitId, PendingCommit> commits = new LinkedHashMap<>();
   private final ConflictIndex conflictIndex;
   private final LockTable lockTable;
-  private final CommitMemory memory;
   private final MapHandovers handovers;
   private final Reservations reservations;
   private final CommitContext context;
   private final Proposer proposer;
-  private final DiskBudget diskBudget;
-  private long grantedBytes;
+  private final VoteResources resources;
+  private long voteCount;
 
-  Votes(CommitContext context, Proposer proposer, DiskBudget diskBudget, CommitMemory memory) {
-    this.diskBudget = diskBudget;
+  Votes(
+      CommitContext context,
+      Proposer proposer,
+      DiskBudget diskBudget,
+      OidBudget oidBudget,
+      CommitMemory memory) {
+    this.resources = new VoteResources(context, diskBudget, oidBudget, memory);
     this.context = context;
     this.proposer = proposer;
-    this.conflictIndex = new ConflictIndex(context, memory);
+    this.conflictIndex = new ConflictIndex(context);
     this.lockTable = conflictIndex.getLockTable();
     this.handovers = new MapHandovers(context, conflictIndex, this::vote);
-    this.memory = memory;
     this.reservations =
         new Reservations(
             lockTable,
@@ -80,11 +81,12 @@ final class Votes {
 
   void vote(Footprint footprint, Consumer<PrimaryReply> reply) {
     Vote vote = footprint.vote();
-    if (commits.containsKey(vote.commitId())) {
-      // The client repeats a vote whose reply it lost.
+    PendingCommit earlier = commits.get(vote.commitId());
+    if (earlier != null) {
+      // The client repeats a vote whose reply it lost, or that still waits.
       if (vote.finish()) {
         finish(vote.commitId(), reply);
-      } else {
+      } else if (!earlier.resumeWait(reply)) {
         renew(vote.commitId(), reply);
       }
       return;
@@ -151,14 +153,20 @@ final class Votes {
   }
 
   private final class PendingCommit implements Proposer.Completion {
+    final long sequence = ++voteCount;
     final Vote vote;
     final Footprint footprint;
-    final int sizeBytes;
+    final VoteResources.Charge charge;
     final LockTable.Request locks;
     final RecentKeys.@Nullable Pin keyPin;
-    final long arrivalNanos = context.scheduler().getNanos();
+    long arrivalNanos = context.scheduler().getNanos();
     Consumer<PrimaryReply> reply;
     Stage stage = Stage.WAITING;
+    boolean blocked;
+
+    /** Whether its request has been answered, and its client has yet to repeat it. */
+    boolean awaitsRepetition;
+
     long expiryNanos;
     long maxExpiryNanos;
 
@@ -166,7 +174,7 @@ final class Votes {
         Footprint footprint, RecentKeys.@Nullable Pin keyPin, Consumer<PrimaryReply> reply) {
       this.vote = footprint.vote();
       this.footprint = footprint;
-      this.sizeBytes = EntryCodec.getSize(vote.writes());
+      this.charge = resources.createCharge(footprint);
       this.reply = reply;
       this.keyPin = keyPin;
       this.locks =
@@ -189,23 +197,28 @@ final class Votes {
 
     private void onGranted() {
       long waitedNanos = context.scheduler().getNanos() - arrivalNanos;
-      conflictIndex.validate(footprint, rejection -> onValidated(rejection, waitedNanos));
+      blocked = false;
+      charge.endWait();
+      CommitCost bound = charge.findAdmissibleBound();
+      conflictIndex.validate(
+          footprint,
+          bound == null ? charge.getCostWithoutNodes() : bound,
+          bound == null,
+          verdict -> onValidated(verdict, waitedNanos));
     }
 
-    private void onValidated(Optional<PrimaryReply> rejection, long waitedNanos) {
+    private void onValidated(ConflictIndex.Verdict verdict, long waitedNanos) {
       if (!equals(commits.get(vote.commitId()))) {
         // The term ended during a disk read, and the vote has been refused.
         return;
       }
-      if (rejection.isPresent()) {
-        reject(rejection.get());
+      if (verdict.rejection() != null) {
+        reject(verdict.rejection());
         return;
       }
-      // Granted votes count too, because a finish is never refused for lack of space.
-      Refused diskFull =
-          diskBudget.findRefusal(grantedBytes + sizeBytes, context.scheduler().getNanos());
-      if (diskFull != null && !footprint.loggedWrites().isEmpty()) {
-        end(diskFull);
+      Refused refusal = charge.admitCost(verdict.cost());
+      if (refusal != null) {
+        end(refusal);
       } else if (vote.finish()) {
         finish();
       } else {
@@ -218,7 +231,48 @@ final class Votes {
       PrimaryReply rejection = conflictIndex.findEarlyRejection(footprint);
       if (rejection != null) {
         reject(rejection);
+        return;
       }
+      Refused refusal = charge.startWait();
+      if (refusal != null) {
+        end(refusal);
+      } else if (!blocked && !vote.finish() && charge.isWaiting()) {
+        scheduleClientCheck();
+      }
+      blocked = refusal == null;
+    }
+
+    /**
+     * A waiting vote delays later ones, so its client must show that it is alive. It gets a
+     * transient refusal, and keeps its position if it repeats the vote before the next check.
+     */
+    private void scheduleClientCheck() {
+      context
+          .scheduler()
+          .schedule(
+              context.settings().voteTimeout().toNanos() / 2,
+              createClientCheck(vote.commitId(), sequence));
+    }
+
+    void checkClient() {
+      if (awaitsRepetition) {
+        release();
+        return;
+      }
+      awaitsRepetition = true;
+      reply.accept(new Refused(ErrorCode.VOTE_EXPIRED, "The vote is waiting for its locks"));
+      reply = _ -> {};
+      scheduleClientCheck();
+    }
+
+    boolean resumeWait(Consumer<PrimaryReply> newReply) {
+      if (stage != Stage.WAITING || !awaitsRepetition) {
+        return false;
+      }
+      awaitsRepetition = false;
+      arrivalNanos = context.scheduler().getNanos();
+      reply = newReply;
+      return true;
     }
 
     private void reject(PrimaryReply rejection) {
@@ -240,10 +294,10 @@ final class Votes {
       }
     }
 
-    /** A granted vote has no open request, so the router's limit no longer counts its bytes. */
     private void grant(long waitedNanos) {
-      if (grantedBytes > memory.getPoolBytes()) {
-        end(new Refused(ErrorCode.OVERLOADED, "Unfinished votes hold " + grantedBytes + " bytes"));
+      Refused overloaded = charge.findGrantRefusal();
+      if (overloaded != null) {
+        end(overloaded);
         return;
       }
       // Otherwise each queued vote of a client that has gone would hold the locks for a full
@@ -257,7 +311,7 @@ final class Votes {
         return;
       }
       stage = Stage.GRANTED;
-      grantedBytes += sizeBytes;
+      charge.startGrant();
       long nowNanos = context.scheduler().getNanos();
       maxExpiryNanos = nowNanos + Limits.MAX_VOTE_DURATION.toNanos();
       Voted voted = restartTimeout();
@@ -278,13 +332,13 @@ final class Votes {
         return false;
       }
       stage = Stage.FINISHING;
-      grantedBytes -= sizeBytes;
+      charge.endGrant();
       return true;
     }
 
     void finish() {
       stage = Stage.FINISHING;
-      diskBudget.recordAdmitted(sizeBytes);
+      charge.recordProposed();
       if (footprint.loggedWrites().isEmpty()) {
         // Read checks alone change nothing, but they hold only if this is still the primary.
         proposer.propose(Command.Confirm.TERM_ONLY, this);
@@ -303,7 +357,7 @@ final class Votes {
 
     @Override
     public void onApplied(long tid) {
-      diskBudget.recordApplied(sizeBytes);
+      charge.recordApplied();
       if (footprint.loggedWrites().isEmpty()) {
         end(new Saved(context.state().get().getLastTid()));
       } else if (tid == 0) {
@@ -332,6 +386,7 @@ final class Votes {
 
     private void removeCommit() {
       commits.remove(vote.commitId());
+      charge.endWait();
       conflictIndex.getRecentKeys().unpin(keyPin);
     }
   }
@@ -339,6 +394,16 @@ final class Votes {
   /** The timer holds only the ID, so that a finished commit's bytes are freed at once. */
   private void scheduleExpiry(CommitId commitId, long delayNanos) {
     context.scheduler().schedule(delayNanos, () -> expireIfDue(commitId));
+  }
+
+  /** {@code sequence} tells the vote from a later one with the same ID. */
+  private Runnable createClientCheck(CommitId commitId, long sequence) {
+    return () -> {
+      PendingCommit commit = commits.get(commitId);
+      if (commit != null && commit.sequence == sequence && commit.blocked) {
+        commit.checkClient();
+      }
+    };
   }
 
   private void expireIfDue(CommitId commitId) {

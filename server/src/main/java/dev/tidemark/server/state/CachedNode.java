@@ -10,6 +10,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,11 +97,14 @@ final class CachedNode {
   }
 
   int getWeightBytes() {
+    return computeWeightBytes(base) + patches.length;
+  }
+
+  static int computeWeightBytes(TreeNode node) {
     return OVERHEAD_BYTES
-        + base.lowKey().length * 2
-        + base.getSizeBytes()
-        + base.getEntryCount() * Integer.BYTES
-        + patches.length;
+        + node.lowKey().length * 2
+        + node.getSizeBytes()
+        + node.getEntryCount() * Integer.BYTES;
   }
 
   int getBufferBytes() {
@@ -162,6 +166,17 @@ final class CachedNode {
     lastTid = tid;
     patchCount++;
     return patch;
+  }
+
+  /** Appends the {@code patch} of the commit {@code tid} again, after the leaf's eviction. */
+  void restorePatch(long tid, Patch patch) {
+    KeyOperations operations =
+        KeyOperations.wrapBytes(
+            Arrays.copyOfRange(patch.data(), patch.startOffset(), patch.endOffset()));
+    int count = operations.getCount();
+    int sizeBytes = base.applyOperations(operations, 0, count).getSizeBytes();
+    patch.checkBase(lastTid);
+    Objects.requireNonNull(appendPatch(tid, operations, 0, count, sizeBytes, sizeBytes));
   }
 
   /**

@@ -8,6 +8,7 @@ import dev.tidemark.storage.DamagedRecordException;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -23,9 +24,11 @@ import java.util.zip.CRC32C;
  * count:4 (ageMillis:8 tid:8) ...                           timeline
  * clusterId:16
  * count:4 (clusterId:16 lastSharedTid:8 successorStartTid:8 skippedOids:16) ...   ancestors
+ * (memberId:4 heapBytes:8) ...                              up to the end
  * </pre>
  *
- * Version 1 ends after the timeline. Only it has the {@code restored} flag.
+ * Version 1 ends after the timeline. Only it has the {@code restored} flag. Servers of version 0.2
+ * ignore the heap sizes.
  */
 public final class CheckpointCodec {
   private static final int VERSION = 2;
@@ -43,7 +46,8 @@ public final class CheckpointCodec {
                 + 48 * state.identity.ancestors().size()
                 + 32 * state.epochs.size()
                 + 24 * state.fences.size()
-                + 16 * samples.size());
+                + 16 * samples.size()
+                + 12 * state.heapBytesByMemberId.size());
     out.putInt(0).putInt(VERSION);
     EntryCodec.putUuid(out, state.getDatabaseId());
     out.putLong(state.position.term()).putLong(state.position.index());
@@ -60,6 +64,7 @@ public final class CheckpointCodec {
     out.putInt(samples.size());
     samples.forEach(sample -> out.putLong(sample.ageMillis()).putLong(sample.tid()));
     putIdentity(out, state.identity);
+    state.heapBytesByMemberId.forEach((id, heapBytes) -> out.putInt(id).putLong(heapBytes));
     return out.putInt(0, computeChecksum(out.array())).array();
   }
 
@@ -94,6 +99,10 @@ public final class CheckpointCodec {
         new Timeline(getList(in, () -> new Timeline.Sample(in.getLong(), in.getLong())));
     if (version > FIRST_VERSION) {
       state.identity = getIdentity(in, state.getDatabaseId());
+    }
+    state.heapBytesByMemberId = new TreeMap<>();
+    while (in.hasRemaining()) {
+      state.heapBytesByMemberId.put(in.getInt(), in.getLong());
     }
     return state;
   }

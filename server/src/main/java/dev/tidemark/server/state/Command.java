@@ -45,6 +45,9 @@ public sealed interface Command {
     public static final Confirm TERM_ONLY = new Confirm(-1, 0);
   }
 
+  /** Records a member's heap size, which later primaries need while that member is down. */
+  record RecordHeap(int memberId, long heapBytes) implements Command {}
+
   /** Advances the database's age, and the floors that follow from it. */
   record Tick(long elapsedMillis, long horizonTid, long commitFloorTid) implements Command {}
 }

@@ -18,7 +18,8 @@ import java.util.UUID;
  * record:  length:4  {@link CommitRecord}
  * </pre>
  *
- * <p>A commit ends with its record, except in version 1.
+ * <p>A commit ends with its record, except in version 1. A {@link Command.RecordHeap} has the form
+ * of a {@link Command.Confirm} for a negative member ID, which a server of version 0.2 ignores.
  */
 public final class EntryCodec {
   static final int WRITE_HEADER_BYTES = Long.BYTES + Integer.BYTES;
@@ -37,6 +38,9 @@ public final class EntryCodec {
   private static final byte CONFIRM = 7;
   private static final byte TICK = 8;
   private static final byte ALLOCATE_OIDS = 9;
+
+  /** The {@code memberId} that stands for the heap of member 0. The others descend from it. */
+  private static final int FIRST_HEAP_ID = -2;
 
   private EntryCodec() {}
 
@@ -78,7 +82,8 @@ public final class EntryCodec {
               Long.BYTES + COMMIT_ID_BYTES + getSize(commit.record());
           case Command.Fence _ -> COMMIT_ID_BYTES;
           case Command.IssueOids _ -> Long.BYTES;
-          case Command.Confirm _, Command.AllocateOids _ -> Integer.BYTES + Long.BYTES;
+          case Command.Confirm _, Command.RecordHeap _, Command.AllocateOids _ ->
+              Integer.BYTES + Long.BYTES;
         };
   }
 
@@ -117,6 +122,8 @@ public final class EntryCodec {
           out.put(ALLOCATE_OIDS).putInt(count).putLong(minimumOid);
       case Command.Confirm(int memberId, long nonce) ->
           out.put(CONFIRM).putInt(memberId).putLong(nonce);
+      case Command.RecordHeap(int memberId, long heapBytes) ->
+          out.put(CONFIRM).putInt(FIRST_HEAP_ID - memberId).putLong(heapBytes);
       case Command.Tick(long elapsedMillis, long horizonTid, long commitFloorTid) ->
           out.put(TICK).putLong(elapsedMillis).putLong(horizonTid).putLong(commitFloorTid);
     }
@@ -134,7 +141,12 @@ public final class EntryCodec {
       case FENCE -> new Command.Fence(getCommitId(in));
       case ISSUE_OIDS -> new Command.IssueOids(in.getLong());
       case ALLOCATE_OIDS -> new Command.AllocateOids(in.getInt(), in.getLong());
-      case CONFIRM -> new Command.Confirm(in.getInt(), in.getLong());
+      case CONFIRM -> {
+        int id = in.getInt();
+        yield id > FIRST_HEAP_ID
+            ? new Command.Confirm(id, in.getLong())
+            : new Command.RecordHeap(FIRST_HEAP_ID - id, in.getLong());
+      }
       case TICK -> new Command.Tick(in.getLong(), in.getLong(), in.getLong());
       default -> throw new IllegalStateException("Unknown log command type " + type);
     };

@@ -14,8 +14,9 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,9 @@ public final class MapEvaluator implements CommitEvaluator {
   private final NodeCachingStore store;
   private final TreeUpdater updater;
   private final LeafHints leafHints = new LeafHints();
+
+  /** What is left of the current commit's allowance for changed nodes that will be cached. */
+  private long cacheableBytes;
 
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the prefetching loads.
   private int touchedSum;
@@ -70,23 +74,24 @@ public final class MapEvaluator implements CommitEvaluator {
 
   private Result evaluateWrites(
       Command.Commit commit, long previousTid, LongSupplier oidAllocator, NodeTable table) {
-    List<Write> versions = new ArrayList<>(commit.writes().size());
+    PendingVersions versions =
+        new PendingVersions(commit.writes().size(), bytes -> store.recordWrittenNodes(1, bytes));
+    cacheableBytes = table.getSlackBytes();
     List<Patch> patches = new ArrayList<>();
     ChangedOids changedOids = new ChangedOids();
     for (Write write : commit.writes()) {
       if (write.isMapWrite()) {
-        byte[] envelope = Compression.expand(Objects.requireNonNull(write.envelope()));
-        ChangedNodes nodes = new ChangedNodes(table, commit.tid(), previousTid, oidAllocator);
-        updater.applyWrite(
-            nodes, write.oid(), MapWrite.decode(Envelope.viewData(ByteBuffer.wrap(envelope))));
-        nodes.collectVersions(write, versions, patches, changedOids);
+        ChangedNodes nodes =
+            new ChangedNodes(table, write, commit.tid(), previousTid, oidAllocator);
+        updater.applyWrite(nodes, write.oid(), decodeWrite(write));
+        nodes.collectVersions(versions, patches, changedOids);
       } else {
         table.removeNode(write.oid());
-        versions.add(write);
+        versions.addWrite(write);
         changedOids.addInvalidated(write.oid());
       }
     }
-    versions.sort(Comparator.comparingLong(Write::oid));
+    versions.sortByOid();
     return new Result(
         versions,
         patches,
@@ -94,22 +99,33 @@ public final class MapEvaluator implements CommitEvaluator {
         changedOids.extendRecord(commit.record()));
   }
 
+  private static MapWrite decodeWrite(Write write) {
+    byte[] envelope = Compression.expand(Objects.requireNonNull(write.envelope()));
+    return MapWrite.decode(Envelope.viewData(ByteBuffer.wrap(envelope)));
+  }
+
   /**
    * One map's nodes during one commit. Patches go into the cache at once, and the rest at the end.
+   * The cache may evict any node meanwhile, so a commit holds only the new content of its nodes.
    */
   private final class ChangedNodes implements NodeStore {
     private final NodeTable table;
+    private final Write mapWrite;
     private final long tid;
     private final long previousTid;
     private final LongSupplier oidAllocator;
-    private final Long2ObjectOpenHashMap<TreeNode> nodes = new Long2ObjectOpenHashMap<>(4);
-    private final Long2ObjectOpenHashMap<TreeNode> builtLeaves = new Long2ObjectOpenHashMap<>(4);
+    private final Long2ObjectOpenHashMap<ChangedNode> nodes = new Long2ObjectOpenHashMap<>(4);
     private final LongOpenHashSet deletedOids = new LongOpenHashSet(0);
     private final LongOpenHashSet createdOids = new LongOpenHashSet(0);
     private final List<Patch> leafPatches = new ArrayList<>();
 
-    ChangedNodes(NodeTable table, long tid, long previousTid, LongSupplier oidAllocator) {
+    /** A prefix of {@link #leafPatches}, which only a cache miss extends. */
+    private final Map<Long, Patch> patchesByOid = new HashMap<>();
+
+    ChangedNodes(
+        NodeTable table, Write mapWrite, long tid, long previousTid, LongSupplier oidAllocator) {
       this.table = table;
+      this.mapWrite = mapWrite;
       this.tid = tid;
       this.previousTid = previousTid;
       this.oidAllocator = oidAllocator;
@@ -117,14 +133,26 @@ public final class MapEvaluator implements CommitEvaluator {
 
     @Override
     public TreeNode getNode(long oid) {
-      TreeNode node = nodes.get(oid);
-      if (node != null) {
-        return node;
+      ChangedNode changed = nodes.get(oid);
+      return changed != null ? changed.createNode() : getCachedNode(oid).createLatestNode();
+    }
+
+    /** Returns the entry of a stored node, with this commit's patch if it has one. */
+    private CachedNode getCachedNode(long oid) {
+      CachedNode cached = table.findNode(oid);
+      if (cached != null) {
+        cached.markReferenced();
+        return cached;
       }
-      CachedNode cached = store.getCurrentNode(oid, previousTid);
-      return cached.getBufferBytes() == 0
-          ? cached.base
-          : builtLeaves.computeIfAbsent(oid, (long _) -> cached.createLatestNode());
+      cached = store.loadNode(oid, previousTid);
+      for (Patch patch : leafPatches.subList(patchesByOid.size(), leafPatches.size())) {
+        patchesByOid.put(patch.oid(), patch);
+      }
+      Patch evictedPatch = patchesByOid.get(oid);
+      if (evictedPatch != null) {
+        cached.restorePatch(tid, evictedPatch);
+      }
+      return cached;
     }
 
     @Override
@@ -167,7 +195,7 @@ public final class MapEvaluator implements CommitEvaluator {
     @Override
     public boolean patchLeaf(
         long oid, KeyOperations operations, int start, int end, int minBytes, int maxBytes) {
-      CachedNode leaf = store.getCurrentNode(oid, previousTid);
+      CachedNode leaf = getCachedNode(oid);
       int bufferBytes = leaf.getBufferBytes();
       Patch patch = leaf.appendWithinBounds(tid, operations, start, end, minBytes, maxBytes);
       return addPatch(patch, leaf.getBufferBytes() - bufferBytes);
@@ -175,8 +203,7 @@ public final class MapEvaluator implements CommitEvaluator {
 
     @Override
     public void updateLeaf(long oid, TreeNode node, KeyOperations operations, int start, int end) {
-      builtLeaves.remove(oid);
-      CachedNode leaf = store.getCurrentNode(oid, previousTid);
+      CachedNode leaf = getCachedNode(oid);
       int bufferBytes = leaf.getBufferBytes();
       int sizeBytes = node.getSizeBytes();
       Patch patch = leaf.appendPatch(tid, operations, start, end, sizeBytes, sizeBytes);
@@ -187,6 +214,7 @@ public final class MapEvaluator implements CommitEvaluator {
 
     private boolean addPatch(@Nullable Patch patch, int growthBytes) {
       table.addBytes(growthBytes);
+      table.evictAboveSlack();
       return patch != null && leafPatches.add(patch);
     }
 
@@ -194,13 +222,14 @@ public final class MapEvaluator implements CommitEvaluator {
     public long createNode(TreeNode node) {
       long oid = oidAllocator.getAsLong();
       createdOids.add(oid);
-      nodes.put(oid, node);
+      setNode(oid, node);
       return oid;
     }
 
     @Override
     public void setNode(long oid, TreeNode node) {
-      nodes.put(oid, node);
+      cacheableBytes -= CachedNode.computeWeightBytes(node);
+      nodes.put(oid, new ChangedNode(oid, mapWrite, node, cacheableBytes >= 0));
     }
 
     @Override
@@ -209,9 +238,9 @@ public final class MapEvaluator implements CommitEvaluator {
       deletedOids.add(oid);
     }
 
-    void collectVersions(
-        Write mapWrite, List<Write> versions, List<Patch> patches, ChangedOids changedOids) {
+    void collectVersions(PendingVersions versions, List<Patch> patches, ChangedOids changedOids) {
       changedOids.startMap(mapWrite);
+      int firstPatchIndex = patches.size();
       for (Patch patch : leafPatches) {
         // A merge with its neighbor may have replaced a leaf after it was patched.
         if (!nodes.containsKey(patch.oid()) && !deletedOids.contains(patch.oid())) {
@@ -219,18 +248,12 @@ public final class MapEvaluator implements CommitEvaluator {
           changedOids.addNode(patch.oid(), false);
         }
       }
-      boolean uncached = mapWrite.isUncachedMapWrite();
       nodes.forEach(
-          (oid, node) -> {
-            CachedNode previous = table.findNode(oid);
-            Patch patch = previous == null ? null : previous.createInnerPatch(node);
-            int chainLength = previous == null || patch == null ? 0 : previous.baseChainLength + 1;
-            CachedNode cached =
-                new CachedNode(oid, mapWrite.oid(), uncached, tid, node, chainLength);
-            table.putNode(cached);
+          (oid, changed) -> {
+            Patch patch = updateCache(changed);
             changedOids.addNode(oid, createdOids.contains(oid));
             if (patch == null) {
-              versions.add(new Write(oid, Write.BLIND, cached.encodeEnvelope(node)));
+              versions.addVersion(changed);
             } else {
               patches.add(patch);
             }
@@ -239,8 +262,30 @@ public final class MapEvaluator implements CommitEvaluator {
           (long oid) -> {
             table.removeNode(oid);
             changedOids.addNode(oid, createdOids.contains(oid));
-            versions.add(new Write(oid, Write.BLIND, null));
+            versions.addWrite(new Write(oid, Write.BLIND, null));
           });
+      long patchBytes = 0;
+      for (Patch patch : patches.subList(firstPatchIndex, patches.size())) {
+        patchBytes += patch.getOperationBytes();
+      }
+      store.recordWrittenNodes(patches.size() - firstPatchIndex + deletedOids.size(), patchBytes);
+    }
+
+    /** Returns the patch that may be stored instead of {@code changed}, or null. */
+    private @Nullable Patch updateCache(ChangedNode changed) {
+      long oid = changed.getOid();
+      if (!changed.isCacheable()) {
+        table.removeNode(oid);
+        return null;
+      }
+      TreeNode node = changed.createNode();
+      CachedNode previous = table.findNode(oid);
+      Patch patch = previous == null ? null : previous.createInnerPatch(node);
+      int chainLength = previous == null || patch == null ? 0 : previous.baseChainLength + 1;
+      table.putNode(
+          new CachedNode(
+              oid, mapWrite.oid(), mapWrite.isUncachedMapWrite(), tid, node, chainLength));
+      return patch;
     }
   }
 }

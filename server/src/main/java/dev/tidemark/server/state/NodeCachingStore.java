@@ -14,6 +14,7 @@ import dev.tidemark.tree.TreeNode;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ public final class NodeCachingStore extends ForwardingObjectStore {
   /** A patched version that a reader has built, which is a fact and needs no invalidation. */
   private record BuiltVersion(long oid, long startTid, TreeNode node, byte @Nullable [] envelope) {}
 
+  private static final int RECORD_HEADER_BYTES = 48;
   private static final int MAX_BUILT_VERSIONS = 4096;
   private static final int CAPACITY_BYTES_PER_BUILT_VERSION = 1 << 20;
 
@@ -48,6 +50,7 @@ public final class NodeCachingStore extends ForwardingObjectStore {
   /** Guards changes of the table. */
   private final StampedLock lock = new StampedLock();
 
+  private final LongAdder writtenNodeBytes = new LongAdder();
   private volatile long evaluatedTid;
 
   /** Uses up to {@link HeapShare#NODE_CACHE}. */
@@ -189,7 +192,16 @@ public final class NodeCachingStore extends ForwardingObjectStore {
     return built;
   }
 
+  /** Returns about how much apply has added to the store for the nodes of maps. */
+  public long getWrittenNodeBytes() {
+    return writtenNodeBytes.sum();
+  }
+
   // The rest is for the apply thread.
+
+  void recordWrittenNodes(int versionCount, long payloadBytes) {
+    writtenNodeBytes.add((long) RECORD_HEADER_BYTES * versionCount + payloadBytes);
+  }
 
   /** Starts at the checkpoint whose last commit is {@code tid}. */
   void startAt(long tid) {
@@ -202,7 +214,6 @@ public final class NodeCachingStore extends ForwardingObjectStore {
     long stamp = lock.writeLock();
     try {
       T result = evaluation.apply(table);
-      // Not earlier, because the table holds the commit's patches until they are collected.
       table.evictNodes();
       evaluatedTid = tid;
       return result;
@@ -211,15 +222,12 @@ public final class NodeCachingStore extends ForwardingObjectStore {
     }
   }
 
-  /** Returns the entry of a node that the servers own, within {@link #updateTable}. */
-  CachedNode getCurrentNode(long oid, long previousTid) {
-    CachedNode node = table.findNode(oid);
-    if (node == null) {
-      Version version = store.load(oid, previousTid);
-      node = createEntry(version, NodeEnvelopes.decodeNode(oid, version.envelope()));
-      table.putNode(Objects.requireNonNull(node, "the servers do not own the node"));
-    }
-    node.markReferenced();
+  /** Caches a node that the servers own and the table lacks, within {@link #updateTable}. */
+  CachedNode loadNode(long oid, long previousTid) {
+    table.evictAboveSlack();
+    Version version = store.load(oid, previousTid);
+    CachedNode node = createEntry(version, NodeEnvelopes.decodeNode(oid, version.envelope()));
+    table.putNode(Objects.requireNonNull(node, "the servers do not own the node"));
     return node;
   }
 }

@@ -125,6 +125,18 @@ final class NodeTable {
     return sizeBytes + supersededBytes;
   }
 
+  /** Returns by how much one commit may exceed the capacity, in the table and again beside it. */
+  long getSlackBytes() {
+    return capacityBytes / 8;
+  }
+
+  /** Evicts during a large commit. */
+  void evictAboveSlack() {
+    if (getSizeBytes() > capacityBytes + getSlackBytes()) {
+      evictNodes();
+    }
+  }
+
   void evictNodes() {
     dropSupersededNodes();
     while (getSizeBytes() > capacityBytes) {

@@ -13,6 +13,7 @@ import dev.tidemark.replication.LogPosition;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,7 @@ public final class ReplicatedState {
   List<Epoch> epochs = List.of();
   Set<CommitId> fences = Set.of();
   Timeline timeline = Timeline.EMPTY;
+  Map<Integer, Long> heapBytesByMemberId = Map.of();
 
   ReplicatedState(ClusterIdentity identity) {
     this.identity = identity;
@@ -82,6 +84,7 @@ public final class ReplicatedState {
     successor.commitFloorTid = startTid;
     successor.fences = Set.of();
     successor.timeline = Timeline.EMPTY;
+    successor.heapBytesByMemberId = Map.of();
     return successor;
   }
 
@@ -98,7 +101,13 @@ public final class ReplicatedState {
     copy.epochs = epochs;
     copy.fences = fences;
     copy.timeline = timeline;
+    copy.heapBytesByMemberId = heapBytesByMemberId;
     return copy;
+  }
+
+  /** Returns the heap size that each present or former member reported last. */
+  public Map<Integer, Long> getHeapBytesByMemberId() {
+    return heapBytesByMemberId;
   }
 
   public UUID getDatabaseId() {

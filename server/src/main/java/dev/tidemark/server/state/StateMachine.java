@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -169,6 +170,10 @@ public final class StateMachine {
         }
       }
       case Command.Confirm _ -> {}
+      case Command.RecordHeap(int memberId, long heapBytes) -> {
+        next.heapBytesByMemberId = new TreeMap<>(next.heapBytesByMemberId);
+        next.heapBytesByMemberId.put(memberId, heapBytes);
+      }
       case Command.Tick(long elapsedMillis, long horizonTid, long commitFloorTid) -> {
         next.timeline = next.timeline.advance(elapsedMillis, next.lastTid);
         next.horizonTid = Math.clamp(horizonTid, next.horizonTid, next.lastTid);

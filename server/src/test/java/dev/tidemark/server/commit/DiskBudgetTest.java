@@ -29,8 +29,8 @@ class DiskBudgetTest {
     budget.recordReport(0, AMPLE_BYTES, LATER_NANOS);
     budget.recordReport(1, 1000, LATER_NANOS);
     budget.recordReport(2, 0, LATER_NANOS);
-    assertThat(budget.findRefusal(500, LATER_NANOS)).isNull();
-    assertThat(budget.findRefusal(501, LATER_NANOS).code()).isEqualTo(ErrorCode.DISK_FULL);
+    assertThat(budget.findRefusal(1000, LATER_NANOS)).isNull();
+    assertThat(budget.findRefusal(1001, LATER_NANOS).code()).isEqualTo(ErrorCode.DISK_FULL);
   }
 
   @Test

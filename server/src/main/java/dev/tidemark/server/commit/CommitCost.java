@@ -1,0 +1,110 @@
+package dev.tidemark.server.commit;
+
+import dev.tidemark.protocol.Message.Vote;
+import dev.tidemark.protocol.VoteCost;
+import dev.tidemark.server.state.EntryCodec;
+import dev.tidemark.tree.MapWrite;
+import dev.tidemark.tree.NodeLimits;
+import dev.tidemark.tree.NodeSource;
+import dev.tidemark.tree.UpdateEstimate;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a commit takes on a server, from its arrival until it is applied
+ * (journal/bug-25-commit-admission.md).
+ *
+ * @param heapBytes on the primary, which holds both the vote and the logged commit
+ * @param diskBytes in the log, the store and the change log
+ * @param leafBytes the stored leaves that it changes or clears, which bound the duration of apply
+ */
+record CommitCost(long heapBytes, long diskBytes, long leafBytes) {
+  /** One copy is the vote or the log's, and one is apply's or the store's. */
+  private static final int COPY_COUNT = 2;
+
+  /** Its offset in each copy of the operations, and its route to a leaf. */
+  private static final int OPERATION_HEAP_BYTES = 24;
+
+  private static final int KEY_LOCK_HEAP_BYTES = 40;
+
+  /** The objects of a checked range or a read key, in both copies. */
+  private static final int CONDITION_HEAP_BYTES = 112;
+
+  /** The headers of a node's arrays, and its OID in apply's tables and in the invalidation. */
+  private static final int NODE_HEAP_BYTES = 192;
+
+  private static final int NODE_DISK_BYTES = 128;
+  private static final int RECORD_HEADER_DISK_BYTES = 32;
+  private static final int CLEARED_LEAF_BYTES = 512;
+
+  /** The nodes of an operation's path and their siblings, when they are not counted. */
+  private static final int MAX_NODES_PER_OPERATION = 16;
+
+  /** The stored nodes may be larger than a mistaken handle's {@code maxNodeBytes}. */
+  private static final int MIN_BYTES_PER_OPERATION = 4 * NodeLimits.MAX_NODE_BYTES;
+
+  /** Returns the cost of a vote without the nodes of its maps. */
+  static CommitCost createFromVote(Vote vote, long voteCostBytes, List<MapFootprint> maps) {
+    long loggedBytes =
+        EntryCodec.getSize(vote.writes())
+            + (long) Long.BYTES * vote.addedReferences().length
+            + vote.metadata().length;
+    return new CommitCost(
+        computeRequestHeapBytes(voteCostBytes, maps),
+        COPY_COUNT * loggedBytes + (long) RECORD_HEADER_DISK_BYTES * vote.writes().size(),
+        0);
+  }
+
+  /** Returns the heap that a request of the given {@link VoteCost} takes, with its locks. */
+  static long computeRequestHeapBytes(long voteCostBytes, List<MapFootprint> maps) {
+    long heapBytes = COPY_COUNT * voteCostBytes;
+    for (MapFootprint map : maps) {
+      MapWrite write = map.write();
+      heapBytes +=
+          (long) OPERATION_HEAP_BYTES * write.operations().getCount()
+              + (long) KEY_LOCK_HEAP_BYTES * map.keyIds().length
+              + (long) CONDITION_HEAP_BYTES * (write.checks().size() + write.reads().size());
+    }
+    return heapBytes;
+  }
+
+  /** Adds a generous bound on the nodes of {@code maps}. Returns null if one is cleared. */
+  @Nullable CommitCost addNodeBound(List<MapFootprint> maps) {
+    long nodeHeapBytes = 0;
+    long nodeDiskBytes = 0;
+    for (MapFootprint map : maps) {
+      MapWrite write = map.write();
+      if (map.writesEveryKey() && !write.action().isCreate()) {
+        return null;
+      }
+      long count = write.operations().getCount() + (write.action().isCreate() ? 1L : 0L);
+      int pathBytes = MAX_NODES_PER_OPERATION * write.maxNodeBytes();
+      nodeHeapBytes += count * Math.max(pathBytes, MIN_BYTES_PER_OPERATION);
+      nodeDiskBytes += count * pathBytes;
+    }
+    return new CommitCost(heapBytes + nodeHeapBytes, diskBytes + nodeDiskBytes, leafBytes);
+  }
+
+  /** Adds the nodes that {@code maps} write, for which it reads {@code nodes}. */
+  CommitCost addNodes(List<MapFootprint> maps, NodeSource nodes) {
+    UpdateEstimate estimate = new UpdateEstimate();
+    long operationBytes = 0;
+    for (MapFootprint map : maps) {
+      estimate.addWrite(nodes, map.rootOid(), map.write());
+      operationBytes += map.write().operations().data().length;
+    }
+    long nodeCount = estimate.getWrittenNodeCount() + estimate.getDeletedNodeCount();
+    return new CommitCost(
+        heapBytes
+            + estimate.getRewrittenBytes()
+            + estimate.getMaxUnsplitBytes()
+            + NODE_HEAP_BYTES * nodeCount,
+        // A node's envelope repeats its entries' references, which may be nearly all of them.
+        diskBytes
+            + 2 * (estimate.getRewrittenBytes() + operationBytes)
+            + NODE_DISK_BYTES * nodeCount,
+        leafBytes
+            + estimate.getStoredLeafBytes()
+            + CLEARED_LEAF_BYTES * estimate.getDeletedNodeCount());
+  }
+}

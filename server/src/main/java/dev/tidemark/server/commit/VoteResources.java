@@ -1,0 +1,155 @@
+package dev.tidemark.server.commit;
+
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.Write;
+import dev.tidemark.server.state.NodeCachingStore;
+import org.jspecify.annotations.Nullable;
+
+/** Charges one term's votes to the budgets of heap, disk and OIDs. The commit scheduler owns it. */
+final class VoteResources {
+  /**
+   * A vote is charged a bound on its nodes only if the disk has room for this many times that
+   * bound. So the bounds of the commits in flight never use up the disk budget.
+   */
+  private static final int DISK_BOUND_MARGIN = 8;
+
+  private final CommitContext context;
+  private final NodeCachingStore store;
+  private final DiskBudget diskBudget;
+  private final OidBudget oidBudget;
+  private final CommitMemory memory;
+  private final long[] grantedBytesBySizeClass = new long[CommitMemory.SIZE_CLASS_COUNT];
+  private long grantedDiskBytes;
+  private long waitingBytes;
+  private long chargedNodeBytes;
+
+  VoteResources(
+      CommitContext context, DiskBudget diskBudget, OidBudget oidBudget, CommitMemory memory) {
+    this.context = context;
+    this.store = context.environment().store();
+    this.diskBudget = diskBudget;
+    this.oidBudget = oidBudget;
+    this.memory = memory;
+    chargedNodeBytes = store.getWrittenNodeBytes();
+  }
+
+  Charge createCharge(Footprint footprint) {
+    return new Charge(footprint);
+  }
+
+  private @Nullable Refused findDiskRefusal(long diskBytes) {
+    // Granted votes count too, because a finish is never refused for lack of space.
+    return diskBudget.findRefusal(grantedDiskBytes + diskBytes, context.scheduler().getNanos());
+  }
+
+  /** What one vote holds of the budgets. */
+  final class Charge {
+    private final Footprint footprint;
+    private final long voteCostBytes;
+    private final int sizeClass;
+    private final CommitCost costWithoutNodes;
+    private long diskBytes;
+    private boolean waiting;
+
+    private Charge(Footprint footprint) {
+      this.footprint = footprint;
+      voteCostBytes = ReceivedRequest.computeCostBytes(footprint.vote());
+      sizeClass = memory.getSizeClass(voteCostBytes);
+      costWithoutNodes =
+          CommitCost.createFromVote(footprint.vote(), voteCostBytes, footprint.maps());
+    }
+
+    CommitCost getCostWithoutNodes() {
+      return costWithoutNodes;
+    }
+
+    /** Returns a bound on the whole cost that fits, or null if the nodes must be counted. */
+    @Nullable CommitCost findAdmissibleBound() {
+      if (footprint.maps().isEmpty()) {
+        return costWithoutNodes;
+      }
+      CommitCost bound = costWithoutNodes.addNodeBound(footprint.maps());
+      return bound != null
+              && memory.fitsHeap(bound.heapBytes())
+              && findDiskRefusal(DISK_BOUND_MARGIN * bound.diskBytes()) == null
+          ? bound
+          : null;
+    }
+
+    /** Sets the cost of the validated vote. Returns its refusal, or null if it fits. */
+    @Nullable Refused admitCost(CommitCost cost) {
+      diskBytes = cost.diskBytes();
+      Refused tooLarge = memory.findRefusal(cost);
+      return tooLarge != null || footprint.loggedWrites().isEmpty()
+          ? tooLarge
+          : findDiskRefusal(diskBytes);
+    }
+
+    /**
+     * Counts a vote that waits for locks, or returns its refusal. Such votes leave a quarter of the
+     * {@link RequestAdmission}'s pool for small votes to those that need not wait.
+     */
+    @Nullable Refused startWait() {
+      if (waiting || sizeClass > 0 || footprint.vote().reservationId() != 0) {
+        return null;
+      }
+      if (waitingBytes + getHeldBytes() > memory.getPoolBytes() / 4 * 3) {
+        context.counters().overloadRefusals.increment();
+        return new Refused(
+            ErrorCode.OVERLOADED, "Votes that wait for locks hold " + waitingBytes + " bytes");
+      }
+      waiting = true;
+      waitingBytes += getHeldBytes();
+      return null;
+    }
+
+    /** Returns whether {@link #startWait} counts it: a small vote without a reservation. */
+    boolean isWaiting() {
+      return waiting;
+    }
+
+    void endWait() {
+      waitingBytes -= waiting ? getHeldBytes() : 0;
+      waiting = false;
+    }
+
+    /** A granted vote has no open request, so the {@link RequestAdmission} no longer counts it. */
+    @Nullable Refused findGrantRefusal() {
+      long grantedBytes = grantedBytesBySizeClass[sizeClass];
+      return grantedBytes > memory.getPoolBytes()
+          ? new Refused(ErrorCode.OVERLOADED, "Unfinished votes hold " + grantedBytes + " bytes")
+          : null;
+    }
+
+    void startGrant() {
+      grantedBytesBySizeClass[sizeClass] += voteCostBytes;
+      grantedDiskBytes += diskBytes;
+    }
+
+    void endGrant() {
+      grantedBytesBySizeClass[sizeClass] -= voteCostBytes;
+      grantedDiskBytes -= diskBytes;
+    }
+
+    void recordProposed() {
+      diskBudget.recordAdmitted(diskBytes);
+      int createdCount = 0;
+      for (Write write : footprint.objectWrites()) {
+        createdCount += write.readTid() <= 0 && store.getCurrentTid(write.oid()) == 0 ? 1 : 0;
+      }
+      oidBudget.recordCreatedObjects(createdCount);
+    }
+
+    /** Apply may be ahead, and then this commit is charged the nodes of later ones too. */
+    void recordApplied() {
+      long nodeBytes = store.getWrittenNodeBytes() - chargedNodeBytes;
+      chargedNodeBytes += nodeBytes;
+      diskBudget.recordApplied(diskBytes, costWithoutNodes.diskBytes() + nodeBytes);
+    }
+
+    private long getHeldBytes() {
+      return ReceivedRequest.OVERHEAD_BYTES + voteCostBytes;
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package dev.tidemark.server.state;
+
+import dev.tidemark.protocol.Write;
+import dev.tidemark.tree.NodeEnvelopes;
+import dev.tidemark.tree.TreeNode;
+import org.jspecify.annotations.Nullable;
+
+/** A node's new content, from its evaluation until the store has the commit. */
+final class ChangedNode implements PendingVersions.PendingVersion {
+  private final long oid;
+  private final Write mapWrite;
+  private final int level;
+  private final byte[] lowKey;
+  private final byte @Nullable [] highKey;
+  private final byte[] data;
+  private final int @Nullable [] offsets;
+
+  /** A node that is not {@code cacheable} drops its offsets, which may be a third of its memory. */
+  ChangedNode(long oid, Write mapWrite, TreeNode node, boolean cacheable) {
+    this.oid = oid;
+    this.mapWrite = mapWrite;
+    level = node.level();
+    lowKey = node.lowKey();
+    highKey = node.highKey();
+    data = node.data();
+    offsets = cacheable ? node.offsets() : null;
+  }
+
+  boolean isCacheable() {
+    return offsets != null;
+  }
+
+  TreeNode createNode() {
+    return offsets == null
+        ? TreeNode.of(level, lowKey, highKey, data)
+        : new TreeNode(level, lowKey, highKey, data, offsets);
+  }
+
+  @Override
+  public long getOid() {
+    return oid;
+  }
+
+  @Override
+  public Write createWrite() {
+    return new Write(
+        oid,
+        Write.BLIND,
+        NodeEnvelopes.encodeNode(oid, createNode(), mapWrite.oid(), mapWrite.isUncachedMapWrite()));
+  }
+}

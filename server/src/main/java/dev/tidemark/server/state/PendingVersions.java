@@ -1,0 +1,69 @@
+package dev.tidemark.server.state;
+
+import dev.tidemark.protocol.Write;
+import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntConsumer;
+
+/**
+ * The whole versions of one commit. Each node is encoded when the store reads it, so the envelopes
+ * of a commit's nodes are never in memory together.
+ */
+final class PendingVersions extends AbstractList<Write> {
+  interface PendingVersion {
+    long getOid();
+
+    Write createWrite();
+  }
+
+  private record EncodedVersion(Write write) implements PendingVersion {
+    @Override
+    public long getOid() {
+      return write.oid();
+    }
+
+    @Override
+    public Write createWrite() {
+      return write;
+    }
+  }
+
+  private final List<PendingVersion> versions;
+  private final IntConsumer nodeBytesListener;
+
+  /** {@code nodeBytesListener} gets the size of each node that is encoded. */
+  PendingVersions(int expectedCount, IntConsumer nodeBytesListener) {
+    this.nodeBytesListener = nodeBytesListener;
+    versions = new ArrayList<>(expectedCount);
+  }
+
+  void addWrite(Write write) {
+    versions.add(new EncodedVersion(write));
+  }
+
+  void addVersion(PendingVersion version) {
+    versions.add(version);
+  }
+
+  void sortByOid() {
+    versions.sort(Comparator.comparingLong(PendingVersion::getOid));
+  }
+
+  @Override
+  public Write get(int index) {
+    PendingVersion version = versions.get(index);
+    Write write = version.createWrite();
+    if (version instanceof ChangedNode) {
+      nodeBytesListener.accept(Objects.requireNonNull(write.envelope()).length);
+    }
+    return write;
+  }
+
+  @Override
+  public int size() {
+    return versions.size();
+  }
+}

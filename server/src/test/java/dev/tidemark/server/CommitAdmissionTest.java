@@ -1,0 +1,335 @@
+package dev.tidemark.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.Message.AllocateOids;
+import dev.tidemark.protocol.Message.Barrier;
+import dev.tidemark.protocol.Message.OidBlock;
+import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.Message.Saved;
+import dev.tidemark.protocol.Message.Vote;
+import dev.tidemark.protocol.Message.Voted;
+import dev.tidemark.protocol.ObjectKind;
+import dev.tidemark.protocol.Write;
+import dev.tidemark.replication.Member;
+import dev.tidemark.testing.ExpectedFailure;
+import dev.tidemark.tree.KeyOperations;
+import dev.tidemark.tree.MapChanges;
+import dev.tidemark.tree.MapWrite;
+import dev.tidemark.tree.NodeCodec;
+import dev.tidemark.tree.TreeEntry;
+import dev.tidemark.tree.TreeNode;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the primary charges commits and allocations, and what it refuses. */
+class CommitAdmissionTest {
+  private static final int MIB = 1 << 20;
+  private static final long ROOT_OID = 1;
+  private static final long[] NO_OIDS = {};
+
+  private final ScriptedServer server = new ScriptedServer(16 * MIB, MIB);
+  private final ScriptedServer.Client client = server.connect();
+
+  @BeforeEach
+  void allocateOids() {
+    client.call(new AllocateOids(100_000, 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4096, 256})
+  void storedLeavesAreChargedWhateverNodeSizeTheHandleHas(int handleNodeBytes) {
+    createMap(200_000);
+
+    Refused refusal =
+        assertRefused(
+            ErrorCode.INVALID_REQUEST, createPuts(handleNodeBytes, streamKeys(200_000, 50)));
+
+    assertThat(refusal.reason()).contains("-Xmx");
+  }
+
+  @Test
+  void leavesOfAFifthOfTheHeapAreAdmitted() {
+    createMap(70_000);
+
+    assertThat(client.commit(createPuts(4096, streamKeys(70_000, 50)))).isPositive();
+  }
+
+  @Test
+  void eachNewMapIsCharged() {
+    Write[] creates =
+        IntStream.rangeClosed(1, 15_000)
+            .mapToObj(oid -> createWrite(oid, 4096, map -> map.reset(MapWrite.Action.CREATE)))
+            .toArray(Write[]::new);
+
+    assertThat(assertRefused(ErrorCode.INVALID_REQUEST, creates).reason()).contains("-Xmx");
+  }
+
+  @Test
+  void newPrimaryKnowsTheHeapOfAMemberThatIsDown() {
+    ScriptedServer first = new ScriptedServer();
+    first.members.add(new Member(1, "client-1", "peer-1", false));
+    first.submitBarrier(new Barrier(1, 1, Long.MAX_VALUE, Long.MAX_VALUE / 2, 7 * MIB, 0, 0));
+    ScriptedServer second = first.createNextPrimary();
+    ScriptedServer.Client writer = second.connect();
+    writer.call(new AllocateOids(1, 0));
+
+    assertThat(writer.call(writer.createCommit(createObject(1, 2 * MIB))))
+        .isInstanceOfSatisfying(
+            Refused.class, refusal -> assertThat(refusal.reason()).contains("a heap of 7MiB"));
+  }
+
+  @Test
+  void rewrittenLeavesAreChargedToTheDisk() {
+    createMap(70_000);
+    setAvailableDiskBytes(MIB);
+
+    assertRefused(ErrorCode.DISK_FULL, createPuts(4096, streamKeys(70_000, 50)));
+    assertThat(client.commit(createPuts(4096, streamKeys(1_400, 1)))).isPositive();
+  }
+
+  @Test
+  void objectsAreChargedForTheLogAndTheStore() {
+    setAvailableDiskBytes(MIB);
+
+    assertRefused(ErrorCode.DISK_FULL, createObject(1, MIB / 2));
+    assertThat(client.commit(createObject(1, MIB / 2 - 100))).isPositive();
+  }
+
+  @Test
+  void burstIsChargedTheRootsThatItStores() {
+    createMap(80);
+    setAvailableDiskBytes(MIB);
+
+    // Each commit stores the whole root of 3,520 bytes.
+    assertThat(countSavedPuts(1_000)).isBetween(MIB / 4_096L, MIB / 3_520L);
+  }
+
+  @Test
+  void burstOfPatchesIsNotChargedWholeLeaves() {
+    createMap(1_000);
+    setAvailableDiskBytes(MIB);
+
+    assertThat(countSavedPuts(1_000)).isEqualTo(1_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {40, 41})
+  void treeAboveLevel40IsNotTakenOver(int rootLevel) {
+    client.commit(
+        IntStream.rangeClosed(0, rootLevel)
+            .mapToObj(
+                depth -> {
+                  TreeNode node = createChainNode(rootLevel - depth, ROOT_OID + depth + 1);
+                  byte[] envelope = Envelope.encode(NodeCodec.encode(node), NO_OIDS);
+                  return new Write(ROOT_OID + depth, Write.CREATE, envelope);
+                })
+            .toArray(Write[]::new));
+
+    assertThat(client.call(client.createCommit(createPuts(256, IntStream.of(1)))))
+        .isInstanceOf(rootLevel == 40 ? Saved.class : Refused.class);
+  }
+
+  @Test
+  void rootOfLevel65ThatVersion02StoredIsReadable() {
+    ByteBuffer stored = ByteBuffer.wrap(NodeCodec.encode(createChainNode(65, 2)));
+
+    assertThat(NodeCodec.decode(stored).level()).isEqualTo(65);
+  }
+
+  @Test
+  void unusedAllocationsAreLimitedWhileOthersCreateObjects() {
+    AllocateOids large = new AllocateOids(1_000_000, 0);
+    assertThat(IntStream.range(0, 300).filter(_ -> client.call(large) instanceof OidBlock))
+        .hasSize(268);
+    assertThat(((Refused) client.call(large)).code()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(server.connect().call(new AllocateOids(8192, 0))).isInstanceOf(OidBlock.class);
+
+    for (int firstOid = 1; firstOid < 60_000; firstOid += 10_000) {
+      client.commit(
+          IntStream.range(firstOid, firstOid + 10_000)
+              .mapToObj(oid -> createObject(oid, 1))
+              .toArray(Write[]::new));
+    }
+    assertThat(client.call(large)).isInstanceOf(OidBlock.class);
+    assertThat(client.call(large)).isInstanceOf(Refused.class);
+    server.scheduler.runFor(Duration.ofSeconds(62));
+    assertThat(server.connect().call(large)).isInstanceOf(OidBlock.class);
+  }
+
+  @Test
+  void grantedLargeVoteRefusesOnlyVotesOfItsSize() {
+    assertThat(vote(createObject(1, MIB))).isInstanceOf(Voted.class);
+
+    assertThat(vote(createObject(2, 100))).isInstanceOf(Voted.class);
+    assertThat(((Refused) vote(createObject(3, MIB))).code()).isEqualTo(ErrorCode.OVERLOADED);
+  }
+
+  @Test
+  void waitingVotesLeaveRoomForUnrelatedCommits() {
+    vote(createObject(1, 1));
+    for (int count = 0; count < 20; count++) {
+      client.submit(client.createCommit(createObject(1, 50_000)));
+    }
+
+    assertThat(client.call(client.createCommit(createObject(2, 100)))).isInstanceOf(Saved.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitingVoteKeepsItsPositionOnlyWhileItsClientRepeatsIt(boolean repeated) {
+    createMap(1);
+    Vote held = client.createVote(false, 0, NO_OIDS, createPuts(4096, IntStream.of(1)));
+    client.call(held);
+    Write clear = createWrite(ROOT_OID, 4096, map -> map.reset(MapWrite.Action.CLEAR));
+    Vote waiting = client.createVote(false, 0, NO_OIDS, clear);
+    long waitingId = client.submit(waiting);
+    long unrelatedId = client.submit(client.createCommit(createPuts(4096, IntStream.of(2))));
+
+    for (int step = 0; step < 9; step++) {
+      server.scheduler.runFor(ServerSettings.DEFAULTS.voteTimeout().dividedBy(8));
+      client.call(new Message.RenewVote(held.commitId()));
+      if (repeated && client.getReply(waitingId) != null) {
+        waitingId = client.submit(waiting);
+      }
+    }
+
+    if (repeated) {
+      client.call(new Message.Abort(held.commitId()));
+      assertThat(client.getReply(waitingId)).isInstanceOf(Voted.class);
+      assertThat(client.getReply(unrelatedId)).isNull();
+    } else {
+      assertThat(client.getReply(unrelatedId)).isInstanceOf(Saved.class);
+    }
+  }
+
+  @Test
+  void danglingReferenceMayMoveToAnotherKeyButNotMultiply() {
+    long[] targetOids = {2};
+    createMap(0);
+    client.commit(createObject(2, 1));
+    client.commit(createWrite(ROOT_OID, 4096, map -> map.put(createLink(1, targetOids))));
+    client.commit(new Write(2, Write.BLIND, null));
+    Consumer<MapChanges> copy = map -> map.put(createLink(2, targetOids));
+    Consumer<MapChanges> move = copy.andThen(map -> map.remove(new byte[] {1}));
+
+    Message copied =
+        client.call(
+            client.createVote(
+                true, 0, NO_OIDS, targetOids, List.of(createWrite(ROOT_OID, 4096, copy))));
+    Message moved =
+        client.call(
+            client.createVote(
+                true, 0, NO_OIDS, targetOids, List.of(createWrite(ROOT_OID, 4096, move))));
+
+    assertThat(((Refused) copied).code()).isEqualTo(ErrorCode.DANGLING_REFERENCE);
+    assertThat(moved).isInstanceOf(Saved.class);
+  }
+
+  @Test
+  @ExpectedFailure(bug = 68, message = "an addition from before the failover")
+  void additionsDoNotConflictAcrossAFailover() {
+    createMap(0);
+    Write addition = createWrite(ROOT_OID, 4096, map -> map.add(new byte[0], 1));
+    Vote earlier = client.createCommit(addition);
+    client.commit(addition);
+    server.startNextTerm();
+
+    Message reply = client.call(earlier);
+
+    assertThat(reply)
+        .as("an addition from before the failover")
+        .isNotInstanceOf(Message.Conflict.class);
+    assertThat(reply).isInstanceOf(Saved.class);
+  }
+
+  @Test
+  @ExpectedFailure(bug = 73, message = "a write with another maxNodeBytes")
+  void handleWithAnotherNodeSizeIsRefused() {
+    client.commit(createWrite(ROOT_OID, 256, map -> map.reset(MapWrite.Action.CREATE)));
+
+    assertThat(client.call(client.createCommit(createPuts(4096, IntStream.range(0, 50)))))
+        .as("a write with another maxNodeBytes")
+        .isNotInstanceOf(Saved.class);
+  }
+
+  private static TreeEntry createLink(int key, long[] targetOids) {
+    return new TreeEntry(new byte[] {(byte) key}, new byte[0], targetOids);
+  }
+
+  private Message vote(Write write) {
+    return client.call(client.createVote(false, 0, NO_OIDS, write));
+  }
+
+  private Refused assertRefused(ErrorCode expectedCode, Write... writes) {
+    Message reply = client.call(client.createCommit(writes));
+    assertThat(reply)
+        .isInstanceOfSatisfying(
+            Refused.class, refusal -> assertThat(refusal.code()).isEqualTo(expectedCode));
+    return (Refused) reply;
+  }
+
+  private long countSavedPuts(int commitCount) {
+    return IntStream.range(0, commitCount)
+        .mapToObj(_ -> client.call(client.createCommit(createPuts(4096, IntStream.of(0)))))
+        .filter(Saved.class::isInstance)
+        .count();
+  }
+
+  private void setAvailableDiskBytes(long availableBytes) {
+    server.freeBytes = ServerSettings.DEFAULTS.minFreeBytes() + availableBytes;
+    server.startNextTerm();
+  }
+
+  /** Creates a map of entries of 44 bytes. */
+  private void createMap(int keyCount) {
+    client.commit(createWrite(ROOT_OID, 4096, map -> map.reset(MapWrite.Action.CREATE)));
+    for (int start = 0; start < keyCount; start += 10_000) {
+      client.commit(createPuts(4096, IntStream.range(start, Math.min(keyCount, start + 10_000))));
+    }
+  }
+
+  private static IntStream streamKeys(int endKey, int step) {
+    return IntStream.range(0, endKey / step).map(index -> index * step);
+  }
+
+  private static Write createPuts(int maxNodeBytes, IntStream keys) {
+    return createWrite(
+        ROOT_OID,
+        maxNodeBytes,
+        map ->
+            keys.mapToObj(key -> ByteBuffer.allocate(Integer.BYTES).putInt(key).array())
+                .forEach(key -> map.put(new TreeEntry(key, new byte[34], NO_OIDS))));
+  }
+
+  private static Write createWrite(long rootOid, int maxNodeBytes, Consumer<MapChanges> body) {
+    MapChanges changes = new MapChanges(maxNodeBytes);
+    body.accept(changes);
+    byte[] data = changes.createWrite(false).encode();
+    return new Write(
+        rootOid, Write.BLIND, Envelope.encode(ObjectKind.MAP_WRITE, data, NO_OIDS, true));
+  }
+
+  private static Write createObject(long oid, int sizeBytes) {
+    return new Write(oid, Write.BLIND, Envelope.encode(new byte[sizeBytes], NO_OIDS));
+  }
+
+  /** Returns an empty leaf, or an inner node with one child. */
+  private static TreeNode createChainNode(int level, long childOid) {
+    TreeEntry child = new TreeEntry(new byte[0], new byte[0], new long[] {childOid});
+    KeyOperations put =
+        KeyOperations.of(List.of(new KeyOperations.Operation(KeyOperations.Kind.PUT, child)));
+    return new TreeNode(level, new byte[0], null, new byte[0], new int[1])
+        .applyOperations(put, 0, Math.min(level, 1));
+  }
+}
