@@ -181,3 +181,17 @@ def test_silent_agent_times_out(tmp_path, monkeypatch):
         pytest.raises(UnavailableError, match="did not answer"),
     ):
         TidemarkStorage("silent.sock").new_oid()
+
+
+def test_periodic_signal_does_not_extend_the_reply_timeout(tmp_path, monkeypatch):
+    def count_signal(*_):
+        assert next(signal_counts) < 100, "The request outlived its timeout"
+
+    signal_counts = itertools.count()
+    previous_handler = signal.signal(signal.SIGALRM, count_signal)
+    signal.setitimer(signal.ITIMER_REAL, 0.2, 0.2)
+    try:
+        test_silent_agent_times_out(tmp_path, monkeypatch)
+    finally:
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        signal.signal(signal.SIGALRM, previous_handler)

@@ -18,6 +18,7 @@ from BTrees.Length import Length
 from helpers import Resource, open_connection, open_database, wait_until
 from persistent.mapping import PersistentMapping
 from transaction.interfaces import TransientError
+from ZODB.persistentclass import PersistentMetaClass
 from ZODB.utils import u64
 
 from tidemark_zodb import AgentError, FinishFailedError, TidemarkStorage, UnavailableError
@@ -127,6 +128,27 @@ class TestAgentRestart:
             manager.commit()
             shared_deployment.restart_agent(signal.SIGTERM)
             assert (hook_results, root["order"]) == ([True], "saved")
+
+    def test_saved_commit_does_not_raise_if_a_class_cannot_reload(self, shared_deployment):
+        with open_database(shared_deployment, timeout=0) as database:
+            manager, root = open_connection(database)
+            article = PersistentMetaClass("Article", (), {"__module__": None, "kind": "news"})
+            root.update(classes=PersistentMapping(article=article), count=0)
+            manager.commit()
+            root["count"] += 1
+            manager.get().join(Resource("~", on_finish=shared_deployment.kill_agent))
+            try:
+                manager.commit()
+                assert root._p_changed is None
+                article.kind = "unsaved"
+                with pytest.raises(UnavailableError):
+                    manager.commit()
+            finally:
+                shared_deployment.start_agent()
+            with database.transaction() as connection:
+                connection.root()["classes"]["article"].kind = "sports"
+            manager.abort()
+            assert (root["count"], article.kind) == (1, "sports")
 
     def test_finish_whose_reply_is_lost_commits_once(self, shared_deployment, monkeypatch):
         receive = socket.socket.recv

@@ -13,6 +13,7 @@ from helpers import open_connection, open_database
 from persistent.mapping import PersistentMapping
 from ZODB.blob import Blob
 from ZODB.POSException import POSKeyError, StorageError, Unsupported
+from ZODB.tests.hexstorage import HexStorage
 from ZODB.utils import load_current, p64, z64
 
 from tidemark_zodb import TidemarkStorage, importing
@@ -172,3 +173,37 @@ def test_database_that_has_deleted_an_oid_is_refused_and_stays_in_service(deploy
         import_file_storage(create_source(tmp_path / "Data.fs", tree=create_tree()), storage)
     with open_database(deployment) as database:
         assert len(open_connection(database)[1]) == 0
+
+
+def test_transformed_file_is_inspected_for_blobs(deployment, tmp_path):
+    def create_transformed_source(name, value):
+        path = str(tmp_path / name)
+        base = ZODB.FileStorage.FileStorage(path, blob_dir=f"{path}.blobs")
+        with closing(ZODB.DB(HexStorage(base))) as source, source.transaction() as connection:
+            connection.root()["value"] = value
+        return path
+
+    def untransform(record):
+        return bytes.fromhex(record[2:].decode())
+
+    storage = TidemarkStorage(deployment.socket_path)
+    blob_path = create_transformed_source("Blob.fs", Blob(b"contents"))
+    with pytest.raises(Unsupported, match="may hide a blob"):
+        import_file_storage(blob_path, storage)
+    with pytest.raises(Unsupported, match="is a blob"):
+        import_file_storage(blob_path, storage, untransform)
+    import_file_storage(create_transformed_source("Data.fs", Length(1)), storage, untransform)
+    with closing(ZODB.DB(HexStorage(storage))) as database:
+        assert open_connection(database)[1]["value"]() == 1
+
+
+def test_one_conflict_corrects_the_tids_of_all_imported_objects(deployment, tmp_path, monkeypatch):
+    # The serial of a whole minute looks like a TID. A conflict names at most 4,096 objects.
+    path = create_source(tmp_path / "Data.fs", tree=create_tree())
+    import_file_storage(path, TidemarkStorage(deployment.socket_path))
+    monkeypatch.setattr("tidemark_zodb.commit._MAX_VOTES", 2)
+    with open_database(deployment) as database:
+        with database.transaction() as connection:
+            for page in connection.root()["tree"].values():
+                page["key"] += 1
+        assert open_connection(database)[1]["tree"][4999]["key"] == 5000

@@ -19,6 +19,8 @@ MAX_OBJECT_BYTES: Final = 64 << 20
 MAX_OID: Final = (2**40 - 1).to_bytes(8, "big")
 MAX_CLAIMED_OID: Final = (2**40 - 1 - 2**38).to_bytes(8, "big")
 
+MAX_CONFLICT_OIDS: Final = 4096
+
 _GREETING = b"TMAG\0\0\0\3"
 (
     _BEGIN,

@@ -4,12 +4,19 @@ import contextlib
 import functools
 import os
 import time
+from collections.abc import Iterator
 
 from ZODB.Connection import TransactionMetaData
 from ZODB.POSException import ConflictError, POSError, ReadConflictError, StorageTransactionError
 from ZODB.utils import z64
 
-from tidemark_zodb.agent import AgentConnection, DanglingReference, VoteConflict, Write
+from tidemark_zodb.agent import (
+    MAX_CONFLICT_OIDS,
+    AgentConnection,
+    DanglingReference,
+    VoteConflict,
+    Write,
+)
 from tidemark_zodb.conflicts import Store, WriteBuilder
 from tidemark_zodb.errors import CommitOutcomeUnknownError, FinishFailedError, UnavailableError
 from tidemark_zodb.pool import ConnectionPool
@@ -134,7 +141,7 @@ class PendingCommit:
             except VoteConflict as conflict:
                 if not may_reserve:
                     self._release_connection()
-                for oid in conflict.current_tids:
+                for oid in self._find_conflicting_oids(builder, conflict):
                     self._resolve_conflict(builder, oid, may_merge)
             except DanglingReference:
                 self._release_connection()
@@ -154,6 +161,18 @@ class PendingCommit:
             self._allow_dangling_references,
             may_reserve,
         )
+
+    def _find_conflicting_oids(
+        self, builder: WriteBuilder, conflict: VoteConflict
+    ) -> Iterator[bytes]:
+        """Yield the OIDs of ``conflict``, and then those that its size limit may have omitted."""
+        yield from conflict.current_tids
+        if len(conflict.current_tids) >= MAX_CONFLICT_OIDS:
+            written_tids = {oid: write.read_tid for oid, write in self._writes.items()}
+            for oid, read_tid in (self._checked_tids | written_tids).items():
+                current = builder.find_current(oid) if read_tid else None
+                if current is not None and current.start_tid != read_tid:
+                    yield oid
 
     def _resolve_conflict(self, builder: WriteBuilder, oid: bytes, may_merge: bool) -> None:
         # A current revision with the serial that was read is an imported one, under another TID.

@@ -5,7 +5,7 @@ import hashlib
 import itertools
 import logging
 import pickle
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
 from ZODB.blob import is_blob_record
@@ -16,7 +16,7 @@ from ZODB.utils import load_current, oid_repr, p64, u64, z64
 from tidemark_zodb.agent import MAX_CLAIMED_OID, MAX_OBJECT_BYTES, MAX_OID
 from tidemark_zodb.commit import ImportTransaction
 from tidemark_zodb.errors import AgentError
-from tidemark_zodb.records import find_references
+from tidemark_zodb.records import find_references, starts_like_pickle
 from tidemark_zodb.storage import TidemarkStorage
 
 # While this object exists, the servers refuse every other load and every commit that ignores it.
@@ -37,10 +37,16 @@ class _Record(NamedTuple):
     serial: bytes
 
 
-def import_file_storage(path: str, storage: TidemarkStorage) -> int:
-    """Copy every current record, and return how many were written. A repeated call resumes."""
+def import_file_storage(
+    path: str, storage: TidemarkStorage, untransform: Callable[[bytes], bytes] = bytes
+) -> int:
+    """Copy every current record, and return how many were written. A repeated call resumes.
+
+    ``untransform`` returns the pickles of a record that a storage wrapper has transformed. They are
+    only inspected; the record is copied as it is.
+    """
     with contextlib.closing(FileStorage(path, read_only=True)) as source:
-        digest, record_count, absent_oids = _inspect_source(source)
+        digest, record_count, absent_oids = _inspect_source(source, untransform)
         try:
             marker, marker_serial = load_current(storage, _MARKER_OID)
         except POSKeyError:
@@ -69,7 +75,9 @@ def import_file_storage(path: str, storage: TidemarkStorage) -> int:
         return written_count
 
 
-def _inspect_source(source: FileStorage) -> tuple[bytes, int, list[bytes]]:
+def _inspect_source(
+    source: FileStorage, untransform: Callable[[bytes], bytes]
+) -> tuple[bytes, int, list[bytes]]:
     """Refuse what cannot be stored before anything is.
 
     Return a digest, the record count, and the OIDs that are deleted or the targets of dangling
@@ -85,7 +93,13 @@ def _inspect_source(source: FileStorage) -> tuple[bytes, int, list[bytes]]:
             absent_oids.add(oid)
             continue
         data, serial = record.data or b"", record.serial
-        if is_blob_record(data):
+        pickles = untransform(data)
+        if not starts_like_pickle(pickles):
+            raise Unsupported(
+                f"Object {oid_repr(oid)} is no pickle, so it may hide a blob; if a storage wrapper"
+                " wrote the file, pass its decoding function as --untransform MODULE:FUNCTION"
+            )
+        if is_blob_record(pickles):
             raise Unsupported(f"Object {oid_repr(oid)} is a blob; Tidemark stores no blobs")
         if oid > MAX_CLAIMED_OID:
             raise Unsupported(f"The OID {oid_repr(oid)} is above {oid_repr(MAX_CLAIMED_OID)}")
@@ -93,7 +107,9 @@ def _inspect_source(source: FileStorage) -> tuple[bytes, int, list[bytes]]:
             raise Unsupported(f"Object {oid_repr(oid)} has {len(data)} bytes; the limit is 64 MiB")
         digest.update(oid + serial + p64(len(data)) + data)
         record_count += 1
-        targets = [target for target in find_references(data) or () if target not in source._index]
+        targets = [
+            target for target in find_references(pickles) or () if target not in source._index
+        ]
         dangling_count += len(targets)
         absent_oids.update(targets)
     if dangling_count:

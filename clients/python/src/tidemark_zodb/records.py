@@ -60,12 +60,16 @@ def decode_record(stored_bytes: bytes, start_tid: int) -> tuple[bytes, bytes]:
     return stored_bytes[_HEADER_BYTES:], min(imported_serial, to_serial(start_tid))
 
 
+def starts_like_pickle(record: bytes) -> bool:
+    return record.startswith(_PICKLE_STARTS)
+
+
 def find_references(pickles: bytes) -> list[bytes] | None:
     """Return the strong references within the database, or None if ``pickles`` cannot be parsed.
 
     Weak and cross-database references are omitted, as in ZODB's own garbage collection.
     """
-    if not pickles.startswith(_PICKLE_STARTS):
+    if not starts_like_pickle(pickles):
         return None
     try:
         oids: list[bytes] = list(dict.fromkeys(referencesf(pickles)))

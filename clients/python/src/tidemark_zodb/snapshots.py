@@ -71,9 +71,15 @@ class SnapshotTracker:
                 connection._cache.invalidate(connection._cache.cache_data.copy())
             elif connection.before is None:
                 connection._cache.invalidate(oids.copy())
-        self._must_invalidate_all = False
-        self._invalidations.clear()
+        if not self._is_advancing:
+            self._must_invalidate_all = False
+            self._invalidations.clear()
         return oids
+
+    def fail_transaction(self) -> None:
+        """Refuse loads and votes until the next transaction, which drops every object."""
+        self._must_invalidate_all = True
+        self._is_advancing = True
 
     def load(self, oid: bytes) -> Version:
         snapshot = self.require_snapshot()
@@ -91,7 +97,9 @@ class SnapshotTracker:
 
     def require_snapshot(self) -> bytes:
         if self._is_advancing:
-            raise UnavailableError("The start of the transaction was interrupted; begin another")
+            raise UnavailableError(
+                "The transaction's start failed or was interrupted; begin another"
+            )
         if self.snapshot == NO_SNAPSHOT:
             self.snapshot, _ = self._begin(None)
         return self.snapshot

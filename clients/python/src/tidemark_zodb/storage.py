@@ -6,8 +6,9 @@ import os
 import weakref
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
-from typing import NoReturn
+from typing import Any, NoReturn
 
+from transaction.interfaces import TransientError
 from ZODB.Connection import Connection, TransactionMetaData
 from ZODB.interfaces import (
     IMultiCommitStorage,
@@ -22,6 +23,7 @@ from ZODB.POSException import (
     StorageTransactionError,
     Unsupported,
 )
+from ZODB.serialize import ObjectWriter
 from ZODB.TimeStamp import TimeStamp
 from ZODB.utils import maxtid, p64, u64, z64
 from zope.interface import implementer
@@ -145,8 +147,25 @@ class TidemarkStorage:
         try:
             return self._load_record(oid)
         except BaseException as error:
+            return self._handle_failed_load(oid, error)
+
+    def _handle_failed_load(self, oid: bytes, error: BaseException) -> tuple[bytes, bytes]:
+        """Raise ``error``, unless a persistent class is reloading itself in its invalidation.
+
+        A class cannot be a ghost. An error would leave the other objects valid, and make a saved
+        commit raise. The class therefore keeps its state, and the transaction fails instead.
+        """
+        stale_class: Any = find_caller(type, "_p_invalidate")
+        if (
+            not isinstance(error, TransientError)
+            or stale_class is None
+            or stale_class._p_oid != oid
+        ):
             defer_error_in_export(error)
-            raise
+            raise error
+        self._snapshots.fail_transaction()
+        record = self._wrapping.stored.transform(ObjectWriter(stale_class).serialize(stale_class))
+        return self._wrapping.applied.untransform(record), stale_class._p_serial
 
     def _load_record(self, oid: bytes) -> tuple[bytes, bytes]:
         if self._probe_record is not None and oid == PROBE_OID:
@@ -167,8 +186,7 @@ class TidemarkStorage:
                 return *self._load_record(oid), None
             found = self._revisions.load_with_end(oid, to_tid(p64(max(u64(tid) - 1, 0))))
         except BaseException as error:
-            defer_error_in_export(error)
-            raise
+            return *self._handle_failed_load(oid, error), None
         if found is None:
             return None
         record, serial, end_serial = found

@@ -2,6 +2,7 @@
 
 import argparse
 import contextlib
+import pkgutil
 import sys
 
 from ZODB.POSException import POSError
@@ -15,12 +16,22 @@ def main() -> None:
     parser = argparse.ArgumentParser(prog="tidemark-zodb", description=__doc__)
     parser.add_argument("direction", choices=["import", "export"])
     parser.add_argument("--socket", required=True, help="the path of the agent's socket")
+    parser.add_argument(
+        "--untransform",
+        default="builtins:bytes",
+        metavar="MODULE:FUNCTION",
+        help="lets import inspect the records of a compressed or encrypted file",
+    )
     parser.add_argument("file", help="the FileStorage to read, or to create")
     arguments = parser.parse_args()
     try:
+        untransform = pkgutil.resolve_name(arguments.untransform)
+    except (AttributeError, ImportError, ValueError) as error:
+        parser.error(f"--untransform: {error}")
+    try:
         with contextlib.closing(TidemarkStorage(arguments.socket)) as storage:
             if arguments.direction == "import":
-                record_count = import_file_storage(arguments.file, storage)
+                record_count = import_file_storage(arguments.file, storage, untransform)
             else:
                 record_count = export_file_storage(storage, arguments.file)
     except (OSError, POSError) as error:

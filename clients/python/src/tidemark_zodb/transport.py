@@ -1,10 +1,10 @@
 """Framed requests and replies on one socket to ``tidemark agent``."""
 
-import _socket
 import contextlib
 import os
 import socket
 import struct
+import threading
 import weakref
 
 from tidemark_zodb.errors import UnavailableError
@@ -28,6 +28,7 @@ class Transport:
 
     def __init__(self, socket_path: str) -> None:
         self._process_id = os.getpid()
+        self._thread_id = threading.get_native_id()
         # Set from before a request until after its reply. If an exception leaves it set, the
         # stream's position is unknown.
         self.is_broken = False
@@ -36,8 +37,6 @@ class Transport:
         try:
             self._socket.settimeout(_REPLY_TIMEOUT_SECONDS)
             _connect_socket(self._socket, socket_path)
-            if isinstance(self._socket, _socket.socket):
-                _move_timeout_to_kernel(self._socket)
         except BaseException:
             self.close()
             raise
@@ -63,17 +62,26 @@ class Transport:
             self.is_broken = True
             raise ConnectionError("The connection was closed, interrupted or inherited by fork")
         self.is_broken = True
+        self._move_socket_to_current_thread()
         try:
             if request:
                 self._socket.sendall(request)
             reply = self._receive_reply() if has_reply else (0, b"")
-        except (BlockingIOError, TimeoutError) as error:
-            if isinstance(error, TimeoutError) and error.args != ("timed out",):
+        except TimeoutError as error:
+            if error.args != ("timed out",):
                 raise  # From the application's signal handler.
             message = f"The agent did not answer within {_REPLY_TIMEOUT_SECONDS} s"
             raise UnavailableError(message) from error
         self.is_broken = False
         return reply
+
+    def _move_socket_to_current_thread(self) -> None:
+        """A cooperative socket can wait only in the native thread that created it."""
+        thread_id = threading.get_native_id()
+        if thread_id != self._thread_id:
+            previous_socket, self._socket = self._socket, self._socket.dup()
+            self._thread_id = thread_id
+            previous_socket.close()
 
     def _receive_reply(self) -> tuple[int, bytes]:
         first_chunk = self._socket.recv(_RECEIVE_BYTES)
@@ -111,17 +119,6 @@ def _connect_socket(unconnected: socket.socket, socket_path: str) -> None:
         if error.errno is None:
             raise  # From the application's signal handler.
         raise ConnectionError(error.strerror) from error
-
-
-def _move_timeout_to_kernel(connected: socket.socket) -> None:
-    """Save the two ``poll`` calls that Python's timeout adds to each request.
-
-    A cooperative socket is no ``_socket.socket`` and never blocks, so it keeps Python's timeout.
-    """
-    timeout = struct.pack("ll", _REPLY_TIMEOUT_SECONDS, 0)
-    for option in socket.SO_RCVTIMEO, socket.SO_SNDTIMEO:
-        connected.setsockopt(socket.SOL_SOCKET, option, timeout)
-    connected.settimeout(None)
 
 
 def _close_inherited_transports() -> None:

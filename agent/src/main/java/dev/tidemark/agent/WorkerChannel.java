@@ -28,6 +28,9 @@ final class WorkerChannel {
   private static final int COMMIT_ID_BYTES = 24;
   private static final int HEADER_BYTES = Integer.BYTES + 1;
 
+  /** The JDK copies each transfer through a native buffer of its size, which the thread keeps. */
+  private static final int MAX_TRANSFER_BYTES = 64 << 10;
+
   private static final long POLL_NANOS = 1000 * Long.getLong("tidemark.agentPollMicros", 200);
 
   /** Polling is for idle cores, so at most a quarter of them do it. */
@@ -73,7 +76,9 @@ final class WorkerChannel {
 
   byte[] readBytes(int limit) throws IOException {
     byte[] bytes = new byte[readCount(limit)];
-    in.readFully(bytes);
+    for (int offset = 0; offset < bytes.length; offset += MAX_TRANSFER_BYTES) {
+      in.readFully(bytes, offset, Math.min(MAX_TRANSFER_BYTES, bytes.length - offset));
+    }
     return bytes;
   }
 
@@ -118,9 +123,9 @@ final class WorkerChannel {
   }
 
   void send(ByteBuffer reply) throws IOException {
-    reply.flip();
-    while (reply.hasRemaining()) {
-      socket.write(reply);
+    int endOffset = reply.flip().limit();
+    while (reply.position() < endOffset) {
+      socket.write(reply.limit(Math.min(endOffset, reply.position() + MAX_TRANSFER_BYTES)));
     }
   }
 }

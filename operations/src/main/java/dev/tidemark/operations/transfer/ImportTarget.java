@@ -34,6 +34,20 @@ final class ImportTarget {
     return oids;
   }
 
+  void issueOidsBelow(long nextOid) {
+    if (nextOid >= Limits.END_CLIENT_OID) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "The export's nextOid is %s; it must be below %s"
+              .formatted(nextOid, Limits.END_CLIENT_OID));
+    }
+    client.claimOids(Math.min(nextOid - 1, Limits.MAX_CLAIMED_OID));
+    // The source can have passed the limit of claims only by allocations.
+    for (long missingCount; (missingCount = nextOid - client.claimOids(0)) > 0; ) {
+      client.allocateOids((int) Math.min(missingCount, Limits.MAX_COMMIT_OBJECTS));
+    }
+  }
+
   void deleteUnconfirmedMarker() {
     try (Transaction transaction = client.beginLatest()) {
       ObjectVersion marker = transaction.loadVersion(ImportMarker.OID);

@@ -91,7 +91,7 @@ final class Importer {
     try {
       checkOidsAreWritable(deletedOids);
       if (resumed || presentOids.isEmpty() || !compareWithPresentObjects()) {
-        client.claimOids(manifest.nextOid() - 1);
+        target.issueOidsBelow(manifest.nextOid());
         if (!resumed) {
           markerTid = target.createMarker(marker.startTid(), listedTid, source);
         }

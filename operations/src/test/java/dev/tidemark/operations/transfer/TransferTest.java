@@ -19,6 +19,7 @@ import dev.tidemark.operations.backup.BackupCommand;
 import dev.tidemark.operations.backup.RestoreCommand;
 import dev.tidemark.operations.inspect.VerifyCommand;
 import dev.tidemark.protocol.ImportMarker;
+import dev.tidemark.protocol.Limits;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.Json;
 import dev.tidemark.testkit.EmbeddedServer;
@@ -215,6 +216,18 @@ class TransferTest {
 
     runImport().assertSuccess("Imported 2000 objects");
     runVerify(target).assertSuccess("Verified 5000 objects");
+  }
+
+  @Test
+  void importsOidsAboveTheLimitOfClaims() {
+    writer.claimOids(Limits.MAX_CLAIMED_OID);
+    long oid = createObjects(1);
+    runExport().assertSuccess();
+
+    runImport().assertSuccess();
+
+    assertThat(reader.beginLatest().load(oid)).isEqualTo(DATA);
+    assertThat(reader.allocateOids(1)).isGreaterThan(oid);
   }
 
   @Test
