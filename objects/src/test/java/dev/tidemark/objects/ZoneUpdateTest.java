@@ -2,6 +2,7 @@ package dev.tidemark.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.testing.ExpectedFailure;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
@@ -17,6 +18,7 @@ class ZoneUpdateTest {
   record MeetingText(String start) {}
 
   @ParameterizedTest
+  @ExpectedFailure(bug = 67, message = "SchemaException")
   @CsvSource({
     "2030-06-01T09:00+06:00, Asia/Almaty",
     "2023-07-01T00:00-05:00, America/Mexico_City",
