@@ -3,8 +3,10 @@
 import contextlib
 import itertools
 import logging
+import os
 import signal
 import socket
+import subprocess
 import sys
 import threading
 
@@ -195,3 +197,33 @@ def test_periodic_signal_does_not_extend_the_reply_timeout(tmp_path, monkeypatch
     finally:
         signal.setitimer(signal.ITIMER_REAL, 0)
         signal.signal(signal.SIGALRM, previous_handler)
+
+
+INTERRUPTED_CREATION_PROGRAM = """
+import contextlib, gc, sys, transaction, ZODB
+from unittest import mock
+from persistent.mapping import PersistentMapping
+from tidemark_zodb import TidemarkStorage, snapshots
+
+database = ZODB.DB(TidemarkStorage(sys.argv[1]))
+root = database.open().root()
+disowned = root["account"] = PersistentMapping(balance=1)
+with (
+    mock.patch.object(snapshots.SnapshotTracker, "record_commit", side_effect=KeyboardInterrupt),
+    contextlib.suppress(KeyboardInterrupt),
+):
+    transaction.commit()
+transaction.abort()
+assert root["account"]["balance"] == 1
+del disowned
+gc.collect()
+with database.transaction() as connection:
+    connection.root()["account"]["balance"] = 2
+transaction.begin()
+print(root["account"]["balance"])
+"""
+
+
+def test_pure_python_object_of_an_interrupted_finish_is_invalidated(deployment):
+    command = [sys.executable, "-c", INTERRUPTED_CREATION_PROGRAM, deployment.socket_path]
+    assert subprocess.check_output(command, env=os.environ | {"PURE_PYTHON": "1"}) == b"2\n"

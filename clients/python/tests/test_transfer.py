@@ -1,4 +1,5 @@
 import itertools
+import os
 import subprocess
 import sys
 from contextlib import closing
@@ -18,7 +19,7 @@ from ZODB.utils import load_current, p64, z64
 
 from tidemark_zodb import TidemarkStorage, importing
 from tidemark_zodb.commit import ImportTransaction
-from tidemark_zodb.transfer import import_file_storage
+from tidemark_zodb.transfer import export_file_storage, import_file_storage
 
 
 def create_source(path, times=None, **values):
@@ -207,3 +208,15 @@ def test_one_conflict_corrects_the_tids_of_all_imported_objects(deployment, tmp_
             for page in connection.root()["tree"].values():
                 page["key"] += 1
         assert open_connection(database)[1]["tree"][4999]["key"] == 5000
+
+
+def test_export_exceeds_the_agents_heap(deployment, tmp_path, monkeypatch):
+    with open_database(deployment) as database:
+        for index in range(160):
+            with database.transaction() as connection:
+                connection.root()[index] = PersistentMapping(data=os.urandom(1 << 20))
+    monkeypatch.setenv("TIDEMARK_JAVA_OPTIONS", "-Xmx160m")
+    deployment.clear_agent_cache()
+    storage = TidemarkStorage(deployment.socket_path)
+    assert export_file_storage(storage, str(tmp_path / "Copy.fs")) == 161
+    (tmp_path / "Copy.fs").unlink()

@@ -6,7 +6,10 @@ from tidemark_zodb.errors import (
     FinishFailedError,
     UnavailableError,
 )
+from tidemark_zodb.pure_python_cache import patch_pure_python_cache
 from tidemark_zodb.storage import TidemarkStorage
+
+patch_pure_python_cache()
 
 __all__ = [
     "AgentError",
