@@ -15,6 +15,7 @@ siblings or for inner nodes. The check of a reference list built a `long[]` of i
   commit's patch back. Each envelope is encoded when the store takes it.
 - `CommitCost` is one estimate for the heap and the disk. `UpdateEstimate` reads the stored nodes, so a handle with a
   smaller `maxNodeBytes` does not lower it. Small commits skip that by a generous bound.
+- Large commits must also fit the budget together; one that does not is retried.
 - Reference lists are decoded on demand, in the vote's checks and for read-ahead.
 - The log and the checkpoint record each member's heap, in forms that version 0.2 ignores.
 
@@ -27,8 +28,11 @@ a commit that is already logged. Now three clusters that version 0.2 had ended w
 - The primary reads the changed leaves of a large commit before it logs it: above one key for each 256 KiB of the budget.
 - Changed nodes beyond an eighth of the node cache are not cached by their commit. A patched leaf that splits is built twice.
 
-**Not covered.** The limit applies to each commit. Granted votes and votes with a reservation have pools of their own, so
-several of the largest commits at once can exceed the budget.
+**Failed first.** A limit for each commit alone was not enough: six concurrent writers, two of them at the limit, ended a server.
+A limit on their sum was not enough either: three writers of the same 700,000 keys and their reservations filled the heap with
+lock queues. A write of more than 131,072 keys of a map now takes no lock for each, and `RangeLocks` compares its sorted keys.
+
+**Not covered.** Votes with a reservation, and commits below a 16th of the heap, are bounded only by their pools, beside the budget.
 
 **Tests.** `CommitShapesTest` shrinks commits until a server process with 256 MiB admits them; splits, counters and references
-ended that server before. `CommitAdmissionTest` covers the charges and the new primary.
+ended that server before. `CommitAdmissionTest` covers the charges, concurrent commits and the new primary, and `LockSetTest` the locks.

@@ -66,6 +66,56 @@ class CommitAdmissionTest {
   }
 
   @Test
+  void largeCommitsMustFitTheHeapTogether() {
+    createMap(70_000);
+    Vote granted = client.createVote(false, 0, NO_OIDS, createObject(2, 2 * MIB));
+    client.call(granted);
+    Write puts = createPuts(4096, streamKeys(70_000, 50));
+
+    assertRefused(ErrorCode.OVERLOADED, createObject(3, 2 * MIB));
+    assertRefused(ErrorCode.OVERLOADED, puts);
+    assertThat(client.commit(createObject(3, 400_000))).isPositive();
+    client.call(new Message.Finish(granted.commitId()));
+    assertThat(client.commit(puts)).isPositive();
+  }
+
+  @Test
+  void voteWithAReservationTakesTheMemoryOfItsWaiters() {
+    client.call(new Message.Reserve(7, new long[] {2}));
+    long waitingId = client.submit(client.createCommit(createObject(2, 2 * MIB)));
+    assertThat(client.getReply(waitingId)).isNull();
+
+    assertThat(client.call(client.createVote(false, 7, NO_OIDS, createObject(2, 2 * MIB))))
+        .isInstanceOf(Voted.class);
+    assertThat(((Refused) client.getReply(waitingId)).code()).isEqualTo(ErrorCode.OVERLOADED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void largeWriteLocksExactlyItsKeys(boolean largeIsFirst) {
+    ScriptedServer.Client writer = new ScriptedServer(1024 * MIB, MIB).connect();
+    writer.call(new AllocateOids(1, 0));
+    writer.commit(createWrite(ROOT_OID, 4096, map -> map.reset(MapWrite.Action.CREATE)));
+    Write large =
+        createWrite(
+            ROOT_OID, 4096, map -> streamKeys(280_000, 2).forEach(key -> map.add(toKey(key), 1)));
+    Write sameKey = createPuts(4096, IntStream.of(1, 279_998));
+    Write otherKeys = createPuts(4096, IntStream.of(1, 279_999));
+    Write addition = createWrite(ROOT_OID, 4096, map -> map.add(toKey(2), 1));
+
+    for (Write small : List.of(otherKeys, addition, sameKey)) {
+      Vote first = writer.createVote(false, 0, NO_OIDS, largeIsFirst ? large : small);
+      Vote second = writer.createVote(false, 0, NO_OIDS, largeIsFirst ? small : large);
+      writer.call(first);
+      long secondId = writer.submit(second);
+      assertThat(writer.getReply(secondId) == null).isEqualTo(small.equals(sameKey));
+      writer.call(new Message.Abort(first.commitId()));
+      assertThat(writer.getReply(secondId)).isInstanceOf(Voted.class);
+      writer.call(new Message.Abort(second.commitId()));
+    }
+  }
+
+  @Test
   void eachNewMapIsCharged() {
     Write[] creates =
         IntStream.rangeClosed(1, 15_000)
@@ -188,11 +238,21 @@ class CommitAdmissionTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void waitingVoteKeepsItsPositionOnlyWhileItsClientRepeatsIt(boolean repeated) {
+    checkWaitingVote(repeated, 1);
+  }
+
+  @Test
+  @ExpectedFailure(bug = 40, message = "the reply to a put behind an abandoned vote")
+  void abandonedLargeVoteDelaysNoOtherKey() {
+    checkWaitingVote(false, 2 * MIB);
+  }
+
+  private void checkWaitingVote(boolean repeated, int objectBytes) {
     createMap(1);
     Vote held = client.createVote(false, 0, NO_OIDS, createPuts(4096, IntStream.of(1)));
     client.call(held);
     Write clear = createWrite(ROOT_OID, 4096, map -> map.reset(MapWrite.Action.CLEAR));
-    Vote waiting = client.createVote(false, 0, NO_OIDS, clear);
+    Vote waiting = client.createVote(false, 0, NO_OIDS, clear, createObject(2, objectBytes));
     long waitingId = client.submit(waiting);
     long unrelatedId = client.submit(client.createCommit(createPuts(4096, IntStream.of(2))));
 
@@ -209,6 +269,9 @@ class CommitAdmissionTest {
       assertThat(client.getReply(waitingId)).isInstanceOf(Voted.class);
       assertThat(client.getReply(unrelatedId)).isNull();
     } else {
+      assertThat(client.getReply(unrelatedId))
+          .as("the reply to a put behind an abandoned vote")
+          .isNotNull();
       assertThat(client.getReply(unrelatedId)).isInstanceOf(Saved.class);
     }
   }
@@ -299,6 +362,10 @@ class CommitAdmissionTest {
     }
   }
 
+  private static byte[] toKey(int key) {
+    return ByteBuffer.allocate(Integer.BYTES).putInt(key).array();
+  }
+
   private static IntStream streamKeys(int endKey, int step) {
     return IntStream.range(0, endKey / step).map(index -> index * step);
   }
@@ -308,7 +375,7 @@ class CommitAdmissionTest {
         ROOT_OID,
         maxNodeBytes,
         map ->
-            keys.mapToObj(key -> ByteBuffer.allocate(Integer.BYTES).putInt(key).array())
+            keys.mapToObj(CommitAdmissionTest::toKey)
                 .forEach(key -> map.put(new TreeEntry(key, new byte[34], NO_OIDS))));
   }
 

@@ -179,7 +179,28 @@ public record KeyOperations(byte[] data, int[] offsets) {
   }
 
   public boolean hasKeyIn(KeyInterval interval) {
-    byte[] lowKey = interval.lowKey();
+    int index = countBelow(interval.lowKey());
+    return index < getCount() && interval.contains(getKey(index));
+  }
+
+  /** Returns whether both write one key, other than by two additions. It walks the shorter list. */
+  public boolean conflictsWith(KeyOperations other) {
+    if (other.getCount() > getCount()) {
+      return other.conflictsWith(this);
+    }
+    for (int otherIndex = 0; otherIndex < other.getCount(); otherIndex++) {
+      byte[] key = other.getKey(otherIndex);
+      int index = countBelow(key);
+      if (index < getCount()
+          && Arrays.equals(getKey(index), key)
+          && (getKind(index) != Kind.ADD || other.getKind(otherIndex) != Kind.ADD)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private int countBelow(byte[] lowKey) {
     int low = 0;
     int high = getCount();
     while (low < high) {
@@ -190,7 +211,7 @@ public record KeyOperations(byte[] data, int[] offsets) {
         high = middle;
       }
     }
-    return low < getCount() && interval.contains(getKey(low));
+    return low;
   }
 
   /**

@@ -58,7 +58,7 @@ record LockSet(long[] exclusiveIds, long[] sharedIds, List<MapFootprint> maps) {
     }
     int keyCount = 0;
     for (MapFootprint map : maps) {
-      keyCount += map.keyIds().length;
+      keyCount += map.getKeyLockCount();
     }
     LongArrayList exclusiveIds = new LongArrayList(writtenOids.length + keyCount);
     exclusiveIds.addElements(0, writtenOids);
@@ -73,7 +73,7 @@ record LockSet(long[] exclusiveIds, long[] sharedIds, List<MapFootprint> maps) {
       }
     }
     for (MapFootprint map : maps) {
-      for (int index = 0; index < map.keyIds().length; index++) {
+      for (int index = 0; index < map.getKeyLockCount(); index++) {
         (map.isAddition(index) ? sharedIds : exclusiveIds).add(map.keyIds()[index]);
       }
     }
@@ -110,6 +110,15 @@ record LockSet(long[] exclusiveIds, long[] sharedIds, List<MapFootprint> maps) {
       mapsByRoot.compute(rootOid, MapFootprint::createFullRangeCheck);
     }
     return new LockSet(exclusiveIds, sharedIds, List.copyOf(mapsByRoot.values()));
+  }
+
+  /** Includes the keys that {@link RangeLocks} has. */
+  long countLocks() {
+    long count = (long) exclusiveIds.length + sharedIds.length;
+    for (MapFootprint map : maps) {
+      count += map.keyIds().length - map.getKeyLockCount();
+    }
+    return count;
   }
 
   boolean isEmpty() {

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  *     vote writes every key
  */
 record MapFootprint(long rootOid, boolean uncached, MapWrite write, long[] keyIds) {
+  /** A key's lock takes 32 bytes, and 48 more for each request once two of them name it. */
+  private static final int MAX_KEY_LOCKS = 1 << 17;
+
   /** Decodes an intact envelope, and throws as {@link MapWrite#decodeChecked} does. */
   static MapFootprint decodeChecked(Write rootWrite) {
     byte[] envelope = Compression.expand(Objects.requireNonNull(rootWrite.envelope()));
@@ -60,6 +63,19 @@ record MapFootprint(long rootOid, boolean uncached, MapWrite write, long[] keyId
     return writesEveryKey() || !write.checks().isEmpty();
   }
 
+  /** Returns how many keys have locks of their own: all, or none if {@link RangeLocks} has them. */
+  int getKeyLockCount() {
+    return locksKeysAsRanges() ? 0 : keyIds.length;
+  }
+
+  boolean locksKeysAsRanges() {
+    return keyIds.length > MAX_KEY_LOCKS;
+  }
+
+  boolean hasRangeLocks() {
+    return hasRanges() || locksKeysAsRanges();
+  }
+
   boolean isAddition(int index) {
     return write.operations().getKind(index) == KeyOperations.Kind.ADD;
   }
@@ -70,6 +86,12 @@ record MapFootprint(long rootOid, boolean uncached, MapWrite write, long[] keyId
       return !other.write.isReadOnly();
     }
     return write.checksKeyOf(other.write.operations());
+  }
+
+  /** Returns whether both write a key for which one of them takes no lock of its own. */
+  boolean sharesUnlockedKey(MapFootprint other) {
+    return (locksKeysAsRanges() || other.locksKeysAsRanges())
+        && write.operations().conflictsWith(other.write.operations());
   }
 
   /** Returns whether {@code nodes} hold the entries on which its operations are based. */

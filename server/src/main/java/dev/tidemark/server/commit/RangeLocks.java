@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The part of the {@link LockTable} that locks key ranges and whole maps. A checked range is a
  * shared lock, which is incompatible with a write of one of its keys. Requests without ranges are
- * never compared with each other.
+ * never compared with each other. The keys of a very large write are compared here too, in their
+ * sorted order, which takes no memory.
  */
 final class RangeLocks {
   /** The granted and waiting requests that name one map, in arrival order. */
@@ -26,7 +27,7 @@ final class RangeLocks {
     for (MapFootprint map : request.getMaps()) {
       MapRequests requests = requestsByRoot.computeIfAbsent(map.rootOid(), _ -> new MapRequests());
       requests.all.put(request, map);
-      if (map.hasRanges()) {
+      if (map.hasRangeLocks()) {
         requests.withRanges.put(request, map);
       }
     }
@@ -51,12 +52,13 @@ final class RangeLocks {
     for (MapFootprint map : request.getMaps()) {
       MapRequests requests = Objects.requireNonNull(requestsByRoot.get(map.rootOid()));
       SequencedMap<Request, MapFootprint> others =
-          map.hasRanges() ? requests.all : requests.withRanges;
+          map.hasRangeLocks() ? requests.all : requests.withRanges;
       if (others.isEmpty()) {
         continue;
       }
       for (Map.Entry<Request, MapFootprint> other : others.reversed().entrySet()) {
-        if ((other.getKey().precedes(request, true) && other.getValue().dependsOn(map))
+        if ((other.getKey().precedes(request, true)
+                && (other.getValue().dependsOn(map) || other.getValue().sharesUnlockedKey(map)))
             || (other.getKey().precedes(request, false) && map.dependsOn(other.getValue()))) {
           return other.getKey();
         }

@@ -97,8 +97,7 @@ final class Reservations {
     }
 
     long getTimeoutNanos() {
-      return periodNanos
-          + GRACE_NANOS_PER_LOCK * (lockSet.exclusiveIds().length + lockSet.sharedIds().length);
+      return periodNanos + GRACE_NANOS_PER_LOCK * lockSet.countLocks();
     }
 
     void answer(PrimaryReply answer) {

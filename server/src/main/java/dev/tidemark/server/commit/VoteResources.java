@@ -22,6 +22,7 @@ final class VoteResources {
   private final long[] grantedBytesBySizeClass = new long[CommitMemory.SIZE_CLASS_COUNT];
   private long grantedDiskBytes;
   private long waitingBytes;
+  private long largeCommitHeapBytes;
   private long chargedNodeBytes;
 
   VoteResources(
@@ -38,6 +39,10 @@ final class VoteResources {
     return new Charge(footprint);
   }
 
+  boolean isHeapOvercommitted() {
+    return largeCommitHeapBytes > 0 && !memory.fitsHeap(largeCommitHeapBytes);
+  }
+
   private @Nullable Refused findDiskRefusal(long diskBytes) {
     // Granted votes count too, because a finish is never refused for lack of space.
     return diskBudget.findRefusal(grantedDiskBytes + diskBytes, context.scheduler().getNanos());
@@ -50,6 +55,7 @@ final class VoteResources {
     private final int sizeClass;
     private final CommitCost costWithoutNodes;
     private long diskBytes;
+    private long largeHeapBytes;
     private boolean waiting;
 
     private Charge(Footprint footprint) {
@@ -77,13 +83,53 @@ final class VoteResources {
           : null;
     }
 
+    /**
+     * Counts the vote at {@code heapBytes}, or returns its refusal. Large commits must fit the heap
+     * together. The pools bound the others, which therefore pass. So does a vote with a
+     * reservation, because the counted votes may be waiting for its locks.
+     */
+    @Nullable Refused admitHeap(long heapBytes) {
+      if (heapBytes <= 2 * memory.getPoolBytes()) {
+        return null;
+      }
+      long otherBytes = largeCommitHeapBytes - largeHeapBytes;
+      if (otherBytes > 0
+          && footprint.vote().reservationId() == 0
+          && !memory.fitsHeap(otherBytes + heapBytes)) {
+        return createHeapRefusal();
+      }
+      largeHeapBytes = heapBytes;
+      largeCommitHeapBytes = otherBytes + heapBytes;
+      return null;
+    }
+
     /** Sets the cost of the validated vote. Returns its refusal, or null if it fits. */
-    @Nullable Refused admitCost(CommitCost cost) {
+    @Nullable Refused admitCost(CommitCost cost, boolean nodesCounted) {
       diskBytes = cost.diskBytes();
-      Refused tooLarge = memory.findRefusal(cost);
-      return tooLarge != null || footprint.loggedWrites().isEmpty()
-          ? tooLarge
-          : findDiskRefusal(diskBytes);
+      Refused refusal = memory.findRefusal(cost);
+      if (refusal == null && !footprint.loggedWrites().isEmpty()) {
+        refusal = findDiskRefusal(diskBytes);
+      }
+      return refusal == null && nodesCounted ? admitHeap(cost.heapBytes()) : refusal;
+    }
+
+    /** Returns a refusal if it is one of the large commits, and they exceed the budget. */
+    @Nullable Refused findExcessRefusal() {
+      return largeHeapBytes > 0 && isHeapOvercommitted() ? createHeapRefusal() : null;
+    }
+
+    private Refused createHeapRefusal() {
+      context.counters().overloadRefusals.increment();
+      return new Refused(
+          ErrorCode.OVERLOADED,
+          "Other large commits take %s bytes of the heap"
+              .formatted(largeCommitHeapBytes - largeHeapBytes));
+    }
+
+    void releaseMemory() {
+      endWait();
+      largeCommitHeapBytes -= largeHeapBytes;
+      largeHeapBytes = 0;
     }
 
     /**

@@ -94,6 +94,15 @@ final class Votes {
     Reservations.Consumed reserved = reservations.consume(vote.reservationId());
     PendingCommit commit =
         new PendingCommit(footprint, reserved == null ? null : reserved.keyPin(), reply);
+    // Before its locks take memory. A vote with a reservation is never refused here.
+    Refused refusal = commit.charge.admitHeap(commit.charge.getCostWithoutNodes().heapBytes());
+    if (refusal != null) {
+      reply.accept(refusal);
+      return;
+    }
+    if (reserved != null && resources.isHeapOvercommitted()) {
+      refuseBlockedLargeVotes();
+    }
     commits.put(vote.commitId(), commit);
     if (commit.awaitHandover()) {
       if (reserved != null) {
@@ -103,6 +112,16 @@ final class Votes {
       lockTable.acquire(commit.locks);
     } else {
       lockTable.replace(reserved.locks(), commit.locks);
+    }
+  }
+
+  /** Frees memory for a vote with a reservation. The clients retry. */
+  private void refuseBlockedLargeVotes() {
+    for (PendingCommit commit : List.copyOf(commits.values())) {
+      Refused refusal = commit.blocked ? commit.charge.findExcessRefusal() : null;
+      if (refusal != null) {
+        commit.end(refusal);
+      }
     }
   }
 
@@ -204,10 +223,11 @@ final class Votes {
           footprint,
           bound == null ? charge.getCostWithoutNodes() : bound,
           bound == null,
-          verdict -> onValidated(verdict, waitedNanos));
+          verdict -> onValidated(verdict, bound == null, waitedNanos));
     }
 
-    private void onValidated(ConflictIndex.Verdict verdict, long waitedNanos) {
+    private void onValidated(
+        ConflictIndex.Verdict verdict, boolean nodesCounted, long waitedNanos) {
       if (!equals(commits.get(vote.commitId()))) {
         // The term ended during a disk read, and the vote has been refused.
         return;
@@ -216,7 +236,7 @@ final class Votes {
         reject(verdict.rejection());
         return;
       }
-      Refused refusal = charge.admitCost(verdict.cost());
+      Refused refusal = charge.admitCost(verdict.cost(), nodesCounted);
       if (refusal != null) {
         end(refusal);
       } else if (vote.finish()) {
@@ -386,7 +406,7 @@ final class Votes {
 
     private void removeCommit() {
       commits.remove(vote.commitId());
-      charge.endWait();
+      charge.releaseMemory();
       conflictIndex.getRecentKeys().unpin(keyPin);
     }
   }
