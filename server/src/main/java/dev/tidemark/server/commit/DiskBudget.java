@@ -43,7 +43,9 @@ final class DiskBudget {
   }
 
   void recordReport(int memberId, long availableBytes, long nowNanos) {
-    reportsByMemberId.put(memberId, new Report(writtenBytes + availableBytes, nowNanos));
+    // A read replica reports Long.MAX_VALUE, and may become a voter before its next report.
+    long limitBytes = writtenBytes + Math.min(availableBytes, Long.MAX_VALUE - writtenBytes);
+    reportsByMemberId.put(memberId, new Report(limitBytes, nowNanos));
     lowestLimitBytes =
         reportsByMemberId.values().stream().mapToLong(Report::limitBytes).min().orElseThrow();
   }

@@ -25,6 +25,20 @@ class DiskBudgetTest {
   }
 
   @Test
+  void promotedReplicasHaveRoomUntilTheirNextReport() {
+    budget.recordAdmitted(100);
+    budget.recordApplied(100, 100);
+    budget.advanceTick();
+    budget.advanceTick();
+
+    // This is what a read replica reports.
+    budget.recordReport(1, Long.MAX_VALUE, LATER_NANOS);
+    budget.recordReport(2, Long.MAX_VALUE, LATER_NANOS);
+
+    assertThat(budget.findRefusal(1000, LATER_NANOS)).isNull();
+  }
+
+  @Test
   void refusesWhatOnlyAMinorityHasRoomFor() {
     budget.recordReport(0, AMPLE_BYTES, LATER_NANOS);
     budget.recordReport(1, 1000, LATER_NANOS);
