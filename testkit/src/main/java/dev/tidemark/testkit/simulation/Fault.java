@@ -26,6 +26,10 @@ enum Fault {
    * reach only that server.
    */
   LOSE_DATA_AFTER_OUTAGE,
+  /** As many members as is tolerable lose data, and then reach only the member that lags most. */
+  LOSE_DATA_AND_PARTITION,
+  /** A member moves to an empty machine, and later returns to its old disk and marker. */
+  MOVE_SERVER,
   /** A restore, a forced recovery, or the rollback of a standalone server. */
   REPLACE_HISTORY,
   CRASH_CLIENT,

@@ -98,6 +98,17 @@ final class FaultScheduler {
         }
       }
       case LOSE_DATA_AFTER_OUTAGE -> startOutage(server);
+      case LOSE_DATA_AND_PARTITION -> loseDataAndPartition(findMostLaggingServer(), List.of());
+      case MOVE_SERVER -> {
+        moveServer(server);
+        scheduleBeforeHealing(
+            random.nextDurationNanos(500, 5000),
+            () -> {
+              if (server.hasFormerMachine()) {
+                moveServer(server);
+              }
+            });
+      }
       case REPLACE_HISTORY -> {
         cluster.takeBackup(server);
         scheduleBeforeHealing(random.nextDurationNanos(2, 2000), cluster::replaceHistory);
@@ -141,6 +152,19 @@ final class FaultScheduler {
     return server.hasFormerMachine() && random.isHit(0.7)
         ? DataLoss.OTHER_MACHINE
         : random.isHit(0.3) ? DataLoss.ROLLBACK : random.choose(List.of(DataLoss.values()));
+  }
+
+  private void moveServer(SimulatedServer server) {
+    if (mayLoseData()) {
+      server.loseData(DataLoss.OTHER_MACHINE);
+      simulator.schedule(random.nextDurationNanos(1, 500), server::start);
+    }
+  }
+
+  private SimulatedServer findMostLaggingServer() {
+    return Collections.min(
+        cluster.listInstalledServers(),
+        Comparator.comparingLong(server -> server.getDisk().getState().changeLog().getLastTid()));
   }
 
   /** A change takes milliseconds, which an outage at a random time would rarely hit. */

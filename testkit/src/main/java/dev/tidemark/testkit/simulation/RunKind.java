@@ -4,7 +4,7 @@ package dev.tidemark.testkit.simulation;
 public enum RunKind {
   /** Brief faults of every kind, with a fixed membership. */
   FAULTS,
-  /** Fewer faults, while an operator changes the membership. */
+  /** An operator changes the membership. Half of these runs have fewer faults. */
   MEMBERSHIP,
   /** A minority is sick for the whole fault phase, and nothing else goes wrong. */
   SICK_MINORITY

@@ -37,9 +37,12 @@ record Scenario(
     long retainedLogBytes) {
 
   static Scenario create(SeededRandom random) {
-    Set<Fault> faults = EnumSet.of(random.choose(List.of(Fault.values())));
+    List<Fault> commonFaults =
+        List.copyOf(
+            EnumSet.complementOf(EnumSet.of(Fault.LOSE_DATA_AND_PARTITION, Fault.MOVE_SERVER)));
+    Set<Fault> faults = EnumSet.of(random.choose(commonFaults));
     double faultProbability = random.choose(0.1, 0.4, 0.9);
-    for (Fault fault : Fault.values()) {
+    for (Fault fault : commonFaults) {
       if (random.isHit(faultProbability)) {
         faults.add(fault);
       }
@@ -50,9 +53,17 @@ record Scenario(
             : random.isHit(0.6) ? RunKind.MEMBERSHIP : RunKind.SICK_MINORITY;
     boolean sick = kind == RunKind.SICK_MINORITY;
     if (kind == RunKind.MEMBERSHIP) {
-      // Changes complete only between faults.
-      faults.removeIf(fault -> fault == Fault.REPLACE_HISTORY || random.isHit(0.6));
-      faults.add(Fault.LOSE_DATA_AFTER_OUTAGE);
+      faults.remove(Fault.REPLACE_HISTORY);
+      if (random.isHit(0.5)) {
+        // Changes complete only between faults, so these runs complete more of them.
+        faults.removeIf(_ -> random.isHit(0.6));
+        faults.add(Fault.LOSE_DATA_AFTER_OUTAGE);
+      } else {
+        faults.addAll(List.of(Fault.CRASH_SERVER, Fault.LOSE_DATA_AND_PARTITION));
+        if (random.isHit(faultProbability)) {
+          faults.add(Fault.MOVE_SERVER);
+        }
+      }
     }
     long meanThinkMillis =
         kind == RunKind.FAULTS ? random.choose(8, 60, 200, 500) : random.choose(150, 300);

@@ -17,6 +17,9 @@ final class ServerDisk {
   private static final long DISK_BYTES = 1L << 40;
   private static final long TYPICAL_WRITE_NANOS = 200_000;
 
+  /** The 20 ms of docs/replication.md, plus a margin for the drift of the server's clock. */
+  private static final long SLOW_WRITE_THRESHOLD_NANOS = SeededRandom.toNanos(21);
+
   /** The disk at one instant. The marker is not on it. */
   record Image(StoredState state, MemoryDisk.Image log) {}
 
@@ -91,7 +94,12 @@ final class ServerDisk {
 
   void slowDown(long durationNanos) {
     slowEndNanos = simulator.getNanos() + durationNanos;
-    slowWriteNanos = random.nextDurationNanos(25, 1000);
+    slowWriteNanos = random.nextDurationNanos(10, 1000);
+  }
+
+  /** Returns whether writes take so long that the server must lose its role and its clients. */
+  boolean exceedsSlowWriteThreshold() {
+    return getSlowWriteNanos() > SLOW_WRITE_THRESHOLD_NANOS;
   }
 
   /** Fails one of the next syncs, or stops the process in the middle of one of its next writes. */

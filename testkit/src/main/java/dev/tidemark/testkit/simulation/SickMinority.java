@@ -66,17 +66,17 @@ final class SickMinority {
     Sickness sickness = simulator.random.choose(List.of(Sickness.values()));
     sicknesses.add(server.name + " " + sickness);
     simulator.count(Coverage.SICK_SERVER);
-    if (sickness == Sickness.SLOW_DISK || sickness == Sickness.FULL_DISK) {
-      unfitHosts.add(server.name);
-    }
-    if (sickness == Sickness.SLOW_DISK) {
-      slowHosts.add(server.name);
-    }
     sickness.applyTo(
         simulator,
         cluster,
         server,
         Math.max(0, simulator.scenario.faultPhaseNanos() - simulator.getNanos()));
+    if (server.getDisk().exceedsSlowWriteThreshold()) {
+      slowHosts.add(server.name);
+    }
+    if (slowHosts.contains(server.name) || sickness == Sickness.FULL_DISK) {
+      unfitHosts.add(server.name);
+    }
   }
 
   private void checkProgress() {
