@@ -44,7 +44,8 @@ class RebalanceTest extends ScriptedSession {
     String farAddress = server.getRemoteAddress();
     roundTrips.put(farAddress, Duration.ofMillis(80));
 
-    ScriptedConnection probe = findProbe(Duration.ofSeconds(6));
+    // Two measurements, each after a mean delay of 1 s and with eight samples of 80 ms.
+    ScriptedConnection probe = findProbe(Duration.ofSeconds(4));
     welcomeProbe(probe, IDENTITY);
     welcome(Verdict.RESUME, server.expect(Hello.class).message().position().tid());
     server.answerLastPing();
