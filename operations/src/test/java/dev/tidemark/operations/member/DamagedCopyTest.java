@@ -105,7 +105,7 @@ class DamagedCopyTest {
     return oids;
   }
 
-  private static boolean isInLog(LocalCluster cluster, int serverIndex, int objectIndex)
+  static boolean isInLog(LocalCluster cluster, int serverIndex, int objectIndex)
       throws IOException {
     String pattern = new String(createData(objectIndex), 1000, 32, StandardCharsets.ISO_8859_1);
     try {

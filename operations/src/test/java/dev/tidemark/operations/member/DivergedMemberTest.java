@@ -1,5 +1,6 @@
 package dev.tidemark.operations.member;
 
+import static dev.tidemark.operations.member.TestCluster.runCommand;
 import static dev.tidemark.operations.member.TestCluster.runMember;
 import static dev.tidemark.server.command.ExitCode.SUCCESS;
 import static dev.tidemark.server.command.ExitCode.USAGE;
@@ -9,6 +10,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
+import dev.tidemark.operations.inspect.ChangesCommand;
+import dev.tidemark.operations.inspect.InspectCommand;
+import dev.tidemark.operations.transfer.ExportCommand;
 import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.testkit.LocalCluster;
 import java.io.IOException;
@@ -22,9 +26,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A commit that only one server holds stays recoverable. */
 class DivergedMemberTest {
-  /** A starting server purges nothing for 3.2 s. */
-  private static final Duration PURGE_DELAY = Duration.ofSeconds(5);
-
   @TempDir Path directory;
   @TempDir Path snapshots;
 
@@ -67,6 +68,7 @@ class DivergedMemberTest {
       try (TidemarkClient client = connectClient(cluster.getClientAddress(2));
           ReadTransaction tx = client.beginRead()) {
         assertThat(tx.load(oid)).isEqualTo(value);
+        assertCommandsShowCommit(cluster.getClientAddress(2), oid, tx.getStartTid(oid));
       }
     }
   }
@@ -92,23 +94,38 @@ class DivergedMemberTest {
     }
   }
 
+  private void assertCommandsShowCommit(String address, long oid, long tid) {
+    String servers = "--servers=" + address;
+    assertThat(runCommand(new ChangesCommand(), USAGE, servers, "--since=1900-01-01T00:00Z"))
+        .contains("does not reach back");
+    assertThat(runCommand(new ChangesCommand(), SUCCESS, servers, "--since=9999-01-01T00:00Z"))
+        .isEmpty();
+    assertThat(runCommand(new InspectCommand(), SUCCESS, servers, oid)).contains("TID " + tid);
+    assertThat(
+            runCommand(
+                new ExportCommand(), SUCCESS, servers, "--output", snapshots.resolve("export")))
+        .contains("Exported 1 objects");
+  }
+
   private static void writeUntilLogIsPurged(LocalCluster cluster) {
     cluster.awaitServing(0);
     cluster.awaitServing(1);
     byte[] data = new byte[128 << 10];
     new Random(1).nextBytes(data);
     try (TidemarkClient client = connectClient(cluster.getServers())) {
-      long endNanos = System.nanoTime() + PURGE_DELAY.toNanos();
-      TestCluster.waitUntil(
-          "the purge delay has passed",
-          () -> {
-            long _ = client.run((Transaction tx) -> tx.create(data));
-            return System.nanoTime() - endNanos > 0;
-          });
-      // Later segments reuse the purged files.
+      // These commits take the log past the last index of server 2.
       for (int count = 0; count < 20; count++) {
         long _ = client.run((Transaction tx) -> tx.create(data));
       }
+      long _ = client.run((Transaction tx) -> tx.create(DiskFaultTest.createData(0)));
+      // A restart finds a purged segment again, unless its file has been reused.
+      TestCluster.waitUntil(
+          "an entry that server 2 lacks is overwritten",
+          () -> {
+            long _ = client.run((Transaction tx) -> tx.create(DiskFaultTest.createData(1)));
+            return !DamagedCopyTest.isInLog(cluster, 0, 0)
+                && !DamagedCopyTest.isInLog(cluster, 1, 0);
+          });
     }
   }
 
