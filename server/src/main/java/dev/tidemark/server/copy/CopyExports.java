@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -136,6 +137,11 @@ public final class CopyExports implements CopySource {
   public synchronized void releaseIdleExports(Duration idleTimeout) {
     long nowNanos = System.nanoTime();
     releaseLeases(lease -> nowNanos - lease.lastUseNanos >= idleTimeout.toNanos());
+  }
+
+  /** Releases the exports whose receivers match {@code memberIdFilter}. */
+  public synchronized void releaseExports(IntPredicate memberIdFilter) {
+    releaseLeases(lease -> memberIdFilter.test(lease.memberId));
   }
 
   private void releaseLeases(Predicate<Lease> condition) {

@@ -35,6 +35,7 @@ public final class CopyReceiver {
   }
 
   private final CopySourceSelector selector = new CopySourceSelector();
+  private final CopyBackoff backoff = new CopyBackoff();
   private final Verifier verifier;
   private final int memberId;
   private final CopyDirectories directories;
@@ -70,9 +71,23 @@ public final class CopyReceiver {
    * @param peers the other members, the primary first
    */
   public Download downloadState(List<Member> peers, long minimumIndex) throws IOException {
+    backoff.checkRetryAllowed(availableBytes.getAsLong(), System.nanoTime());
     Member peer = selector.selectSource(peers);
     logHolds.acquireInitialHolds();
     Export export = createExport(peer, minimumIndex);
+    try {
+      copyAndVerify(peer, export, peers);
+    } catch (IOException failure) {
+      // This server's own failure may last, and must not fill the disks of the others.
+      backoff.recordFailure(failure, System.nanoTime());
+      releaseExport(peer, export.id());
+      logHolds.releaseHolds();
+      throw failure;
+    }
+    return new Download(peer, export.id());
+  }
+
+  private void copyAndVerify(Member peer, Export export, List<Member> peers) throws IOException {
     copyFiles(peer, export);
     try {
       verifier.verifyCopy(directories.getIncoming(), peers, this::checkNotCancelled);
@@ -86,7 +101,6 @@ public final class CopyReceiver {
       throw damage;
     }
     directories.markComplete();
-    return new Download(peer, export.id());
   }
 
   private Export createExport(Member peer, long minimumIndex) {
@@ -120,10 +134,7 @@ public final class CopyReceiver {
         peer.id(),
         totalBytes - missingBytes);
     if (missingBytes > availableBytes.getAsLong()) {
-      logHolds.releaseHolds();
-      throw new IOException(
-          "The copy needs %s more bytes of disk space, but only %s are available"
-              .formatted(missingBytes, availableBytes.getAsLong()));
+      throw new CopyBackoff.InsufficientSpaceException(missingBytes, availableBytes.getAsLong());
     }
     logHolds.acquireHolds(export.position().index());
     lastProgressNanos = System.nanoTime();

@@ -2,7 +2,9 @@ package dev.tidemark.server.copy;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
 
 /**
@@ -39,6 +41,13 @@ public final class LogHolds {
     if (previous != null) {
       previous.release().run();
     }
+  }
+
+  /** Releases the holds whose owners match {@code memberIdFilter}. */
+  public synchronized void releaseHolds(IntPredicate memberIdFilter) {
+    List.copyOf(holdsByMemberId.keySet()).stream()
+        .filter(memberIdFilter::test)
+        .forEach(memberId -> replaceHold(new HoldRequest(memberId, NO_INDEX)));
   }
 
   /** Releases the holds that were not renewed for {@code idleTimeout}; zero releases all. */

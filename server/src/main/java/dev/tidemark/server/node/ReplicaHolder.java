@@ -207,6 +207,8 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
 
   private void maintainCopies() {
     try {
+      exports.releaseExports(this::isNonMemberServer);
+      logHolds.releaseHolds(this::isNonMemberServer);
       // An export holds files and log entries that would otherwise be deleted.
       exports.releaseIdleExports(getAvailableBytes() < 0 ? Duration.ZERO : EXPORT_IDLE_TIMEOUT);
       // Holds yield before commits would be refused, because they grow on every voter at once.
@@ -232,6 +234,20 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
     }
   }
 
+  /** A negative {@code memberId} is a backup's. */
+  private boolean isNonMemberServer(int memberId) {
+    return memberId >= 0
+        && node.log().getMembers().stream().noneMatch(member -> member.id() == memberId);
+  }
+
+  private CopySource.Export createExport(ExportRequest request) {
+    if (isNonMemberServer(request.memberId())) {
+      throw new ControlException(
+          ErrorCode.UNAVAILABLE, "Server " + request.memberId() + " is not a member");
+    }
+    return exports.createExport(request);
+  }
+
   private boolean canHoldLog() {
     return getAvailableBytes() > node.config().get(Settings.MIN_FREE_SPACE);
   }
@@ -244,7 +260,7 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
     commands.register(
         CopySource.CREATE_EXPORT_COMMAND,
         Role.ADMIN,
-        body -> Json.encode(exports.createExport(Json.decode(body, ExportRequest.class))));
+        body -> Json.encode(createExport(Json.decode(body, ExportRequest.class))));
     commands.register(
         CopySource.READ_CHUNK_COMMAND,
         Role.ADMIN,
@@ -260,8 +276,9 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
         LogHolds.COMMAND,
         Role.SERVER,
         body -> {
-          if (canHoldLog()) {
-            logHolds.replaceHold(Json.decode(body, LogHolds.HoldRequest.class));
+          LogHolds.HoldRequest request = Json.decode(body, LogHolds.HoldRequest.class);
+          if (canHoldLog() && !isNonMemberServer(request.memberId())) {
+            logHolds.replaceHold(request);
           }
           return new byte[0];
         });
