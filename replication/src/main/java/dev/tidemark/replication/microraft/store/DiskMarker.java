@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +40,9 @@ final class DiskMarker implements AutoCloseable {
   private static final int HEADER_BYTES = 40;
   private static final Set<PosixFilePermission> OWNER_ONLY =
       PosixFilePermissions.fromString("rwx------");
+
+  /** A log directory that this process cannot see may exist in another mount namespace. */
+  private static final Duration MIN_STALE_AGE = Duration.ofDays(7);
 
   private final Disk disk;
   private final MarkerDirectory markerDirectory;
@@ -91,12 +95,16 @@ final class DiskMarker implements AutoCloseable {
   private static void deleteStaleMarkers(Path directory) throws IOException {
     try (var markers = Files.newDirectoryStream(directory, "*" + SUFFIX)) {
       for (Path marker : markers) {
-        ByteBuffer content = readMarker(Disk.SYSTEM, marker);
+        ByteBuffer content = isExpired(marker) ? readMarker(Disk.SYSTEM, marker) : null;
         if (content != null && Files.notExists(decodeLogDirectory(content))) {
           Files.deleteIfExists(marker);
         }
       }
     }
+  }
+
+  private static boolean isExpired(Path marker) {
+    return System.currentTimeMillis() - marker.toFile().lastModified() > MIN_STALE_AGE.toMillis();
   }
 
   private static @Nullable ByteBuffer readMarker(Disk disk, Path marker) throws IOException {

@@ -2,9 +2,15 @@ package dev.tidemark.replication.microraft.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.protocol.io.MemoryDisk;
 import dev.tidemark.replication.LogPosition;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -56,6 +62,26 @@ class DiskMarkerTest {
     simulation.log.maintainSpareFiles();
 
     assertThat(isVerifiedAfterRestart()).isTrue();
+  }
+
+  @Test
+  void deletesMarkerOfInvisibleLogDirectoryOnlyAfterAWeek() throws IOException {
+    simulation.log.maintainSpareFiles();
+    byte[] content =
+        simulation.markerDisk.readFile(
+            simulation.markerDisk.listDirectory(SimulatedLog.MARKER_DIRECTORY).getFirst());
+    Path directory = Files.createTempDirectory(Path.of("/dev/shm"), "tidemark-markers");
+    try {
+      Path marker = Files.write(directory.resolve("other.marker"), content);
+      DiskMarker.prepareDirectory(directory);
+      assertThat(marker).exists();
+
+      Files.setLastModifiedTime(marker, FileTime.from(Instant.now().minus(Duration.ofDays(8))));
+      DiskMarker.prepareDirectory(directory);
+      assertThat(marker).doesNotExist();
+    } finally {
+      FileTrees.deleteTree(directory);
+    }
   }
 
   private boolean isVerifiedAfterRestart() throws IOException {
