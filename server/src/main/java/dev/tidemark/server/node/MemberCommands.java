@@ -8,9 +8,11 @@ import dev.tidemark.replication.Member;
 import dev.tidemark.server.ServerCore;
 import dev.tidemark.server.command.Json;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -72,11 +74,20 @@ final class MemberCommands {
     core.get().setDraining(draining);
     if (draining && core.get().isPrimary()) {
       List<Member> voters = node.listPeers().stream().filter(Member::voter).toList();
-      node.fetchStatuses(voters, STATUS_TIMEOUT).stream()
-          .filter(ServerStatus::serving)
-          .max(Comparator.comparingLong(ServerStatus::appliedIndex))
+      findSuccessor(node.fetchStatuses(voters, STATUS_TIMEOUT))
           .ifPresent(successor -> transferPrimary(successor.memberId()));
     }
+  }
+
+  /**
+   * Returns the target of a transfer among the other {@code voters}, unless one already serves as
+   * the primary. A server whose disk hangs cannot save the new term, and never learns of that.
+   */
+  static Optional<ServerStatus> findSuccessor(Collection<ServerStatus> voters) {
+    List<ServerStatus> serving = voters.stream().filter(ServerStatus::serving).toList();
+    return serving.stream().anyMatch(ServerStatus::primary)
+        ? Optional.empty()
+        : serving.stream().max(Comparator.comparingLong(ServerStatus::appliedIndex));
   }
 
   private void transferPrimary(int memberId) {

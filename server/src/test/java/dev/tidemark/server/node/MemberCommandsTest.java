@@ -1,0 +1,42 @@
+package dev.tidemark.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class MemberCommandsTest {
+  @Test
+  void drainTransfersTheRoleOnlyWhileNoOtherVoterIsThePrimary() {
+    ServerStatus lagging = createStatus(1, false, 10);
+    ServerStatus current = createStatus(2, false, 20);
+
+    assertThat(MemberCommands.findSuccessor(List.of(lagging, current))).contains(current);
+    assertThat(MemberCommands.findSuccessor(List.of(lagging, createStatus(2, true, 20)))).isEmpty();
+  }
+
+  private static ServerStatus createStatus(int memberId, boolean primary, long appliedIndex) {
+    return new ServerStatus(
+        memberId,
+        new UUID(1, 1),
+        "test",
+        0,
+        primary,
+        true,
+        true,
+        false,
+        1,
+        appliedIndex,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        List.of());
+  }
+}
