@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Elections {
   private static final Logger LOG = LoggerFactory.getLogger(Elections.class);
-  private static final int MAX_BACKOFF_DOUBLINGS = 3;
+  private static final int MAX_BACKOFF_DOUBLINGS = 6;
 
   /**
    * The election timeouts that the target of a leadership transfer has to itself. It has no
@@ -48,6 +48,9 @@ final class Elections {
   private long transferEndNanos;
   private boolean reportedShortLog;
 
+  /** Whether this server, being degraded, has delayed its pre-vote since it last knew a leader. */
+  private boolean deferredCandidacy;
+
   Elections(
       RaftContext context,
       int selfId,
@@ -71,6 +74,7 @@ final class Elections {
 
   void onLeaderKnown() {
     undecidedElectionCount = 0;
+    deferredCandidacy = false;
     quietUntilNanos = context.getNanos();
     transferEndNanos = quietUntilNanos;
   }
@@ -100,6 +104,10 @@ final class Elections {
   void sendRequest(Member target, VoteRequest request) {
     if (request.preVote()) {
       context.getGate().startPreVote();
+      if (context.getHealth().degraded() && !deferredCandidacy && undecidedElectionCount == 0) {
+        deferredCandidacy = true;
+        quietUntilNanos = context.getNanos() + baseTimeoutNanos / 2;
+      }
       // The election in which this server last voted may still succeed.
       if (context.getNanos() - quietUntilNanos < 0
           || isAwaitingTransfer()
@@ -150,6 +158,14 @@ final class Elections {
 
   void sendReply(Member target, int term, boolean preVote, boolean granted) {
     if (granted && endsBeforeState(Objects.requireNonNull(handledRequest))) {
+      return;
+    }
+    // The requester would stand in this candidate's own term, and split the vote.
+    Consensus consensus = context.getConsensus();
+    if (granted
+        && preVote
+        && consensus.getRole() == Role.CANDIDATE
+        && term == consensus.getTerm()) {
       return;
     }
     if (granted && !preVote) {

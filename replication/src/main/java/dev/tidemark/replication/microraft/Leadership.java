@@ -35,6 +35,7 @@ final class Leadership {
   private @Nullable MembershipChange change;
   private long changeStartNanos;
   private @Nullable LeadershipTransfer transfer;
+  private boolean resigned;
 
   Leadership(RaftContext context, int selfId) {
     this.context = context;
@@ -91,8 +92,17 @@ final class Leadership {
     }
   }
 
+  /**
+   * Falls silent, as if this process had ended. The followers elect a leader without waiting for
+   * the entries that they lack, and this server steps down for lack of a majority.
+   */
+  void resignLeadership() {
+    resigned = true;
+    context.getNetwork().resetOutboundConnections();
+  }
+
   boolean isTransferring() {
-    return transfer != null;
+    return transfer != null || resigned;
   }
 
   private boolean isCaughtUp(int memberId) {
@@ -152,7 +162,7 @@ final class Leadership {
   /** Reports the leader's own durable entries and appends the waiting ones. */
   void advanceLog() {
     consensus.reportMatch(selfId, context.getLog().getDurableIndex());
-    if (transfer != null && transfer.advanceTransfer()) {
+    if (resigned || (transfer != null && transfer.advanceTransfer())) {
       return;
     }
     transfer = null;
@@ -198,6 +208,9 @@ final class Leadership {
   }
 
   void sendUpdates() {
+    if (resigned) {
+      return;
+    }
     updateStreams();
     long nowNanos = context.getNanos();
     for (FollowerStream stream : streams.values()) {
@@ -235,6 +248,18 @@ final class Leadership {
         .mapToLong(FollowerStream::getAcknowledgedIndex)
         .min()
         .orElse(Long.MAX_VALUE);
+  }
+
+  /** Returns a member that has applied {@code minIndex}. Only committed entries are applied. */
+  @Nullable Member findCopySource(long minIndex) {
+    return streams.values().stream()
+        .filter(
+            stream ->
+                stream.hasRepliedWithin(context.getElectionTimeoutNanos())
+                    && stream.getAppliedIndex() >= minIndex)
+        .map(FollowerStream::getFollower)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns the streams of all other members. */

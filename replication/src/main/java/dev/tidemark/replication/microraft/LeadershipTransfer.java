@@ -9,7 +9,11 @@ import java.util.concurrent.CompletableFuture;
  * the slow leaders that need it most. It belongs to the Raft thread.
  */
 final class LeadershipTransfer {
-  /** The election timeouts for which the target may make no progress. */
+  /**
+   * The election timeouts for which the higher of the commit index and the target's acknowledged
+   * index may stay unchanged. A target that merely follows the commit index gets no more time: a
+   * majority is faster.
+   */
   private static final int IDLE_TIMEOUTS = 3;
 
   private final RaftContext context;
@@ -17,7 +21,7 @@ final class LeadershipTransfer {
   private final CompletableFuture<Void> result;
   private final int term;
   private final long timeoutNanos;
-  private long acknowledgedIndex;
+  private long progressIndex;
   private long progressNanos;
   private boolean triggered;
 
@@ -32,13 +36,16 @@ final class LeadershipTransfer {
 
   /** Returns false if the transfer has failed, so that the leader must append again. */
   boolean advanceTransfer() {
-    if (target.getAcknowledgedIndex() > acknowledgedIndex) {
-      acknowledgedIndex = target.getAcknowledgedIndex();
+    long acknowledgedIndex = target.getAcknowledgedIndex();
+    long leadingIndex = Math.max(acknowledgedIndex, context.getConsensus().getCommitIndex());
+    if (leadingIndex > progressIndex) {
+      progressIndex = leadingIndex;
       progressNanos = context.getNanos();
     }
     long lastIndex = context.getConsensus().getLastIndex();
     if (!triggered && acknowledgedIndex == lastIndex) {
       triggered = true;
+      progressNanos = context.getNanos();
       int lastTerm = context.getLog().getTail().getTerm(lastIndex);
       context
           .getNetwork()

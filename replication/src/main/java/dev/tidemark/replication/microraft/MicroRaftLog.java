@@ -182,13 +182,17 @@ public final class MicroRaftLog implements ReplicatedLog {
 
   private void replaceOutdatedState(Parts started) throws IOException {
     RaftDriver driver = started.driver();
-    Member leader = driver.findLeader();
     if (settings.kind() == ClusterKind.STANDALONE) {
       throw new IOException(
           "The store ends at index %s but the log is missing or damaged through index %s; restore a backup"
               .formatted(started.applier().getAppliedIndex(), started.applier().getMinCopyIndex()));
-    } else if (leader != null && leader.id() != settings.memberId()) {
-      started.applier().requestCopy(leader, started.applier().getMinCopyIndex());
+    }
+    long minIndex = started.applier().getMinCopyIndex();
+    // A leader cannot always hand over: the members that have the state may be unverified.
+    Leadership leadership = driver.findLeadership();
+    Member source = leadership == null ? driver.findLeader() : leadership.findCopySource(minIndex);
+    if (source != null && source.id() != settings.memberId()) {
+      started.applier().requestCopy(source, minIndex);
     }
   }
 

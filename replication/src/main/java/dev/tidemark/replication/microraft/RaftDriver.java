@@ -161,6 +161,11 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
   }
 
   @Override
+  public long getVoteTimeoutNanos() {
+    return elections.getTimeoutNanos();
+  }
+
+  @Override
   public void onMessage(Member sender, PeerMessage message) {
     thread.runGuarded(() -> handleMessage(sender, message));
   }

@@ -3,18 +3,23 @@ package dev.tidemark.replication.microraft;
 import static dev.tidemark.replication.LogCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.replication.LogCluster.Node;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.MemberRemovedException;
+import dev.tidemark.testing.ExpectedFailure;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -22,6 +27,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Who may be a member, on real logs and connections. */
 class MembershipRulesTest {
+  private static final String OUTDATED_LEADER = "a server that lacks a commit leads";
+
   @TempDir Path directory;
   private FaultyCluster cluster;
 
@@ -119,6 +126,100 @@ class MembershipRulesTest {
     try (MicroRaftLog log = new MicroRaftLog(cloned)) {
       assertThatThrownBy(() -> log.start(node, LogPosition.START)).hasMessageContaining("cloned");
     }
+  }
+
+  @Test
+  @ExpectedFailure(bug = 50, message = OUTDATED_LEADER)
+  void commitDuringIncompletePromotionSurvivesTheLossOfTwoOfFiveDisks() throws IOException {
+    List<Member> members = new ArrayList<>(startCluster(4).stream().map(Node::getMember).toList());
+    members.add(addReplica().toVoter());
+    List<Node> founders = cluster.getNodesByRole().subList(0, 4);
+    founders.getFirst().waitUntilVotersAreCurrent();
+    CountDownLatch crash = new CountDownLatch(1);
+    for (Node stalled : founders.subList(2, 4)) {
+      cluster.setWriteHook(
+          stalled,
+          () -> {
+            crash.await();
+            throw new IOException("The process ended before the write");
+          });
+    }
+    try {
+      waitUntil(
+          "the promotion is committed",
+          () -> {
+            var _ =
+                cluster
+                    .waitForLeader()
+                    .getLog()
+                    .changeMembers(members)
+                    .orTimeout(1, TimeUnit.SECONDS)
+                    .exceptionally(_ -> null)
+                    .join();
+            return founders.getFirst().getLog().getMembers().containsAll(members);
+          });
+      cluster.commit();
+      founders.subList(0, 2).forEach(cluster::stop);
+    } finally {
+      crash.countDown();
+    }
+    waitUntil("both stalled servers fail", () -> cluster.getFailures().size() >= 2);
+    cluster.getRunningNodes().forEach(cluster::stop);
+    cluster.getFailures().clear();
+    for (Node lost : founders.subList(0, 2)) {
+      cluster.restoreBackup(lost, FaultyCluster.EMPTY_DISK);
+    }
+    founders.forEach(node -> cluster.setWriteHook(node, WriteHook.NONE));
+
+    startAndAssertNoLeader(founders);
+  }
+
+  @Test
+  @ExpectedFailure(bug = 51, message = OUTDATED_LEADER)
+  void removedServersWithOneOldAndTwoEmptyDisksElectNobody() throws IOException {
+    List<Node> founders = startCluster(3);
+    List<Member> members = new ArrayList<>(founders.stream().map(Node::getMember).toList());
+    for (Node replaced : founders.reversed()) {
+      members.add(addReplica().toVoter());
+      cluster.stop(replaced);
+      members.remove(replaced.getMember());
+      changeMembers(members);
+    }
+    cluster.commit();
+    cluster.getRunningNodes().forEach(cluster::stop);
+    for (Node wiped : founders.subList(0, 2)) {
+      cluster.restoreBackup(wiped, FaultyCluster.EMPTY_DISK);
+    }
+
+    startAndAssertNoLeader(founders);
+  }
+
+  @Test
+  @ExpectedFailure(bug = 59, message = OUTDATED_LEADER)
+  void serverThatIsRestoredWithItsMarkerElectsNobody() throws IOException {
+    List<Node> nodes = startCluster(3);
+    Node restored = nodes.get(1);
+    cluster.stop(restored);
+    FaultyCluster.Backup backup = cluster.takeBackup(restored);
+    byte[] marker = Files.readAllBytes(cluster.getMarkerFile(restored));
+    restored.start(false);
+    cluster.stop(nodes.getLast());
+    cluster.commit();
+    cluster.getRunningNodes().forEach(cluster::stop);
+    cluster.restoreBackup(restored, backup);
+    Files.write(cluster.getMarkerFile(restored), marker);
+
+    startAndAssertNoLeader(nodes.subList(1, 3));
+  }
+
+  private static void startAndAssertNoLeader(List<Node> outdatedNodes) {
+    outdatedNodes.forEach(node -> node.start(false));
+    await()
+        .during(Duration.ofSeconds(30))
+        .atMost(Duration.ofMinutes(1))
+        .failFast(
+            OUTDATED_LEADER, () -> outdatedNodes.stream().anyMatch(node -> node.getLedTerm() >= 0))
+        .until(() -> outdatedNodes.stream().allMatch(node -> node.getLeader() == null));
   }
 
   /** Returns the servers, the leader first. */

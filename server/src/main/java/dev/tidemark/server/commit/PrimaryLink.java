@@ -2,6 +2,7 @@ package dev.tidemark.server.commit;
 
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.Message.AdminRequest;
 import dev.tidemark.protocol.Message.AllocateOids;
 import dev.tidemark.protocol.Message.ControlHello;
 import dev.tidemark.protocol.Message.Finish;
@@ -38,6 +39,9 @@ final class PrimaryLink implements PrimaryEndpoint {
   private static final Refused BROKEN =
       new Refused(ErrorCode.UNAVAILABLE, "The connection to the primary broke");
 
+  /** Fills a jumbo frame. The primary refuses this unknown command, and keeps the connection. */
+  private static final AdminRequest PADDING = new AdminRequest("padding", new byte[9000]);
+
   private record Forwarded(boolean mayCommit, Consumer<PrimaryReply> reply) {}
 
   private final String address;
@@ -47,6 +51,9 @@ final class PrimaryLink implements PrimaryEndpoint {
   private final Runnable onReady;
   private @Nullable Attempt attempt;
   private boolean closed;
+
+  /** Whether a connection has timed out after it was ready, and none has been ready since. */
+  private boolean stalled;
 
   PrimaryLink(String address, CommitContext context, Runnable onReady) {
     this.address = address;
@@ -87,6 +94,7 @@ final class PrimaryLink implements PrimaryEndpoint {
     private final Connection connection =
         environment.connector().connect(address, environment.commitScheduler(), this);
     private long lastRequestId;
+    private long paddingRequestId = -1;
     private long lastReceiveNanos = scheduler.getNanos();
     private boolean flushScheduled;
     private boolean ready;
@@ -96,11 +104,17 @@ final class PrimaryLink implements PrimaryEndpoint {
     void start() {
       connection.send(
           0, new ControlHello("server " + environment.memberId(), state.get().findClusterId()));
+      // A path that loses only large packets would pass the probe and barriers, but no commit.
+      if (stalled) {
+        paddingRequestId = ++lastRequestId;
+        connection.send(paddingRequestId, PADDING);
+      }
       forward(
           AllocateOids.QUERY,
           reply -> {
             if (reply instanceof OidBlock) {
               ready = true;
+              stalled = false;
               onReady.run();
             } else {
               fail();
@@ -129,7 +143,7 @@ final class PrimaryLink implements PrimaryEndpoint {
       lastReceiveNanos = scheduler.getNanos();
       if (message instanceof PrimaryReply reply && forwarded.containsKey(requestId)) {
         Objects.requireNonNull(forwarded.remove(requestId)).reply().accept(reply);
-      } else {
+      } else if (requestId != paddingRequestId) {
         fail();
       }
     }
@@ -141,6 +155,7 @@ final class PrimaryLink implements PrimaryEndpoint {
 
     private void checkSilence() {
       if (scheduler.getNanos() - lastReceiveNanos > SILENCE_TIMEOUT_NANOS) {
+        stalled |= ready;
         fail();
       } else if (!failed) {
         scheduler.schedule(SILENCE_TIMEOUT_NANOS / 4, this::checkSilence);

@@ -102,6 +102,15 @@ final class SimulatedPeerChannel implements FrameChannel {
     abort(true);
   }
 
+  @Override
+  public void resetConnection() {
+    if (!closed) {
+      lastArrivalNanos = simulator.getNanos();
+      peer.inbox.removeIf(frame -> frame.endNanos() > lastArrivalNanos);
+      close();
+    }
+  }
+
   /** Discards what is unsent or unread. After a power loss the peer is not told. */
   void abort(boolean notifiesPeer) {
     if (closed) {

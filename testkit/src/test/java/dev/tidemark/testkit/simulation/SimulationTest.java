@@ -37,6 +37,16 @@ class SimulationTest {
     assertThat(missing).isEmpty();
   }
 
+  /** Each of these once stopped all commits for 8 s (journal/bug-39-sick-primary.md). */
+  @ParameterizedTest
+  @ValueSource(longs = {8005101, 8091852})
+  void sickMinorityStopsNoCommits(long seed) {
+    Simulation.Result result = Simulation.run(seed, null);
+
+    assertThat(result.violation()).isNull();
+    assertThat(result.coverage().get(Coverage.SICK_SERVER)).isPositive();
+  }
+
   @Test
   void sameSeedRepeatsItsTrace() {
     for (long seed = 0; seed < 10; seed++) {

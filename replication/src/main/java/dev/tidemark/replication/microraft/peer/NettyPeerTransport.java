@@ -260,6 +260,14 @@ public final class NettyPeerTransport implements PeerTransport, Scheduler, AutoC
     }
 
     @Override
+    public void resetConnection() {
+      if (channel.isActive()) {
+        channel.config().setOption(ChannelOption.SO_LINGER, 0);
+      }
+      close();
+    }
+
+    @Override
     public void channelActive(ChannelHandlerContext context) {
       handler.onOpen(this);
     }

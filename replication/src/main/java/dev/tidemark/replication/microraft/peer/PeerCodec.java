@@ -13,6 +13,7 @@ import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.util.UUID;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The wire format between servers. Each side's first frame is its hello.
@@ -20,7 +21,7 @@ import java.util.zip.CRC32C;
  * <pre>
  * frame:   length:i32 crc32c:i32 body      length counts the checksum and the body
  * hello:   magic:i32 formatLevel:i32 clusterId:uuid member minFormatLevel:i32 processId:i64
- *          membersIndex:i64 members
+ *          membersIndex:i64 members [targetId:i32]
  * message: type:u8 term:i32 fields
  * </pre>
  */
@@ -52,14 +53,27 @@ final class PeerCodec {
     return new LengthFieldBasedFrameDecoder(MAX_FRAME_BYTES, 0, 4, 0, 4);
   }
 
-  static ByteBuf encodeHello(ByteBufAllocator allocator, UUID clusterId, Hello hello) {
+  /** {@code target} is the member that the sender has dialed, or null if it accepted. */
+  static ByteBuf encodeHello(
+      ByteBufAllocator allocator, UUID clusterId, Hello hello, @Nullable Member target) {
     ByteBuf frame = allocator.ioBuffer().writerIndex(FRAME_HEADER_BYTES);
     frame.writeInt(MAGIC).writeInt(FORMAT_LEVEL);
     frame.writeLong(clusterId.getMostSignificantBits());
     frame.writeLong(clusterId.getLeastSignificantBits());
     MemberCodec.writeMember(frame, hello.sender());
     frame.writeInt(MIN_FORMAT_LEVEL).writeLong(hello.processId()).writeLong(hello.membersIndex());
-    return finishFrame(frame.writeBytes(MemberCodec.encodeMembers(hello.members())));
+    frame.writeBytes(MemberCodec.encodeMembers(hello.members()));
+    return finishFrame(target == null ? frame : frame.writeInt(target.id()));
+  }
+
+  /** Checks the optional ID that follows a decoded hello in {@code frame}. */
+  static void checkHelloTarget(ByteBuf frame, int selfId) {
+    int targetId = frame.isReadable() ? frame.readInt() : selfId;
+    if (targetId != selfId) {
+      throw new CorruptedFrameException(
+          "The peer dialed member %s, whose address leads to member %s"
+              .formatted(targetId, selfId));
+    }
   }
 
   static Hello decodeHello(ByteBuf frame, UUID clusterId) {

@@ -52,6 +52,9 @@ public final class PeerNetwork {
     /** Decides on each connection, whichever side has opened it. */
     boolean acceptsPeer(Hello peer);
 
+    /** Returns the time allowed for a vote, during which the voter's disk may keep it silent. */
+    long getVoteTimeoutNanos();
+
     void onMessage(Member sender, PeerMessage message);
 
     /** Reports that {@code sender} is still transmitting a request, which is a sign of life. */
@@ -140,6 +143,16 @@ public final class PeerNetwork {
         .forEach(Link::close);
   }
 
+  /** Drops the requests that are under way, so that their receivers learn of the close at once. */
+  public void resetOutboundConnections() {
+    for (Link link : List.copyOf(outboundLinks.values())) {
+      if (link.channel != null && !link.closed) {
+        link.closed = true;
+        link.channel.resetConnection();
+      }
+    }
+  }
+
   public void flush() {
     while (!unflushedChannels.isEmpty()) {
       unflushedChannels.removeLast().flush();
@@ -215,7 +228,8 @@ public final class PeerNetwork {
     public void onOpen(FrameChannel opened) {
       channel = opened;
       opened.writeFrame(
-          PeerCodec.encodeHello(opened.getAllocator(), settings.databaseId(), handler.getHello()));
+          PeerCodec.encodeHello(
+              opened.getAllocator(), settings.databaseId(), handler.getHello(), target));
       opened.flush();
       lastInputNanos = scheduler.getNanos();
       closeIfSilent();
@@ -226,10 +240,13 @@ public final class PeerNetwork {
         return;
       }
       long remainingNanos =
-          settings.electionTimeout().toNanos() * SILENT_ELECTION_TIMEOUTS
+          Math.max(settings.electionTimeout().toNanos(), handler.getVoteTimeoutNanos())
+                  * SILENT_ELECTION_TIMEOUTS
               - (scheduler.getNanos() - lastInputNanos);
       if (remainingNanos > 0) {
-        scheduler.schedule(remainingNanos, this::closeIfSilent);
+        // The timeout shrinks again once a leader is known.
+        long maxDelayNanos = settings.electionTimeout().toNanos() * SILENT_ELECTION_TIMEOUTS;
+        scheduler.schedule(Math.min(remainingNanos, maxDelayNanos), this::closeIfSilent);
       } else {
         close();
       }
@@ -249,7 +266,9 @@ public final class PeerNetwork {
       }
       try {
         if (peer == null) {
-          acceptHello(PeerCodec.decodeHello(frame, settings.databaseId()));
+          Hello hello = PeerCodec.decodeHello(frame, settings.databaseId());
+          PeerCodec.checkHelloTarget(frame, settings.memberId());
+          acceptHello(hello);
         } else {
           deliverMessage(peer, PeerCodec.decodeMessage(frame));
         }

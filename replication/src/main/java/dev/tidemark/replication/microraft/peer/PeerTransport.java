@@ -26,6 +26,9 @@ public interface PeerTransport {
 
     void flush();
 
+    /** Closes the connection, and discards what the system has not yet transmitted. */
+    void resetConnection();
+
     void close();
   }
 

@@ -177,6 +177,24 @@ class PeerNetworkTest implements PeerNetwork.Handler {
   }
 
   @Test
+  void connectionForAnotherMemberDoesNotDisplaceTheMembersConnection() throws IOException {
+    sendFrames(encodeHello(databaseId, peerMember), PeerCodec.encodeMessage(ALLOCATOR, REPLY));
+    waitUntil("the first message arrives", () -> received.size() == 1);
+    Hello hello = new Hello(peerMember, PROCESS_ID, 1, List.of(SELF, peerMember));
+    Member dead = new Member(2, "client:3", "peer:3", true);
+    try (Socket misdirected = new Socket(address.getAddress(), address.getPort())) {
+      misdirected.setSoTimeout(30_000);
+      misdirected
+          .getOutputStream()
+          .write(copyAndRelease(PeerCodec.encodeHello(ALLOCATOR, databaseId, hello, dead)));
+      assertThat(misdirected.getInputStream().readAllBytes())
+          .isEqualTo(copyAndRelease(encodeHello(databaseId, SELF)));
+    }
+    sendFrames(PeerCodec.encodeMessage(ALLOCATOR, REPLY));
+    waitUntil("the second message arrives", () -> received.size() == 2);
+  }
+
+  @Test
   void refusesServerWithItsOwnId() throws IOException {
     assertRefused(encodeHello(databaseId, SELF), encodeRequest());
   }
@@ -228,12 +246,15 @@ class PeerNetworkTest implements PeerNetwork.Handler {
 
   private ByteBuf encodeHello(UUID id, Member sender) {
     return PeerCodec.encodeHello(
-        ALLOCATOR, id, new Hello(sender, PROCESS_ID, 1, List.of(SELF, peerMember)));
+        ALLOCATOR, id, new Hello(sender, PROCESS_ID, 1, List.of(SELF, peerMember)), null);
   }
 
   private ByteBuf encodeCloneHello() {
     return PeerCodec.encodeHello(
-        ALLOCATOR, databaseId, new Hello(peerMember, PROCESS_ID + 1, 1, List.of(SELF, peerMember)));
+        ALLOCATOR,
+        databaseId,
+        new Hello(peerMember, PROCESS_ID + 1, 1, List.of(SELF, peerMember)),
+        null);
   }
 
   private static ByteBuf encodeRequest() {
@@ -243,6 +264,11 @@ class PeerNetworkTest implements PeerNetwork.Handler {
   @Override
   public void onMessage(Member sender, PeerMessage message) {
     received.add(message);
+  }
+
+  @Override
+  public long getVoteTimeoutNanos() {
+    return 0;
   }
 
   @Override

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.protocol.io.MemoryDisk;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.ReplicatedLog;
+import dev.tidemark.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
@@ -118,6 +119,20 @@ class LastRecordTest {
     disk.damageBytes(segment, DATA_OFFSET, new byte[BLOCK_BYTES + SECTOR_BYTES]);
 
     assertThat(simulation.recoverLog(LogPosition.START)).isEqualTo(LAST_INDEX - 1);
+  }
+
+  @Test
+  @ExpectedFailure(bug = 52, message = "the start drops the acknowledged record")
+  void refusesAcknowledgedRecordThatLostASectorAndItsParityAfterReboot() throws IOException {
+    writeLog(4_900);
+    simulation.rebootMachine();
+    disk.damageBytes(segment, DATA_OFFSET + SECTOR_BYTES, new byte[SECTOR_BYTES]);
+    disk.damageBytes(segment, PARITY_OFFSET + SECTOR_BYTES, new byte[SECTOR_BYTES]);
+
+    assertThatThrownBy(
+            () -> simulation.recoverLog(LogPosition.START),
+            "the start drops the acknowledged record")
+        .hasMessageContaining("missing or damaged");
   }
 
   @Test

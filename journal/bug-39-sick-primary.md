@@ -1,0 +1,18 @@
+# Bug 39: a sick primary kept its role, or a slow voter prevented the election
+
+**Found by** independent model-written tests of replication, and by the simulation. Each showed as a cluster that commits nothing.
+
+| Trigger | Cause | Fix | Test |
+|---|---|---|---|
+| The client port of a second primary is blocked within a minute | Its exemption from handovers renewed itself | That symptom renews nothing, and a port that has worked for 6 s gets no exemption | `SickMemberTest.successorWhosePortFailsLater…` |
+| The primary receives no large packet | Standbys reconnected, and small barriers passed until the next commit | After a timeout, 9,000 bytes of padding precede the probe, so the standby stays not current | `LargePacketLossTest` |
+| A needed voter takes 850 ms for each write | A vote takes two writes, and both the backoff and the silence timeout ended at 1.6 s. A slow candidate also granted the other's pre-vote | The backoff ends at 12.8 s, the silence timeout follows it, and a candidate grants no pre-vote for its own term | `SickMemberTest.electionCompletes…` |
+| Two of five servers have bad links (seeds 8005101, 8091852) | The successor was the other sick server, and nothing is appended while a transfer makes any progress | Successors are ranked by backlog and delay; following the commit index earns no time; a primary with bad links resigns after 0.8 s; a degraded server stands later | `SimulationTest.sickMinorityStopsNoCommits` |
+
+Any change of the messages moves the seeds: 8005101 failed on 0.2.0, but had stopped failing before this fix.
+
+**Rejected.** Counting a standby's timeouts as the symptom needs commits through a majority of the standbys at once. With the padding,
+the first standby stops serving, and its clients take their commits to the next.
+
+**Cost.** Client ports that are blocked everywhere cause an election a minute. A long series of undecided elections waits up to 19 s
+for the next. A resignation drops uncommitted entries. The election with the slow voter still takes about 20 s.
