@@ -28,8 +28,9 @@ import org.jspecify.annotations.Nullable;
  * key has at most 512 bytes and an entry 1024.
  *
  * <p>A transaction sends its writes as operations on keys, which the servers apply. Transactions
- * conflict only if they write the same key. A change that throws makes its transaction's commit
- * fail, so a part of it is never saved.
+ * conflict if they write the same key; after a failover or with a very old snapshot, also if they
+ * write the same leaf. A change that throws makes its transaction's commit fail, so a part of it is
+ * never saved.
  */
 public final class PersistentSortedMap<K, V> {
   final MapHandle handle;
