@@ -1,4 +1,4 @@
-# Bug 41: three long waits in ZODB, of which one is fixed
+# Bug 41: three long waits in ZODB
 
 **Found by** an independent model-written test of the ZODB storage.
 
@@ -20,10 +20,10 @@ vote by itself, which the Java client lacks.
 
 **Test.** `test_known_issues.py`: `test_lost_vote_does_not_deadlock_two_databases`.
 
-## Open: a writer starves behind slow read checks
+## Open for votes of 2 MiB or more: a writer starves behind slow read checks
 
 The primary refuses a vote that has waited for half of `commit.vote_timeout` when it gets its locks, because
-its client may be gone, and the repeated vote queues last. Granting it needs the primary to withdraw the
-waiting votes of closed connections.
+its client may be gone, and the repeated vote queues last. With the fix of bug 40, a smaller vote is
+repeated while it waits, and keeps its position. Larger ones are exempt, because each repetition is an upload.
 
 **Test.** `test_known_issues.py`: `test_writer_that_waits_for_a_slow_reader_keeps_its_position`.

@@ -9,6 +9,7 @@
 **Fix.** It claims up to the limit and allocates the rest, as the source did. `tidemark-zodb import` still
 refuses such OIDs, before it stores anything.
 
-**Cost.** Two requests for each million OIDs above the limit.
+**Cost.** Two requests for each million OIDs above the limit. Beyond 2^28 of them the primary's budget of
+unused OIDs (bug 30) throttles the allocations, so such an import can take days before its first commit.
 
 **Test.** `TransferTest.importsOidsAboveTheLimitOfClaims`.

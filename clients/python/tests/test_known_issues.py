@@ -1,5 +1,6 @@
 """The README's known issues of the ZODB storage."""
 
+import os
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -37,7 +38,8 @@ def test_writer_that_waits_for_a_slow_reader_keeps_its_position(deployment):
         return connection
 
     with open_database(deployment) as database, ThreadPoolExecutor() as executor:
-        record, serial = database.storage.load(z64)
+        _, serial = database.storage.load(z64)
+        record = os.urandom(3 << 20)  # A vote below 2 MiB keeps its position.
         checks = {z64: to_tid(serial)}
         slow_reader = vote({}, checks)
         writer = executor.submit(lambda: vote({z64: Write(checks[z64], record)}, {}).finish())
