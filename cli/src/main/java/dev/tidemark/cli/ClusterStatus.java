@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the servers of a cluster report at about one moment.
  *
- * @param healthy whether there is a primary and every member serves
+ * @param healthy whether there is a primary and every member serves and is not degraded
  * @param primary the primary's address, or null if none answered
  */
 record ClusterStatus(
@@ -36,11 +36,13 @@ record ClusterStatus(
    * One server's row.
    *
    * @param role primary, standby, replica, removed or unreachable
+   * @param memberId null for an unreachable address that no member has
    * @param lagEntries how many log entries it has applied fewer than the most advanced server
    */
   record Server(
       String address,
       String role,
+      @Nullable Integer memberId,
       long lagEntries,
       @Nullable ServerStatus status,
       @Nullable String error) {}
@@ -60,7 +62,7 @@ record ClusterStatus(
       long lagMillis,
       long snapshotAgeMillis) {}
 
-  private record Answer(
+  record Answer(
       String address,
       @Nullable ServerStatus status,
       List<Client> clients,
@@ -100,7 +102,7 @@ record ClusterStatus(
     return summarize(answers);
   }
 
-  private static ClusterStatus summarize(List<Answer> answers) {
+  static ClusterStatus summarize(List<Answer> answers) {
     List<ServerStatus> statuses = getStatuses(answers);
     ServerStatus newest =
         Collections.max(statuses, Comparator.comparingLong(ServerStatus::appliedIndex));
@@ -122,7 +124,10 @@ record ClusterStatus(
                     member ->
                         statuses.stream()
                             .anyMatch(
-                                status -> status.memberId() == member.id() && status.serving()));
+                                status ->
+                                    status.memberId() == member.id()
+                                        && status.serving()
+                                        && !status.degraded()));
     List<Client> clients =
         answers.stream()
             .flatMap(answer -> answer.clients().stream())
@@ -137,10 +142,17 @@ record ClusterStatus(
   private static Server describeServer(Answer answer, ServerStatus newest) {
     ServerStatus status = answer.status();
     if (status == null) {
-      return new Server(answer.address(), "unreachable", 0, null, describeFailure(answer));
+      Integer memberId =
+          newest.members().stream()
+              .filter(member -> member.clientAddress().equals(answer.address()))
+              .map(Member::id)
+              .findFirst()
+              .orElse(null);
+      return new Server(
+          answer.address(), "unreachable", memberId, 0, null, describeFailure(answer));
     }
     if (newest.members().stream().noneMatch(member -> member.id() == status.memberId())) {
-      return new Server(answer.address(), "removed", 0, status, null);
+      return new Server(answer.address(), "removed", status.memberId(), 0, status, null);
     }
     boolean voter =
         newest.members().stream()
@@ -150,7 +162,12 @@ record ClusterStatus(
             ? "primary"
             : voter ? "standby" : "replica";
     return new Server(
-        answer.address(), role, newest.appliedIndex() - status.appliedIndex(), status, null);
+        answer.address(),
+        role,
+        status.memberId(),
+        newest.appliedIndex() - status.appliedIndex(),
+        status,
+        null);
   }
 
   private static String describeFailure(Answer answer) {

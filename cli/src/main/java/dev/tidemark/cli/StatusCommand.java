@@ -97,7 +97,16 @@ final class StatusCommand implements Callable<Integer> {
       ServerStatus status = server.status();
       if (status == null) {
         table.addRow(
-            server.address(), server.role(), null, null, null, null, null, null, null, null);
+            server.address(),
+            server.role(),
+            server.memberId(),
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null);
       } else {
         table.addRow(
             server.address(),
@@ -124,7 +133,10 @@ final class StatusCommand implements Callable<Integer> {
     if (!status.verified()) {
       return "rejoining";
     }
-    return status.serving() ? "serving" : "waiting";
+    if (!status.serving()) {
+      return "waiting";
+    }
+    return status.degraded() ? "degraded" : "serving";
   }
 
   private String formatClients(List<ClusterStatus.Client> clients) {

@@ -59,7 +59,7 @@ class ClusterCommandTest {
     target.onExit().join();
     assertThat(runCommand("status", "--servers", servers).output())
         .startsWith("Degraded")
-        .contains("unreachable");
+        .containsPattern("unreachable +1 ");
 
     assertThat(startServers().processIds())
         .hasSize(3)
@@ -75,9 +75,13 @@ class ClusterCommandTest {
       assertThat(runCommand("member", "remove", 1, "--servers", addresses).exitCode()).isZero();
 
       await().atMost(TIMEOUT).until(() -> cluster.getProcess(1).isEmpty());
-      assertThat(runCommand("status", "--servers", addresses).output())
-          .startsWith("Healthy")
-          .contains("unreachable");
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () ->
+                  assertThat(runCommand("status", "--servers", addresses).output())
+                      .startsWith("Healthy")
+                      .contains("unreachable"));
     }
   }
 

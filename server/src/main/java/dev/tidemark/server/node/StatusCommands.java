@@ -50,6 +50,7 @@ final class StatusCommands {
         core.isServing(),
         node.log().isVerified(),
         core.isDraining(),
+        node.log().isDegraded(),
         state.getPosition().term(),
         state.getPosition().index(),
         state.getLastTid(),

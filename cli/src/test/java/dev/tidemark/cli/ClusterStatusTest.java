@@ -1,0 +1,57 @@
+package dev.tidemark.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.replication.Member;
+import dev.tidemark.server.command.Json;
+import dev.tidemark.server.node.ServerStatus;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class ClusterStatusTest {
+  private static final Member MEMBER = new Member(0, "127.0.0.1:1", "127.0.0.1:2", true);
+  private static final ServerStatus DEGRADED =
+      new ServerStatus(
+          0,
+          new UUID(1, 1),
+          "0.3.0",
+          1,
+          /* primary= */ true,
+          /* serving= */ true,
+          /* verified= */ true,
+          /* draining= */ false,
+          /* degraded= */ true,
+          1,
+          1,
+          1,
+          1,
+          1,
+          0,
+          0,
+          0,
+          0,
+          0,
+          0,
+          List.of(MEMBER));
+
+  @Test
+  void degradedServerMakesTheClusterUnhealthy() {
+    assertThat(isHealthy(DEGRADED)).isFalse();
+  }
+
+  @Test
+  void statusOfAnEarlierReleaseIsNotDegraded() {
+    String json =
+        new String(Json.encode(DEGRADED), StandardCharsets.UTF_8).replace("\"degraded\":true,", "");
+    assertThat(isHealthy(Json.decode(json.getBytes(StandardCharsets.UTF_8), ServerStatus.class)))
+        .isTrue();
+  }
+
+  private static boolean isHealthy(ServerStatus status) {
+    return ClusterStatus.summarize(
+            List.of(new ClusterStatus.Answer(MEMBER.clientAddress(), status, List.of(), null)))
+        .healthy();
+  }
+}
