@@ -62,9 +62,10 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (cluster.hasAuthority() && !cluster.hasServers()) {
+    if (cluster.hasOptions() && !cluster.hasServers()) {
       throw new CommandException(
-          ExitCode.USAGE, "--authority needs --servers, for which it issues the certificates");
+          ExitCode.USAGE,
+          "--tls, --authority, --insecure and --set need --servers, whose configurations they describe");
     }
     try (Archive archive = Archive.openForReading(input)) {
       BackupManifest manifest = BackupManifest.readFrom(archive);
@@ -128,9 +129,11 @@ public final class RestoreCommand implements Callable<Integer> {
     List<Path> entries =
         new ArrayList<>(Files.exists(directory) ? listEntries(directory) : List.of());
     Path stagingName = new ClusterDirectory(directory).getRestoreStagingDirectory().getFileName();
+    // An interrupted restore may have installed entries, or was told to move those that it found.
+    boolean interrupted = entries.stream().anyMatch(entry -> entry.endsWith(stagingName));
     entries.removeIf(
         entry -> entry.endsWith(stagingName) || entry.endsWith(Archive.LOST_AND_FOUND));
-    if (!entries.isEmpty() && !force) {
+    if (!entries.isEmpty() && !force && !interrupted) {
       throw new CommandException(
           ExitCode.IN_USE, directory + " is not empty; --force moves its contents aside");
     }

@@ -5,11 +5,14 @@ import dev.tidemark.replication.Member;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.node.ClusterDirectory;
+import dev.tidemark.server.node.DirectoryLock;
 import dev.tidemark.server.node.NewClusterOptions;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -36,27 +39,42 @@ final class AddCommand extends OnlineCommand {
       names = "--directory",
       required = true,
       paramLabel = "DIRECTORY",
-      description = "The directory that 'tidemark init' created.")
+      description =
+          "The running cluster's directory, from 'init', 'restore', 'convert' or 'recover'.")
   private Path directory;
 
   @Override
   String execute(ClusterView view) throws IOException, InterruptedException {
     ClusterDirectory layout = new ClusterDirectory(directory);
-    // IDs are not reused: a removed server that still runs must not pass for the new one.
-    int memberId =
-        1
-            + Stream.concat(
-                    layout.listMemberIds().stream(), view.getMembers().stream().map(Member::id))
-                .max(Comparator.naturalOrder())
-                .orElseThrow();
-    Member member = createMember(memberId);
-    MemberChange change = new MemberChange(member, List.of());
-    change.checkAllowed(view.getMembers());
-    layout.createJoiningServer(
-        view.primary().databaseId(), member, change.applyTo(view.getMembers()));
-    changeMembers(view, change);
+    Member member = createServerDirectory(view, layout);
+    int memberId = member.id();
+    changeMembers(view, new MemberChange(member, List.of()));
     return "Added server %s as a read replica. Copy %s to its host and run: tidemark server --config %s"
         .formatted(memberId, layout.getServerDirectory(memberId), layout.getConfigFile(memberId));
+  }
+
+  private Member createServerDirectory(ClusterView view, ClusterDirectory layout)
+      throws IOException {
+    if (!Files.isDirectory(directory)) {
+      throw new CommandException(ExitCode.USAGE, "--directory: " + directory + " does not exist");
+    }
+    UUID clusterId = fetchClusterId();
+    // The lock keeps concurrent commands from choosing one ID.
+    try (DirectoryLock _ = DirectoryLock.acquire(directory)) {
+      // IDs are not reused: a removed server that still runs must not pass for the new one.
+      int memberId =
+          1
+              + Stream.concat(
+                      layout.listMemberIds().stream(), view.getMembers().stream().map(Member::id))
+                  .max(Comparator.naturalOrder())
+                  .orElseThrow();
+      Member member = createMember(memberId);
+      MemberChange change = new MemberChange(member, List.of());
+      change.checkAllowed(view.getMembers());
+      layout.createJoiningServer(
+          view.primary().databaseId(), clusterId, member, change.applyTo(view.getMembers()));
+      return member;
+    }
   }
 
   private Member createMember(int memberId) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A change that can be applied again to a membership that already has a part of it.
  *
- * @param added the member to add, or to give its new role
+ * @param added the read replica to add, or the member to make a voter
  */
 record MemberChange(@Nullable Member added, List<Member> removed) {
   List<Member> applyTo(List<Member> members) {
@@ -20,6 +20,11 @@ record MemberChange(@Nullable Member added, List<Member> removed) {
     if (added != null) {
       result.replaceAll(member -> member.isSameServer(added) ? added : member);
       if (!result.contains(added)) {
+        if (added.voter()) {
+          throw new CommandException(
+              ExitCode.USAGE,
+              "Server " + added.id() + " was removed meanwhile, and cannot be promoted");
+        }
         result.add(added);
       }
     }

@@ -13,7 +13,10 @@ import dev.tidemark.server.command.OutputOptions;
 import dev.tidemark.server.node.MemberRequests;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import picocli.CommandLine.Mixin;
@@ -83,6 +86,10 @@ abstract class OnlineCommand implements Callable<Integer> {
     }
   }
 
+  final UUID fetchClusterId() {
+    return Objects.requireNonNull(connection.chooseClusterId());
+  }
+
   /** Makes {@code change}, and returns once it is complete. */
   final void changeMembers(ClusterView initialView, MemberChange change)
       throws InterruptedException {
@@ -95,11 +102,37 @@ abstract class OnlineCommand implements Callable<Integer> {
         view = waitUntil("server " + added.id() + " serves", next -> next.isServing(added.id()));
       }
     }
-    for (Member member : change.removed()) {
-      if (view.statuses().containsKey(member.id())) {
-        view = drainMember(member);
+    List<Member> drainedMembers = new ArrayList<>();
+    try {
+      for (Member member : change.removed()) {
+        var status = view.statuses().get(member.id());
+        if (status != null) {
+          if (!status.draining()) {
+            drainedMembers.add(member);
+          }
+          view = drainMember(member);
+        }
       }
+      repeatChange(view, change);
+    } catch (ControlException | CommandException failure) {
+      drainedMembers.forEach(this::undoDrain);
+      throw failure;
     }
+  }
+
+  private void undoDrain(Member member) {
+    try {
+      sendRequest(member, MemberRequests.DRAIN_COMMAND, new MemberRequests.Drain(false));
+    } catch (ControlException failure) {
+      System.err.println(
+          "Server %s may still be drained (%s). If it stays a member, run 'tidemark member drain %s --undo'"
+              .formatted(member.id(), failure.getMessage(), member.id()));
+    }
+  }
+
+  private void repeatChange(ClusterView initialView, MemberChange change)
+      throws InterruptedException {
+    ClusterView view = initialView;
     long startNanos = System.nanoTime();
     while (true) {
       try {

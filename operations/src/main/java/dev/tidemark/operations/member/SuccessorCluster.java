@@ -12,11 +12,11 @@ import dev.tidemark.server.node.ClusterDirectory;
 import dev.tidemark.server.node.DataDirectory;
 import dev.tidemark.server.node.DirectoryLock;
 import dev.tidemark.server.node.NewClusterOptions;
-import dev.tidemark.server.node.StateDirectory;
 import dev.tidemark.server.node.SuccessorState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 
 /** A new cluster directory that is made from a stopped server's files, and retires that server. */
 record SuccessorCluster(Path path, NewClusterOptions options, boolean dataLossAccepted) {
@@ -26,22 +26,31 @@ record SuccessorCluster(Path path, NewClusterOptions options, boolean dataLossAc
   String createFrom(Path configFile, ServerConfig config, DataDirectory source, OfflineLog log)
       throws IOException {
     ClusterDirectory layout = new ClusterDirectory(path);
-    StateDirectory staging = new StateDirectory(layout.path().resolve(STAGING_DIRECTORY));
+    ClusterDirectory staging = new ClusterDirectory(layout.path().resolve(STAGING_DIRECTORY));
     options.inheritSettings(configFile);
     PrivateFiles.createDirectoryIfMissing(layout.path());
     try (DirectoryLock _ = DirectoryLock.acquire(layout.path())) {
-      if (!layout.listMemberIds().isEmpty() || Files.exists(layout.getRestoredState().path())) {
+      layout.checkNoUnfinishedRestore();
+      if (!layout.listMemberIds().isEmpty()
+          || Files.exists(layout.getRestoredState().path())
+          || Files.exists(layout.getAuthorityDirectory())) {
         throw new CommandException(
             ExitCode.IN_USE, layout.path() + " already holds a cluster; nothing was changed");
       }
       long lastTid;
       try {
-        lastTid = SuccessorState.build(config, source, log, staging, dataLossAccepted);
-        DurableFiles.moveAtomically(staging.path(), layout.getRestoredState().path());
-        options.initialize(layout, config.get(Settings.DATABASE_ID));
+        FileTrees.deleteTree(staging.path());
+        PrivateFiles.createDirectory(staging.path());
+        lastTid =
+            SuccessorState.build(config, source, log, staging.getRestoredState(), dataLossAccepted);
+        options.initialize(staging, config.get(Settings.DATABASE_ID));
+        try (Stream<Path> entries = Files.list(staging.path())) {
+          for (Path entry : entries.toList()) {
+            DurableFiles.moveAtomically(entry, layout.path().resolve(entry.getFileName()));
+          }
+        }
       } finally {
         FileTrees.deleteTree(staging.path());
-        FileTrees.deleteTree(layout.getRestoredState().path());
       }
       source.retire("the cluster in " + layout.path() + " was made from it");
       return ("Created a cluster with the commits through TID %s in %s, and retired %s. Copy each"

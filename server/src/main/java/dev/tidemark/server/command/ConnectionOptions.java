@@ -63,7 +63,12 @@ public final class ConnectionOptions {
    * @throws CommandException if the addresses lead to no single usable cluster
    */
   public ControlClient connect(String address) {
-    return connect(address, chooser.chooseClusterId(this));
+    return connect(address, chooseClusterId());
+  }
+
+  /** Returns the cluster to which {@link #connect(String)} binds. */
+  public @Nullable UUID chooseClusterId() {
+    return chooser.chooseClusterId(this);
   }
 
   /** Opens a control connection to a server of the given cluster. */

@@ -19,9 +19,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
@@ -148,6 +150,7 @@ public record ClusterDirectory(Path path) {
       ConfigFile file = createConfigFile(identity, member, members, tls, settings.apply(member));
       files.put(new ServerConfig(getConfigFile(member.id()), file, Map.of()), file);
     }
+    checkDataDirectories(files.keySet());
     if (!Files.exists(path)) {
       PrivateFiles.createDirectory(path);
     }
@@ -177,13 +180,19 @@ public record ClusterDirectory(Path path) {
    * Creates the directory of a server that joins a running cluster, with an empty data directory
    * and the settings of the first server here, apart from its paths and listen addresses.
    */
-  public void createJoiningServer(UUID databaseId, Member member, List<Member> members)
-      throws IOException {
+  public void createJoiningServer(
+      UUID databaseId, UUID clusterId, Member member, List<Member> members) throws IOException {
     Path templateFile = getConfigFile(listMemberIds().stream().findFirst().orElse(0));
     ServerConfig template = ServerConfig.read(templateFile, Map.of());
     if (!template.get(Settings.DATABASE_ID).equals(databaseId)) {
       throw new CommandException(
           ExitCode.USAGE, path + " does not belong to the running database " + databaseId);
+    }
+    if (!template.getClusterId().equals(clusterId)) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "%s belongs to the cluster %s, not to the running cluster %s; use the directory of the last restore, conversion or recovery"
+              .formatted(path, template.getClusterId(), clusterId));
     }
     Map<String, String> settings = readSharedSettings(templateFile);
     boolean tls = template.findCertificateDirectory().isPresent();
@@ -211,6 +220,25 @@ public record ClusterDirectory(Path path) {
             Settings.METRICS_LISTEN)
         .forEach(setting -> settings.remove(setting.name()));
     return settings;
+  }
+
+  private static void checkDataDirectories(Set<ServerConfig> configs) throws IOException {
+    Set<Path> dataDirectories = new HashSet<>();
+    for (ServerConfig config : configs) {
+      Path dataDirectory = config.getDataDirectory().normalize();
+      if (Files.exists(dataDirectory) && !DataDirectory.isEmpty(dataDirectory)) {
+        throw new CommandException(
+            ExitCode.IN_USE,
+            "The data directory " + dataDirectory + " is not empty; nothing was changed");
+      }
+      if (!dataDirectories.add(dataDirectory)) {
+        throw new CommandException(
+            ExitCode.USAGE,
+            "Several servers would share the data directory "
+                + dataDirectory
+                + "; nothing was changed");
+      }
+    }
   }
 
   private void copyRestoredState(ServerConfig config) throws IOException {

@@ -67,6 +67,7 @@ public final class DataDirectory implements AutoCloseable {
     try {
       directory.identity.checkNotRetired(directory.path);
       directory.upgradeIdentity(config);
+      directory.checkHasInitialState();
       return directory;
     } catch (IOException | RuntimeException failure) {
       directory.close();
@@ -142,6 +143,13 @@ public final class DataDirectory implements AutoCloseable {
 
   /** Opens the log of this stopped server for reading, from the checkpoint on. */
   public OfflineLog openOfflineLog(ServerConfig config) throws IOException {
+    if (Files.exists(getFinishedRecoveryState().path())) {
+      // The log or the state may already be in recovered/.
+      throw new CommandException(
+          ExitCode.USAGE,
+          "A recovery of %s was interrupted. Complete it first: run 'tidemark member recover --accept-data-loss' without --directory"
+              .formatted(path));
+    }
     getCopyDirectories().finishInstallation();
     return new OfflineLog(
         config.createLogSettings(getLogDirectory(), ClusterKind.REPLICATED, false, null),
@@ -168,6 +176,11 @@ public final class DataDirectory implements AutoCloseable {
     return path.resolve("recovered");
   }
 
+  /** Returns the state that a recovery in place has built, and not yet installed. */
+  StateDirectory getFinishedRecoveryState() {
+    return new StateDirectory(getRecoveredDirectory().resolve("finished-state"));
+  }
+
   Path getDamagedDirectory() {
     return path.resolve("damaged");
   }
@@ -192,16 +205,35 @@ public final class DataDirectory implements AutoCloseable {
     lock.close();
   }
 
+  static boolean isEmpty(Path directory) throws IOException {
+    try (Stream<Path> entries = Files.list(directory)) {
+      return entries.allMatch(entry -> IGNORED_NAMES.contains(entry.getFileName().toString()));
+    }
+  }
+
+  /**
+   * The log of a cluster with an ancestor starts from the ancestor's data, so replaying it cannot
+   * replace a missing state. Only a member of a running cluster can get that from a peer.
+   */
+  private void checkHasInitialState() {
+    if (!identity.clusterId().equals(identity.databaseId())
+        && (isBootstrapPending() || getClusterKind() == ClusterKind.STANDALONE)
+        && !Files.exists(getState().getCheckpointFile())) {
+      throw new CommandException(
+          ExitCode.CORRUPTION,
+          "%s is missing, although this cluster was made from existing data. Copy the whole server directory, or use 'tidemark restore'"
+              .formatted(getState().getCheckpointFile()));
+    }
+  }
+
   private static void checkCanJoin(ServerConfig config) throws IOException {
     Path path = config.getDataDirectory();
-    try (Stream<Path> entries = Files.list(path)) {
-      if (entries.anyMatch(entry -> !IGNORED_NAMES.contains(entry.getFileName().toString()))) {
-        throw new CommandException(
-            ExitCode.USAGE,
-            path
-                + " is not a data directory: it is not empty and has no "
-                + DirectoryIdentity.FILE_NAME);
-      }
+    if (!isEmpty(path)) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          path
+              + " is not a data directory: it is not empty and has no "
+              + DirectoryIdentity.FILE_NAME);
     }
     if (config.getMembers().size() == 1) {
       throw new CommandException(

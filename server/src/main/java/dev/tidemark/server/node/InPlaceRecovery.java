@@ -29,7 +29,7 @@ public final class InPlaceRecovery {
   public static Path recoverServer(Path configFile, DataDirectory directory) throws IOException {
     ServerConfig config = ServerConfig.read(configFile, Map.of());
     Path recovered = directory.getRecoveredDirectory();
-    StateDirectory finished = new StateDirectory(recovered.resolve("finished-state"));
+    StateDirectory finished = directory.getFinishedRecoveryState();
     if (!Files.exists(finished.path())) {
       StateDirectory unfinished = new StateDirectory(recovered.resolve("unfinished-state"));
       try {

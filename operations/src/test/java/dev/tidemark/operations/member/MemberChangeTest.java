@@ -1,0 +1,88 @@
+package dev.tidemark.operations.member;
+
+import static dev.tidemark.operations.CommandOutcome.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.operations.CommandOutcome;
+import dev.tidemark.protocol.transport.FreePorts;
+import dev.tidemark.replication.Member;
+import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.server.node.DirectoryLock;
+import dev.tidemark.server.node.InitCommand;
+import dev.tidemark.testkit.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine.Command;
+
+/** Member commands that fail, overlap or get the wrong directory. */
+class MemberChangeTest {
+  /** Removes server 3 with a request that the primary refuses, because it repeats ID 0. */
+  @Command(name = "refused-removal")
+  static final class RefusedRemoval extends OnlineCommand {
+    @Override
+    String execute(ClusterView view) throws InterruptedException {
+      Member duplicate = new Member(0, FreePorts.findAddress(), FreePorts.findAddress(), false);
+      changeMembers(view, new MemberChange(duplicate, List.of(view.getMember(3))));
+      return "Removed";
+    }
+  }
+
+  @TempDir Path directory;
+
+  @Test
+  void repeatedPromotionDoesNotAddARemovedServer() {
+    MemberChange promotion =
+        new MemberChange(new Member(3, "127.0.0.1:3", "127.0.0.1:4", true), List.of());
+    assertThatThrownBy(
+            () -> promotion.applyTo(List.of(new Member(0, "127.0.0.1:1", "127.0.0.1:2", true))))
+        .hasMessageContaining("was removed");
+  }
+
+  @Test
+  void failedRemovalUndoesItsDrain() {
+    try (LocalCluster cluster = TestCluster.configure(directory).serverCount(4).create().start()) {
+      CommandOutcome outcome = runCommand(new RefusedRemoval(), "--servers", cluster.getServers());
+      assertThat(outcome.output()).contains("The membership change failed");
+      assertThat(cluster.findStatus(3).orElseThrow().draining()).isFalse();
+    }
+  }
+
+  @Test
+  void addRefusesALockedDirectoryAndThatOfAnotherCluster(@TempDir Path ancestor)
+      throws IOException {
+    try (LocalCluster cluster = TestCluster.configure(directory).create().start()) {
+      runCommand(
+              new InitCommand(),
+              "--directory",
+              ancestor,
+              "--servers",
+              SuccessorClusterTest.findAddresses(3),
+              "--set",
+              "database_id=" + cluster.getConfig(0).getClusterId(),
+              "--set",
+              "replication.cluster_id=" + UUID.randomUUID())
+          .assertSuccess();
+      runAdd(cluster, ancestor).assertFailure(ExitCode.USAGE, "not to the running cluster");
+      try (DirectoryLock _ = DirectoryLock.acquire(directory)) {
+        runAdd(cluster, directory).assertFailure(ExitCode.IN_USE);
+      }
+      assertThat(cluster.getDirectory().listMemberIds()).hasSize(3);
+    }
+  }
+
+  private static CommandOutcome runAdd(LocalCluster cluster, Path clusterDirectory) {
+    return runCommand(
+        new MemberCommand(),
+        "add",
+        SuccessorClusterTest.findAddresses(1),
+        "--directory",
+        clusterDirectory,
+        "--servers",
+        cluster.getServers());
+  }
+}
