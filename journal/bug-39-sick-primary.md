@@ -9,7 +9,15 @@
 | A needed voter takes 850 ms for each write | A vote takes two writes, and both the backoff and the silence timeout ended at 1.6 s. A slow candidate also granted the other's pre-vote | The backoff ends at 12.8 s, the silence timeout follows it, and a candidate grants no pre-vote for its own term | `SickMemberTest.electionCompletes…` |
 | Two of five servers have bad links (seeds 8005101, 8091852) | The successor was the other sick server, and nothing is appended while a transfer makes any progress | Successors are ranked by backlog and delay; following the commit index earns no time; a primary with bad links resigns after 0.8 s; a degraded server stands later | `SimulationTest.sickMinorityStopsNoCommits` |
 
-Any change of the messages moves the seeds: 8005101 failed on 0.2.0, but had stopped failing before this fix.
+Any change of the messages moves the seeds. 8005101 fails on 0.2.0, and passes on 0.2.0 with only the new handover rules.
+8091852 failed shortly before this fix.
+
+**Open.** With two sick servers of five, of which one has a blocked client port, a client can still be without a lease for 8 s (seed 8040913,
+`BlockedPortsTest`). The handovers take up to 5 s, and the client's timeouts at silent servers grow meanwhile. Runs of the
+sick kind failed twice in 16,511 before these fixes, and once in 7,423 after them, so the simulation shows no lower rate.
+
+**Failed attempt.** After a timeout, the client tried the responsive servers again before the next silent one. That seed then failed for
+another client, and so did two others of 21,830.
 
 **Rejected.** Counting a standby's timeouts as the symptom needs commits through a majority of the standbys at once. With the padding,
 the first standby stops serving, and its clients take their commits to the next.
