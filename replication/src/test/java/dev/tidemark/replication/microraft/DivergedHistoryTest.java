@@ -136,12 +136,7 @@ class DivergedHistoryTest {
     for (int round = 0; round < 2; round++) {
       cluster.commit();
       cluster.waitUntilCaughtUp();
-      long index = witness.getState().position().index();
-      for (Node node : cluster.getNodes()) {
-        waitUntil(
-            "the entries are durable",
-            () -> ((MicroRaftLog) node.getLog()).getDurableLog().getDurableIndex() >= index);
-      }
+      cluster.getNodes().forEach(cluster::waitUntilDurable);
     }
     cluster.getNodes().forEach(Node::stop);
   }

@@ -68,6 +68,7 @@ class RejoinTest {
     long value = cluster.commit();
     cluster.commit();
     cluster.waitUntilCaughtUp();
+    cluster.waitUntilDurable(faulty);
     cluster.stop(faulty);
     breakDisk(faulty, fault, backup, value);
     faulty.start(false);
@@ -188,7 +189,13 @@ class RejoinTest {
   @Test
   void followerWithIntactLogReplacesItsLostStore() {
     Node faulty = startCluster(3).get(1);
-    commitPastRetention();
+    long firstValue = faulty.getState().values().getFirst();
+    waitUntil(
+        "the start of the log is overwritten",
+        () -> {
+          commitPastRetention();
+          return !cluster.hasStoredEntry(faulty, firstValue);
+        });
     cluster.stop(faulty);
     faulty.setCheckpoint(FaultyCluster.EMPTY_DISK.checkpoint());
     faulty.start(false);
@@ -209,7 +216,7 @@ class RejoinTest {
     assertThat(faulty.getInstallCount()).isZero();
   }
 
-  /** Overwrites every purged segment, so that a restart cannot find its entries again. */
+  /** A restart may still find the purged segments, until their files are reused. */
   private void commitPastRetention() {
     for (int round = 0; round < 12; round++) {
       cluster.commit(2, 60 << 10);
@@ -256,6 +263,7 @@ class RejoinTest {
     long value = cluster.commit();
     cluster.commit(4, 1 << 20);
     cluster.waitUntilCaughtUp();
+    cluster.waitUntilDurable(cluster.waitForLeader());
     cluster.damageEntry(cluster.waitForLeader(), value);
     nodes.get(1).start(false);
     cluster.waitUntilCaughtUp();
