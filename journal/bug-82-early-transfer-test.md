@@ -5,3 +5,6 @@
   applied the entries. That can precede its verification, and the leader then rightly refuses the transfer.
 - **Fix.** They wait until the leader knows every voter to be current.
 - **Cost.** None; the product is unchanged.
+- **Independent check.** With 60 ms added to one member's log writes and the wait removed, the contract test failed in 2 of 3 runs with the
+  original message; `LeadershipTransferTest` passed. With the wait, both passed in 2 of 2. Both fail if the leader sends no `TimeoutNow`,
+  and `LeadershipTransferTest` fails with `Elections.TRANSFER_TIMEOUTS` at 0.

@@ -17,24 +17,34 @@ import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 class SimulationTest {
-  private static final int SEED_COUNT = 400;
+  private static final int SEED_COUNT = 1000;
+
+  /** Any change reshuffles the runs, and the rarest situation occurs in about one of 200. */
+  private static final int MAX_SEED_COUNT = 5 * SEED_COUNT;
 
   @Test
   void fixedSeedsKeepEveryPromiseAndMeetEverySituation() {
+    Set<Coverage> missing = EnumSet.allOf(Coverage.class);
+    for (int seed = 0; seed < MAX_SEED_COUNT && !missing.isEmpty(); seed += SEED_COUNT) {
+      runSeeds(seed, missing);
+    }
+    assertThat(missing).isEmpty();
+  }
+
+  /** Runs {@link #SEED_COUNT} seeds, and removes the situations they meet from {@code missing}. */
+  private static void runSeeds(long firstSeed, Set<Coverage> missing) {
     List<Simulation.Result> results =
-        LongStream.range(0, SEED_COUNT)
+        LongStream.range(firstSeed, firstSeed + SEED_COUNT)
             .parallel()
             .mapToObj(seed -> Simulation.run(seed, null))
             .toList();
 
-    Set<Coverage> missing = EnumSet.allOf(Coverage.class);
     for (Simulation.Result result : results) {
       if (result.violation() != null) {
         throw new AssertionError(result.describeViolation(), result.violation());
       }
       missing.removeIf(situation -> result.coverage().get(situation) > 0);
     }
-    assertThat(missing).isEmpty();
   }
 
   /** Each of these once stopped all commits for 8 s (journal/bug-39-sick-primary.md). */
