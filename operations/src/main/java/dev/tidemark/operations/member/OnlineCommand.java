@@ -11,6 +11,7 @@ import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.Json;
 import dev.tidemark.server.command.OutputOptions;
 import dev.tidemark.server.node.MemberRequests;
+import dev.tidemark.server.node.ServerStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -80,7 +81,8 @@ abstract class OnlineCommand implements Callable<Integer> {
     }
   }
 
-  final void sendRequest(Member member, String command, Object request) {
+  /** Tests override this to inject a refusal. */
+  void sendRequest(Member member, String command, Object request) {
     try (ControlClient client = connection.connect(member.clientAddress())) {
       client.runCommand(command, Json.encode(request));
     }
@@ -205,7 +207,7 @@ abstract class OnlineCommand implements Callable<Integer> {
   }
 
   final ClusterView drainMember(Member member) throws InterruptedException {
-    sendRequest(member, MemberRequests.DRAIN_COMMAND, new MemberRequests.Drain(true));
+    startDrain(member);
     return waitUntil(
         "server " + member.id() + " has no clients and is not the primary",
         view -> {
@@ -216,6 +218,24 @@ abstract class OnlineCommand implements Callable<Integer> {
           var status = view.statuses().get(member.id());
           return status == null || status.clientCount() == 0;
         });
+  }
+
+  /** Ignores a failed transfer of the primary role, which {@link #drainMember} requests again. */
+  private void startDrain(Member member) {
+    try {
+      sendRequest(member, MemberRequests.DRAIN_COMMAND, new MemberRequests.Drain(true));
+    } catch (ControlException failure) {
+      if (failure.getCode() != ErrorCode.UNAVAILABLE) {
+        throw failure;
+      }
+      // An unreachable member has the same error code, and must not count as drained.
+      try (ControlClient client = connection.connect(member.clientAddress())) {
+        ServerStatus status = ServerStatus.fetch(client);
+        if (!status.primary() && !status.draining()) {
+          throw failure;
+        }
+      }
+    }
   }
 
   /** Requests a transfer again, because an election or a slow successor can undo the first. */

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.operations.CommandOutcome;
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.protocol.transport.FreePorts;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.node.DirectoryLock;
 import dev.tidemark.server.node.InitCommand;
+import dev.tidemark.server.node.ServerStatus;
 import dev.tidemark.testkit.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -32,6 +35,28 @@ class MemberChangeTest {
     }
   }
 
+  /** Drains the primary. The first request fails as it does while the successor lags. */
+  @Command(name = "refused-drain")
+  static final class InitiallyRefusedDrain extends OnlineCommand {
+    private int requestCount;
+    private int drainedId;
+
+    @Override
+    String execute(ClusterView view) throws InterruptedException {
+      drainedId = view.primary().memberId();
+      drainMember(view.getMember(drainedId));
+      return "Drained";
+    }
+
+    @Override
+    void sendRequest(Member member, String command, Object request) {
+      if (requestCount++ == 0) {
+        throw new ControlException(ErrorCode.UNAVAILABLE, "The successor is still catching up");
+      }
+      super.sendRequest(member, command, request);
+    }
+  }
+
   @TempDir Path directory;
 
   @Test
@@ -49,6 +74,20 @@ class MemberChangeTest {
       CommandOutcome outcome = runCommand(new RefusedRemoval(), "--servers", cluster.getServers());
       assertThat(outcome.output()).contains("The membership change failed");
       assertThat(cluster.findStatus(3).orElseThrow().draining()).isFalse();
+    }
+  }
+
+  @Test
+  void drainRepeatsARefusedTransferButFailsForAnUnreachableServer() {
+    try (LocalCluster cluster = TestCluster.configure(directory).create().start()) {
+      InitiallyRefusedDrain drain = new InitiallyRefusedDrain();
+      runCommand(drain, "--servers", cluster.getServers()).assertSuccess();
+      ServerStatus status = cluster.findStatus(drain.drainedId).orElseThrow();
+      assertThat(status.draining()).isTrue();
+
+      cluster.killServer(drain.drainedId);
+      runCommand(new MemberCommand(), "drain", drain.drainedId, "--servers", cluster.getServers())
+          .assertFailure(ExitCode.UNAVAILABLE);
     }
   }
 
