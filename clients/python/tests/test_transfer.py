@@ -10,14 +10,16 @@ import pytest
 import ZODB
 from BTrees.Length import Length
 from BTrees.OOBTree import OOBTree
+from expected_failures import expected_failure
 from helpers import open_connection, open_database
 from persistent.mapping import PersistentMapping
 from ZODB.blob import Blob
 from ZODB.POSException import POSKeyError, StorageError, Unsupported
 from ZODB.tests.hexstorage import HexStorage
-from ZODB.utils import load_current, p64, z64
+from ZODB.utils import load_current, p64, u64, z64
 
 from tidemark_zodb import TidemarkStorage, importing
+from tidemark_zodb.agent import MAX_CLAIMED_OID
 from tidemark_zodb.commit import ImportTransaction
 from tidemark_zodb.transfer import export_file_storage, import_file_storage
 
@@ -144,6 +146,18 @@ def test_oid_of_a_deleted_object_is_not_issued_again(deployment, tmp_path):
     assert import_file_storage(path, storage) == 1
     assert storage.new_oid() > deleted_oid
     assert import_file_storage(path, storage) == 0
+
+
+@expected_failure(bug=91, message="Unsupported: The OID 0xc000000000 is above")
+def test_imports_oids_above_the_limit_of_claims(deployment, tmp_path):
+    path = str(tmp_path / "Data.fs")
+    with closing(ZODB.DB(path)) as source, source.transaction() as connection:
+        source.storage.set_max_oid(MAX_CLAIMED_OID)
+        connection.root()["count"] = Length(7)
+    assert import_file_storage(path, TidemarkStorage(deployment.socket_path)) == 2
+    with open_database(deployment) as database, database.transaction() as connection:
+        count = connection.root()["count"]
+        assert (u64(count._p_oid), count()) == (u64(MAX_CLAIMED_OID) + 1, 7)
 
 
 def test_dangling_references_stay_dangling_and_writable(deployment, tmp_path):

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.objects.ObjectDatabase.Action;
+import dev.tidemark.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -117,6 +118,37 @@ class FieldLossTest {
       }
     }
     assertThat(listMapValues()).containsExactly(TIDE, GALE);
+  }
+
+  @Test
+  @ExpectedFailure(bug = 7, message = "Expecting code to raise a throwable")
+  void modifiedCopyWithRemoveAllOfUnreadEntriesIsRefused() {
+    assertRefused(
+        tx -> {
+          oldMap.removeAll(tx, List.of(1));
+          oldMap.put(tx, 3, new Old.Draft("High tide"));
+        });
+  }
+
+  @Test
+  @ExpectedFailure(bug = 7, message = "Expecting code to raise a throwable")
+  void modifiedCopyWithClearOfUnreadEntriesIsRefused() {
+    assertRefused(
+        tx -> {
+          oldMap.clear(tx);
+          oldMap.put(tx, 1, new Old.Draft("High tide"));
+        });
+  }
+
+  @Test
+  @ExpectedFailure(bug = 7, message = "Expecting code to raise a throwable")
+  void modifiedCopyWithDeleteIsRefused() {
+    Ref<Old.Draft> article = createWithNewCode(TIDE);
+    assertRefused(
+        tx -> {
+          tx.create(new Old.Draft("High " + tx.get(article).title()));
+          tx.delete(article);
+        });
   }
 
   @Test

@@ -2,11 +2,19 @@ package dev.tidemark.operations.backup;
 
 import static dev.tidemark.operations.CommandOutcome.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import dev.tidemark.client.HistoryDivergedException;
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.client.TidemarkClientBuilder;
 import dev.tidemark.operations.CommandOutcome;
+import dev.tidemark.protocol.transport.Connection;
+import dev.tidemark.protocol.transport.ConnectionHandler;
 import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.node.ClusterDirectory;
+import dev.tidemark.server.node.TidemarkServer;
 import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.testkit.EmbeddedServer;
 import java.io.IOException;
@@ -14,8 +22,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -102,6 +112,58 @@ class RestoreTest {
     }
   }
 
+  @Test
+  @ExpectedFailure(bug = 54, message = "Expecting code to raise a throwable")
+  void ancestorTidThatEqualsAnOwnTidIsRefused(@TempDir Path original) throws IOException {
+    TidemarkClientBuilder ancestorBuilder;
+    try (EmbeddedServer server = EmbeddedServer.start(original, Map.of())) {
+      storeRoot(server);
+      runBackup(server);
+      ancestorBuilder = server.createClientBuilder();
+    }
+    runRestore().assertSuccess();
+    TidemarkClientBuilder restoredBuilder;
+    try (EmbeddedServer server = EmbeddedServer.start(restored, Map.of())) {
+      restoredBuilder = server.createClientBuilder();
+    }
+    try (TidemarkServer _ = startServerWithCoarseClock(original);
+        TidemarkServer _ = startServerWithCoarseClock(restored);
+        TidemarkClient ancestorClient = ancestorBuilder.connect();
+        TidemarkClient client = restoredBuilder.connect()) {
+      for (int attempt = 0; attempt < 100; attempt++) {
+        long ancestorTid = storeRoot(ancestorClient);
+        storeRoot(client);
+        assertThatThrownBy(() -> client.beginAt(ancestorTid).close())
+            .isInstanceOf(HistoryDivergedException.class);
+      }
+    }
+  }
+
+  /** Commits in one tick get equal TIDs. The clock is ahead of the TIDs that a restore skips. */
+  private static TidemarkServer startServerWithCoarseClock(Path directory) throws IOException {
+    TidemarkServer server =
+        TidemarkServer.start(
+            ServerConfig.read(
+                new ClusterDirectory(directory).getConfigFile(0),
+                Map.of("storage.min_free_space", "16MiB")),
+            new TidemarkServer.Interceptor() {
+              @Override
+              public ConnectionHandler accept(
+                  Connection connection, Function<Connection, ConnectionHandler> core) {
+                return core.apply(connection);
+              }
+
+              @Override
+              public InstantSource getClock() {
+                return InstantSource.tick(
+                    InstantSource.offset(InstantSource.system(), Duration.ofHours(1)),
+                    Duration.ofMillis(250));
+              }
+            });
+    await().atMost(Duration.ofMinutes(1)).until(server::isServing);
+    return server;
+  }
+
   private void createBackup() {
     try (EmbeddedServer server = EmbeddedServer.start()) {
       storeRoot(server);
@@ -111,8 +173,12 @@ class RestoreTest {
 
   private static long storeRoot(EmbeddedServer server) {
     try (TidemarkClient client = server.createClientBuilder().connect()) {
-      return client.begin().store(TidemarkClient.ROOT_OID, new byte[1]).commit();
+      return storeRoot(client);
     }
+  }
+
+  private static long storeRoot(TidemarkClient client) {
+    return client.begin().store(TidemarkClient.ROOT_OID, new byte[1]).commit();
   }
 
   private void runBackup(EmbeddedServer server) {

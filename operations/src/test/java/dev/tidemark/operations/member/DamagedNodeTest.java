@@ -11,6 +11,7 @@ import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.testkit.LocalCluster;
 import dev.tidemark.tree.TreeEntry;
 import java.io.IOException;
@@ -135,6 +136,21 @@ class DamagedNodeTest {
           .hasSizeGreaterThan(180)
           .allMatch(key -> hasKey(client, handle, key) == (key > DAMAGED_KEY));
       checkMapCanBeCleared(client);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = 9, message = "needs a damaged node of a map")
+  void restartsAfterACrashThatFollowsAWriteToTheCachedLeaf() throws IOException {
+    try (TidemarkClient client = CheckedLoad.connect(cluster.getServers())) {
+      assertThat(hasKey(client, handle, DAMAGED_KEY)).isTrue(); // The server caches the leaf.
+      damageLeaf();
+      putKeys(client.begin(), handle, IntStream.of(FIRST_KEY + 1, DAMAGED_KEY)).commit();
+    }
+    cluster.killServer(0);
+
+    try (TidemarkClient client = CheckedLoad.connect(cluster.start().getServers())) {
+      assertThat(hasKey(client, handle, FIRST_KEY + 1)).isTrue();
     }
   }
 

@@ -8,6 +8,7 @@ import dev.tidemark.client.Transaction;
 import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.node.ClusterDirectory;
+import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.testkit.EmbeddedServer;
 import dev.tidemark.testkit.LocalCluster;
 import java.io.IOException;
@@ -96,6 +97,25 @@ class LostFilesTest {
       assertThat(deleteSegments(getDataDirectory().resolve("state/objects"))).isTrue();
 
       checkFailure(server, ".segment", "was deleted or renamed");
+    } finally {
+      closeFailedServer(server);
+    }
+
+    try (EmbeddedServer restarted = startServer()) {
+      checkObject(restarted.getAddress(), oid);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = 58, message = "is damaged or missing")
+  void standaloneServerWritesDeletedUnreadSegmentAgainBeforeItStops() {
+    EmbeddedServer server = startServer();
+    long oid = createObject(server.getAddress());
+    server.restart();
+    try {
+      assertThat(deleteSegments(getDataDirectory().resolve("state/objects"))).isTrue();
+
+      assertThat(server.getServer().getFailure()).succeedsWithin(TIMEOUT);
     } finally {
       closeFailedServer(server);
     }

@@ -22,6 +22,7 @@ import dev.tidemark.protocol.ImportMarker;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.Json;
+import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.testkit.EmbeddedServer;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -257,6 +258,22 @@ class TransferTest {
     assertThatThrownBy(() -> reader.beginLatest().create(deletedOid, DATA).commit())
         .isInstanceOf(ConflictException.class);
     runImport().assertSuccess("Imported 0 objects");
+  }
+
+  @Test
+  @ExpectedFailure(bug = 15, message = "Expecting code to raise a throwable")
+  void unlistedReferenceNeverResolvesToAnOidAllocatedBeforeTheImport() {
+    long deletedOid = createObjects(1);
+    byte[] encodedReference = Long.toString(deletedOid).getBytes(StandardCharsets.UTF_8);
+    writer.run(transaction -> transaction.create(encodedReference, References.UNKNOWN));
+    writer.run(transaction -> transaction.delete(deletedOid));
+    runExport().assertSuccess();
+    assertThat(reader.allocateOids(1)).isEqualTo(deletedOid);
+
+    runImport().assertSuccess();
+
+    assertThatThrownBy(() -> reader.beginLatest().create(deletedOid, DATA).commit())
+        .isInstanceOf(ConflictException.class);
   }
 
   @Test

@@ -9,6 +9,7 @@ import dev.tidemark.protocol.OidRange;
 import dev.tidemark.protocol.transport.ClusterTally.Chosen;
 import dev.tidemark.protocol.transport.ClusterTally.Rejected;
 import dev.tidemark.protocol.transport.ClusterTally.Unanswered;
+import dev.tidemark.testing.ExpectedFailure;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -70,6 +71,15 @@ class ClusterTallyTest {
       assertThat(createTally(null, other).chooseCluster(null)).isInstanceOf(Rejected.class);
     }
     assertThat(createTally(null, OWN).chooseCluster(null)).isEqualTo(new Chosen(OWN.cluster()));
+  }
+
+  @Test
+  @ExpectedFailure(bug = 11, message = "a foreign cluster at two of five addresses")
+  void foreignClusterAtTwoOfFiveAddressesIsRejected() {
+    Identity foreign = new Identity(FOREIGN.cluster(), false, List.of("3", "4", "x"));
+    assertThat(createTally(null, null, null, foreign, foreign).chooseCluster(null))
+        .as("a foreign cluster at two of five addresses")
+        .isNotEqualTo(new Chosen(foreign.cluster()));
   }
 
   @Test
