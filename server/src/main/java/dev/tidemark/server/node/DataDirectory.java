@@ -215,10 +215,10 @@ public final class DataDirectory implements AutoCloseable {
    * The log of a cluster with an ancestor starts from the ancestor's data, so replaying it cannot
    * replace a missing state. Only a member of a running cluster can get that from a peer.
    */
-  private void checkHasInitialState() {
+  private void checkHasInitialState() throws IOException {
     if (!identity.clusterId().equals(identity.databaseId())
         && (isBootstrapPending() || getClusterKind() == ClusterKind.STANDALONE)
-        && !Files.exists(getState().getCheckpointFile())) {
+        && !getState().hasCheckpoint()) {
       throw new CommandException(
           ExitCode.CORRUPTION,
           "%s is missing, although this cluster was made from existing data. Copy the whole server directory, or use 'tidemark restore'"

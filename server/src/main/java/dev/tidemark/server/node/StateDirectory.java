@@ -37,9 +37,14 @@ public record StateDirectory(Disk disk, Path path) {
     return path.resolve("damage-report");
   }
 
+  boolean hasCheckpoint() throws IOException {
+    return disk.fileExists(getCheckpointFile())
+        || disk.fileExists(MirroredFiles.getMirror(getCheckpointFile()));
+  }
+
   /** Returns the stored checkpoint, or the state of a new database if there is none. */
   public ReplicatedState readCheckpoint(UUID databaseId) throws IOException {
-    return disk.fileExists(getCheckpointFile())
+    return hasCheckpoint()
         ? CheckpointCodec.decode(MirroredFiles.readFile(disk, getCheckpointFile()))
         : ReplicatedState.createEmpty(databaseId);
   }
@@ -63,7 +68,7 @@ public record StateDirectory(Disk disk, Path path) {
 
   /** Replaces a damaged checkpoint with its mirror, or the reverse. */
   void repairCheckpoint() throws IOException {
-    if (disk.fileExists(getCheckpointFile())) {
+    if (hasCheckpoint()) {
       MirroredFiles.repairFile(disk, getCheckpointFile());
     }
   }
