@@ -45,7 +45,7 @@ class DivergedHistoryTest {
     List<Member> members = new ArrayList<>(cluster.waitForLeader().getLog().getMembers());
     Node node = cluster.addNode(false);
     members.add(node.getMember());
-    cluster.waitForLeader().getLog().changeMembers(members).join();
+    cluster.changeMembers(members);
     node.stop();
 
     LogSettings settings =

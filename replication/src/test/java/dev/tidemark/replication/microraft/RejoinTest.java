@@ -292,7 +292,7 @@ class RejoinTest {
     List<Member> members = new ArrayList<>(voters.getFirst().getLog().getMembers());
     for (int count = 0; count < 3; count++) {
       members.add(cluster.addNode(false).getMember());
-      cluster.waitForLeader().getLog().changeMembers(members).join();
+      cluster.changeMembers(members);
     }
     cluster.commit();
     cluster.waitUntilCaughtUp();
