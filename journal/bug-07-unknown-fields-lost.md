@@ -20,8 +20,7 @@ their sum before the commit. A record whose constructor discarded nested fields 
 - Refusing every instance from an earlier transaction: storing one in another object is documented.
 - Refusing it only at the location that it came from. The property test found a field that was reverted after a move.
 - Attaching the fields to the constructor's copy, which may be a shared constant.
-- Loading everything that `removeAll` or `clear` removes. They load only the key range in which the transaction has read unknown
-  fields. So a blind removal, like the `delete` of an object, counts as intended, also beside a copy from an earlier transaction.
+- Loading only the key range in which the transaction has read unknown fields. That first fix missed copies from earlier transactions.
 
 **Cost.** Each write hashes the nested records of the old and the new value. A transaction keeps those that differ until it is
 discarded. An earlier instance that replaces unknown fields costs a read of its source.
@@ -30,3 +29,7 @@ An uncommitted update of an object with 20 nested records took 5.0 to 5.3 µs, a
 a busy host, each the best of 15 rounds). Without nested records it was not slower.
 
 **Tests.** `FieldLossTest` and `FieldHistoryPropertyTest`.
+
+**Unread removals.** `delete`, `removeAll`, `clear` and a map's `delete` now count every decodable value that has unknown fields. So
+the last three load all that they remove, unless the values are scalars or references, and `delete` decodes its object. The time was
+not measured. Tests: the three `FieldLossTest.modifiedCopyWith...` cases.

@@ -21,3 +21,8 @@ normalizes stored values now makes them unreadable until it is changed. A handle
 
 **Tests.** `SchemaMismatchTest`, `ValueKindTest.bulkRemovalDoesNotRemoveValuesOfAnotherKind`, `ExactValueTest` and
 `FieldHistoryPropertyTest`.
+
+**Remainder.** `adoptKeyType` (bug 56) names the enums of an old handle, after which `String` keys are refused
+(`SchemaMismatchTest.adoptedEnumNameRefusesStringKeys`). Before that, a set of the enum constant `NEWS` and a set of the string "NEWS"
+have identical bytes. Refusing both would stop every program of 0.2 that writes string keys, to prevent an exception that loses
+nothing. Expected failure: `handleWithoutEnumNameRefusesWritesOfStrings`.

@@ -1,4 +1,4 @@
-# Bug 56: key components of a 0.1 collection are read swapped (open)
+# Bug 56: key components of a 0.1 collection are read swapped
 
 **Found by** an independent model-written test of the documented limits.
 
@@ -6,8 +6,11 @@
 
 **Cause.** That handle holds only `integer,integer`. The names were never stored, in the handle or in the keys.
 
-**Why no fix exists.** Both declarations would have written the same bytes. So a reader must accept both or refuse both, and
-refusing both makes correct programs unable to read their data of 0.1. Writing the handle's record once, with the right
-declaration, stores the names.
+**Fix.** Both declarations write the same bytes, so both are refused. If two scalars of such a handle have one layout, every use of
+a key throws until the application calls `adoptKeyType`. The record stays readable, and writing it no longer stores the names of
+whichever declaration came first.
 
-**Test.** Expected failure: `SchemaMismatchTest.reorderedKeyComponentsOfFirstFormatAreRefused`.
+**Cost.** A correct program with such a collection needs one upgrade step. Names that 0.2 has already stored are trusted.
+
+**Tests.** `SchemaMismatchTest.ambiguousHandleOfFirstFormatRefusesKeysAlsoAfterARewrite` and
+`reorderedKeyComponentsOfFirstFormatAreRefusedBeforeAndAfterAdoption`. They replace a test that expected only the wrong declaration to fail.

@@ -11,7 +11,12 @@ check for an exact read refused it.
 JDK's serialized form, and the value read back equal. It was undone: the product uses no Java serialization, which `ArchitectureTest`
 enforces, and a JVM with a serialization filter would still have failed.
 
-**Rejected.** Keeping the instant and the zone changes the local time; keeping the instant and the offset loses the zone. Either
-gives a value that was not stored, which the next write saves, and which no longer matches an index's checksum.
+**Fix.** `ZonedText` returns the stored local time and offset, with the offset as the zone, so the instant and index keys made from
+those stay right. A weak identity map keeps the stored text, which a write of that instance stores again. No format changed.
 
-**Open.** The read throws and loses nothing. The expected failure is `ZoneUpdateTest`.
+**Rejected.** Keeping the instant and the region changes the local time.
+
+**Open.** `getZone` gives the offset, and a value computed from the instance lacks the region. Every public factory validates the
+offset against the region's rules, and `ZoneId` is sealed.
+
+**Tests.** `ZoneUpdateTest.offsetOfEarlierRulesIsKept`; expected failure `regionOfEarlierRulesIsKept`.

@@ -1,4 +1,4 @@
-# Bug 76: `Words` splits at enclosing marks (open)
+# Bug 76: `Words` splits at enclosing marks
 
 **Found by** an independent model-written test of typed objects.
 
@@ -7,8 +7,11 @@ mark as a part of a word.
 
 **Cause.** `Words.isWordCharacter` omits `ENCLOSING_MARK`.
 
-**Why it stays.** Each member stores a checksum of its keys. With another rule, a member that has such a mark could be neither
-written nor deleted. A rule for each index does not help a function that filters `Words` itself, or a query that splits its own
-text: neither knows the index. A correction needs a second tokenizer under a new name.
+**Fix.** An enclosing mark is a part of a word. If a member's checksum does not match, its functions run again with the old rule
+bound in a `ScopedValue`, which also reaches a function that filters `Words`. So a write removes exactly the stored entries. The
+verification of bug 1 finds such members, and the first `openCollection` rewrites them.
 
-**Test.** Expected failure: `WordsTest.enclosingMarkIsPartOfAWord`.
+**Cost.** That verification now decodes each member and runs its functions, and covers only declared indexes. Clients of 0.2 cannot
+write a repaired member, and what they write after the repair has the old keys until its next write.
+
+**Tests.** `WordsTest.enclosingMarkIsPartOfAWord` and `LegacyWordsTest`.

@@ -27,6 +27,7 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
   private final List<LongConsumer> afterCommitHooks = new ArrayList<>();
   private @Nullable Throwable doomCause;
   private @Nullable RuntimeException commitFailure;
+  private LongConsumer writeGuard = _ -> {};
   private boolean voted;
   private boolean saved;
   private boolean aborted;
@@ -58,12 +59,14 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
 
   @Override
   public Transaction store(long oid, byte[] data, References references) {
+    writeGuard.accept(oid);
     snapshot.write(oid, WritableSnapshot.AS_READ, encode(data, references));
     return this;
   }
 
   @Override
   public Transaction storeIfCurrent(long oid, long readTid, byte[] data, References references) {
+    writeGuard.accept(oid);
     snapshot.write(
         oid, readTid == 0 ? Write.CREATE : checkReadTid(readTid), encode(data, references));
     return this;
@@ -71,12 +74,14 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
 
   @Override
   public Transaction delete(long oid) {
+    writeGuard.accept(oid);
     snapshot.write(oid, WritableSnapshot.AS_READ, null);
     return this;
   }
 
   @Override
   public Transaction deleteIfCurrent(long oid, long readTid) {
+    writeGuard.accept(oid);
     snapshot.write(oid, checkReadTid(readTid), null);
     return this;
   }
@@ -100,7 +105,14 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
   }
 
   @Override
+  public Transaction setWriteGuard(LongConsumer guard) {
+    writeGuard = guard;
+    return this;
+  }
+
+  @Override
   public Transaction replaceWithMap(MapHandle handle) {
+    writeGuard.accept(handle.rootOid());
     snapshot.createMap(handle, WritableSnapshot.AS_READ);
     return this;
   }

@@ -102,6 +102,13 @@ public interface Transaction extends ReadTransaction {
   /** Sets up to 4 KiB of the application's own bytes, which the servers record with the commit. */
   Transaction setMetadata(byte[] metadata);
 
+  /**
+   * Passes {@code guard} the OID of each object before it is replaced or deleted, in place of any
+   * earlier guard. If it throws, that write has no effect. The typed layer protects indexes with
+   * it.
+   */
+  Transaction setWriteGuard(LongConsumer guard);
+
   /** Runs {@code hook} at the start of {@link #commit} or {@link #vote}. It may read and write. */
   Transaction beforeCommit(Runnable hook);
 

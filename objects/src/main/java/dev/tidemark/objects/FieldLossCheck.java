@@ -6,6 +6,7 @@ import dev.tidemark.tree.KeyInterval;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,22 @@ final class FieldLossCheck {
     scheduleCheck(value);
   }
 
+  /**
+   * Adds the removal of a value that the application may have read in an earlier transaction. It is
+   * retained only if it has unknown fields, so that a bulk removal needs no memory for the others.
+   */
+  void recordUnreadRemoval(Supplier<Decoded> decoder) {
+    Decoded value;
+    try {
+      value = decoder.get();
+    } catch (SchemaException _) {
+      return; // This code version cannot read the value, so it has no copy of it.
+    }
+    if (!value.unknownFields().isEmpty()) {
+      recordRemoval(value.recordRead(transaction.getSnapshotTid()));
+    }
+  }
+
   /** Notes that the application got the value of {@code key}, which has unknown fields. */
   void recordReadKey(MapHandle map, byte[] key) {
     readKeysByMap.merge(
@@ -65,8 +82,8 @@ final class FieldLossCheck {
   }
 
   /**
-   * Returns the smallest interval with those keys, or null if there are none. A removal that would
-   * read nothing must record the entries in it, because the application may write their copies.
+   * Returns the smallest interval with those keys, or null if there are none. A bulk removal must
+   * record every entry in it, because the application may write their copies.
    */
   @Nullable KeyInterval findReadKeys(MapHandle map) {
     return readKeysByMap.get(map);

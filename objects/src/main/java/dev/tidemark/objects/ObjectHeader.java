@@ -1,7 +1,8 @@
 package dev.tidemark.objects;
 
+import dev.tidemark.protocol.TypedObjects;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonToken;
@@ -33,10 +34,6 @@ record ObjectHeader(
 
   private static final String BUILT_IN_PREFIX = "tidemark.";
   private static final int SELF_DESCRIBED_TAG = 55799;
-  private static final byte[] PREFIX = {(byte) 0xd9, (byte) 0xd9, (byte) 0xf7};
-  private static final byte SHORT_ARRAY = (byte) 0x83;
-  private static final byte LONG_ARRAY = (byte) 0x85;
-  private static final byte MEMBER_ARRAY = (byte) 0x86;
 
   /** Returns the header of a new object. The built-in types keep the bytes of the first format. */
   static ObjectHeader createHeader(Class<?> type) {
@@ -48,15 +45,11 @@ record ObjectHeader(
   }
 
   static boolean isTypedObject(byte[] data) {
-    return data.length > PREFIX.length + 1
-        && Arrays.equals(data, 0, PREFIX.length, PREFIX, 0, PREFIX.length)
-        && (data[PREFIX.length] == SHORT_ARRAY
-            || data[PREFIX.length] == LONG_ARRAY
-            || data[PREFIX.length] == MEMBER_ARRAY);
+    return TypedObjects.isTypedObject(ByteBuffer.wrap(data));
   }
 
   static boolean isMember(byte[] data) {
-    return isTypedObject(data) && data[PREFIX.length] == MEMBER_ARRAY;
+    return TypedObjects.isMember(ByteBuffer.wrap(data));
   }
 
   /** Reads from the object's first token, and stops at the first token of its fields. */

@@ -21,6 +21,11 @@ import org.jspecify.annotations.Nullable;
  * effect.
  */
 public final class ObjectTransaction extends ObjectSnapshot {
+  /**
+   * Bound during a write of this class. Static, because several instances may wrap one transaction.
+   */
+  private static final ScopedValue<Boolean> TYPED_WRITE = ScopedValue.newInstance();
+
   final FieldLossCheck fieldLossCheck;
   private final Transaction transaction;
   private final LongOpenHashSet allocatedOids = new LongOpenHashSet(0);
@@ -32,6 +37,7 @@ public final class ObjectTransaction extends ObjectSnapshot {
     super(database, transaction);
     this.transaction = transaction;
     fieldLossCheck = new FieldLossCheck(database, transaction);
+    transaction.setWriteGuard(oid -> checkByteLevelWrite(transaction, oid));
   }
 
   @Override
@@ -103,11 +109,23 @@ public final class ObjectTransaction extends ObjectSnapshot {
           "Object 0 holds the named roots and cannot be deleted. Call removeRoot to remove a name");
     }
     long oid = reference.oid();
-    Decoded member = findMember(oid);
-    if (member == null) {
-      transaction.delete(oid);
+    Decoded cached = findCached(oid);
+    byte[] data = cached == null ? transaction.loadVersion(oid).data() : null;
+    // Only a member must be decodable. The type of any other object may be unknown.
+    Decoded stored =
+        data != null && ObjectHeader.isMember(data)
+            ? database.codec.decodeObject(oid, data)
+            : cached;
+    if (stored == null || stored.membership() == null) {
+      runTypedWrite(() -> transaction.delete(oid));
     } else {
-      getWriter(member).writeMember(this, oid, member, null, _ -> transaction.delete(oid));
+      getWriter(stored)
+          .writeMember(this, oid, stored, null, _ -> runTypedWrite(() -> transaction.delete(oid)));
+    }
+    if (stored != null) {
+      fieldLossCheck.recordUnreadRemoval(() -> stored);
+    } else if (data != null) {
+      fieldLossCheck.recordUnreadRemoval(() -> database.codec.decodeObject(oid, data));
     }
     writeCount++;
     return this;
@@ -201,7 +219,8 @@ public final class ObjectTransaction extends ObjectSnapshot {
     RecordChanges changes = fieldLossCheck.createChanges();
     Encoded encoded = database.codec.encodeObject(value, previous, membership, changes);
     writtenObjectBytes += encoded.data().length;
-    transaction.store(oid, encoded.data(), References.of(encoded.referencedOids()));
+    runTypedWrite(
+        () -> transaction.store(oid, encoded.data(), References.of(encoded.referencedOids())));
     fieldLossCheck.recordWrite(changes, previous);
     writeCount++;
   }
@@ -216,16 +235,20 @@ public final class ObjectTransaction extends ObjectSnapshot {
     }
   }
 
-  /** Returns the object if it is a member. Any other is not decoded, so its type may be unknown. */
-  private @Nullable Decoded findMember(long oid) {
-    Decoded cached = findCached(oid);
-    if (cached != null) {
-      return cached.membership() == null ? null : cached;
+  private static void runTypedWrite(Runnable write) {
+    ScopedValue.where(TYPED_WRITE, true).run(write);
+  }
+
+  /**
+   * Servers cannot detect such a write in a commit that also checks the collection's definitions.
+   */
+  private static void checkByteLevelWrite(Transaction transaction, long oid) {
+    byte[] data = TYPED_WRITE.isBound() ? null : transaction.loadVersion(oid).data();
+    if (data != null && ObjectHeader.isMember(data)) {
+      throw new SchemaException(
+          "Object %s is a member of an indexed collection, whose indexes a byte-level write bypasses. Call set or delete with its Ref"
+              .formatted(oid));
     }
-    byte[] data = transaction.loadVersion(oid).data();
-    return data != null && ObjectHeader.isMember(data)
-        ? database.codec.decodeObject(oid, data)
-        : null;
   }
 
   private MemberWriter<?> getWriter(Decoded member) {

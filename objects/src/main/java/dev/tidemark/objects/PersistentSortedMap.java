@@ -39,8 +39,7 @@ public final class PersistentSortedMap<K, V> {
   /** Null unless this handle was read from a record. */
   final @Nullable ValueKinds valueKinds;
 
-  /** False if the stored handle does not tell one enum from another, or from a string. */
-  final boolean hasKeyTypeNames;
+  final KeyDescription keyDescription;
 
   private final EntryValueCodec valueCodec;
 
@@ -56,7 +55,7 @@ public final class PersistentSortedMap<K, V> {
       KeyCodec keyCodec,
       EntryValueCodec valueCodec,
       @Nullable ValueKinds valueKinds) {
-    this(handle, keyCodec, valueCodec, valueKinds, true);
+    this(handle, keyCodec, valueCodec, valueKinds, KeyDescription.COMPLETE);
   }
 
   PersistentSortedMap(
@@ -64,9 +63,9 @@ public final class PersistentSortedMap<K, V> {
       KeyCodec keyCodec,
       EntryValueCodec valueCodec,
       @Nullable ValueKinds valueKinds,
-      boolean hasKeyTypeNames) {
-    this.hasKeyTypeNames = hasKeyTypeNames;
-    needsKeySample = !hasKeyTypeNames && keyCodec.containsEnum();
+      KeyDescription keyDescription) {
+    this.keyDescription = keyDescription;
+    needsKeySample = keyDescription != KeyDescription.COMPLETE && keyCodec.containsEnum();
     this.valueKinds = valueKinds;
     this.handle = handle;
     this.keyCodec = keyCodec;
@@ -109,7 +108,7 @@ public final class PersistentSortedMap<K, V> {
 
   /** Returns the value of {@code key}. If that is a reference, a miss also fetches its object. */
   public Optional<V> get(ObjectSnapshot snapshot, K key) {
-    Encoded encodedKey = keyCodec.encode(key);
+    Encoded encodedKey = getCheckedKeyCodec().encode(key);
     boolean hasOneReference =
         valueCodec instanceof EntryValueCodec.WithoutBytes codec
             && codec.isReference()
@@ -148,7 +147,7 @@ public final class PersistentSortedMap<K, V> {
     return transaction.runOrDoom(
         () -> {
           MapWriter map = openForWriting(transaction);
-          Encoded encodedKey = keyCodec.encode(key);
+          Encoded encodedKey = getCheckedKeyCodec().encode(key);
           TreeEntry previous = map.findEntry(encodedKey.data());
           map.put(createEntry(transaction, encodedKey, value, previous));
           return decodeOptionalValue(transaction, previous);
@@ -180,8 +179,8 @@ public final class PersistentSortedMap<K, V> {
   }
 
   /**
-   * Removes all {@code keys}. It loads nothing, unless this transaction has read values with {@link
-   * UnknownFields} from the map, or version 0.1 created it.
+   * Removes all {@code keys}. It loads nothing if the values are scalars or references, unless
+   * version 0.1 created the map.
    */
   public PersistentSortedMap<K, V> removeAll(
       ObjectTransaction transaction, Collection<? extends K> keys) {
@@ -190,14 +189,16 @@ public final class PersistentSortedMap<K, V> {
         () -> {
           MapWriter map = openForWriting(transaction);
           List<byte[]> encodedKeys = keys.stream().map(this::encodeKey).toList();
+          boolean needsPrevious = needsPreviousEntries();
+          if (needsPrevious) {
+            map.loadPaths(encodedKeys);
+          }
           KeyInterval checked =
               isKindUnknown() ? KeyInterval.ALL : transaction.fieldLossCheck.findReadKeys(handle);
-          if (checked != null) {
-            map.loadPaths(encodedKeys.stream().filter(checked::contains).toList());
-          }
           for (byte[] key : encodedKeys) {
-            if (checked != null && checked.contains(key)) {
-              recordRemoval(transaction, map.findEntry(key));
+            TreeEntry previous = needsPrevious ? map.findEntry(key) : null;
+            if (previous != null) {
+              recordBulkRemoval(transaction, previous, checked);
             }
             map.remove(key);
           }
@@ -262,6 +263,22 @@ public final class PersistentSortedMap<K, V> {
         entrySizes.getCount(), levels.getCount(), levels.getMax() + 1, entrySizes.getSum());
   }
 
+  /**
+   * States that the declared key type wrote the keys of a map of version 0.1 or 0.2. Returns a
+   * handle that names its components and enums; once that is stored, any other key type is refused.
+   *
+   * @throws SchemaException if that type can read neither the lowest nor the highest key
+   */
+  public PersistentSortedMap<K, V> adoptKeyType(ObjectSnapshot snapshot) {
+    PersistentSortedMap<K, V> adopted =
+        new PersistentSortedMap<>(
+            handle, keyCodec, valueCodec, valueKinds, KeyDescription.COMPLETE);
+    if (keyDescription != KeyDescription.COMPLETE) {
+      var _ = adopted.checkKeySample(snapshot);
+    }
+    return adopted;
+  }
+
   /** Returns whether {@code other} is a handle of the same stored map. */
   @Override
   public boolean equals(@Nullable Object other) {
@@ -278,13 +295,23 @@ public final class PersistentSortedMap<K, V> {
     return "PersistentSortedMap(" + handle.rootOid() + ")";
   }
 
+  /** Returns the codec of the keys, or throws if it could exchange their components. */
+  KeyCodec getCheckedKeyCodec() {
+    if (keyDescription == KeyDescription.AMBIGUOUS) {
+      throw new SchemaException(
+          "Version 0.1 stored the keys of collection %s as (%s), without component names. If %s declares its components in the order that wrote them, replace this handle in its record with the result of adoptKeyType"
+              .formatted(handle.rootOid(), keyCodec.layout(), keyCodec.type().getName()));
+    }
+    return keyCodec;
+  }
+
   byte[] encodeKey(K key) {
-    return keyCodec.encode(key).data();
+    return getCheckedKeyCodec().encode(key).data();
   }
 
   @SuppressWarnings("unchecked")
   K decodeKey(TreeEntry entry) {
-    return (K) keyCodec.decode(entry.key());
+    return (K) getCheckedKeyCodec().decode(entry.key());
   }
 
   @SuppressWarnings("unchecked")
@@ -314,11 +341,25 @@ public final class PersistentSortedMap<K, V> {
   private MapWriter openForClearing(ObjectTransaction transaction) {
     MapWriter map = transaction.openMap(handle);
     KeyInterval readKeys = transaction.fieldLossCheck.findReadKeys(handle);
-    if (readKeys != null) {
-      EntryStreams.streamCursor(map.openCursor(readKeys, false))
-          .forEach(entry -> recordRemoval(transaction, entry));
+    if (valueCodec.needsPreviousEntry()) {
+      EntryStreams.streamCursor(map.openCursor(KeyInterval.ALL, false))
+          .forEach(entry -> recordBulkRemoval(transaction, entry, readKeys));
     }
     return map;
+  }
+
+  /** Only an {@code entry} in {@code checkedKeys} must be decodable. */
+  private void recordBulkRemoval(
+      ObjectTransaction transaction, TreeEntry entry, @Nullable KeyInterval checkedKeys) {
+    if (checkedKeys != null && checkedKeys.contains(entry.key())) {
+      recordRemoval(transaction, entry);
+    } else {
+      transaction.fieldLossCheck.recordUnreadRemoval(() -> valueCodec.decode(handle, entry));
+    }
+  }
+
+  private boolean needsPreviousEntries() {
+    return isKindUnknown() || valueCodec.needsPreviousEntry();
   }
 
   void putEach(ObjectTransaction transaction, Collection<? extends K> keys, Function<K, V> values) {
@@ -326,12 +367,12 @@ public final class PersistentSortedMap<K, V> {
         transaction,
         () -> {
           MapWriter map = openForWriting(transaction);
-          boolean needsPrevious = isKindUnknown() || valueCodec.needsPreviousEntry();
+          boolean needsPrevious = needsPreviousEntries();
           if (needsPrevious) {
             preload(transaction, keys);
           }
           for (K key : keys) {
-            Encoded encodedKey = keyCodec.encode(key);
+            Encoded encodedKey = getCheckedKeyCodec().encode(key);
             TreeEntry previous = needsPrevious ? map.findEntry(encodedKey.data()) : null;
             if (isKindUnknown()) {
               var _ = decodeOptionalValue(transaction, previous); // Throws if it has another type.
@@ -352,9 +393,9 @@ public final class PersistentSortedMap<K, V> {
   }
 
   /** Throws unless the lowest or the highest stored key decodes. Returns false if there is none. */
-  private boolean checkKeySample(ObjectTransaction transaction) {
+  private boolean checkKeySample(ObjectSnapshot snapshot) {
     // A snapshot of its own keeps these reads out of a serializable transaction's checks.
-    try (ObjectSnapshot separate = transaction.database.beginAt(transaction.getSnapshotTid())) {
+    try (ObjectSnapshot separate = snapshot.database.beginAt(snapshot.getSnapshotTid())) {
       KeyRange<K, K> keys = new KeyRange<>(separate, this, this::decodeKey);
       try {
         return keys.findFirst().isPresent();
@@ -378,7 +419,8 @@ public final class PersistentSortedMap<K, V> {
     for (long index = 0; entries.hasNext(); index++) {
       Map.Entry<K, V> next = entries.next();
       TreeEntry entry =
-          createEntry(transaction, keyCodec.encode(next.getKey()), next.getValue(), null);
+          createEntry(
+              transaction, getCheckedKeyCodec().encode(next.getKey()), next.getValue(), null);
       if (previousKey != null && Arrays.compareUnsigned(previousKey, entry.key()) >= 0) {
         throw new IllegalArgumentException(
             "Keys must be strictly ascending, but the key at index "

@@ -31,6 +31,11 @@ public final class PersistentSortedSet<K> {
     return create(transaction, (Class<Ref<T>>) (Class<?>) Ref.class);
   }
 
+  /** See {@link PersistentSortedMap#adoptKeyType}. */
+  public PersistentSortedSet<K> adoptKeyType(ObjectSnapshot snapshot) {
+    return new PersistentSortedSet<>(map.adoptKeyType(snapshot));
+  }
+
   public boolean contains(ObjectSnapshot snapshot, K key) {
     return map.containsKey(snapshot, key);
   }

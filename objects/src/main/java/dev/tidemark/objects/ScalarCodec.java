@@ -175,7 +175,7 @@ record ScalarCodec(
             (type, parser) -> codecs.put(type, createTextCodec(type, Object::toString, parser)));
     codecs.put(
         ZonedDateTime.class,
-        createCheckedCodec(ZonedDateTime.class, ZonedDateTime::toString, ZonedDateTime::parse));
+        createCheckedCodec(ZonedDateTime.class, ZonedText::formatText, ZonedText::parseText));
     codecs.put(URI.class, createCheckedCodec(URI.class, URI::toString, URI::create));
     codecs.put(
         Locale.class,

@@ -10,8 +10,9 @@ import tools.jackson.core.JsonToken;
  * Stores a {@link PersistentSortedMap} or {@link PersistentSortedSet} in a record's field, as
  * {@code {"root": ref, "maxNodeBytes": int, "key": layout, "keyType": description, "value": kind}}.
  * Version 0.1 stored neither of the last two. Such a handle gets a description when its record is
- * next written, but never a kind, because only its entries tell which kinds it holds. For the same
- * reason, a handle of version 0.1 or 0.2 never gets the names of its key's enums.
+ * next written, unless its layout is ambiguous, but never a kind, because only its entries tell
+ * which kinds it holds. Only {@link PersistentSortedMap#adoptKeyType} describes an ambiguous
+ * layout, or names the enums in a handle of version 0.1 or 0.2.
  */
 final class TreeHandleCodec implements ValueCodec {
   static final List<String> REQUIRED_FIELDS = List.of("root", "maxNodeBytes", "key");
@@ -41,8 +42,10 @@ final class TreeHandleCodec implements ValueCodec {
     encoder.writeReference(map.handle.rootOid());
     encoder.generator.writeNumberProperty("maxNodeBytes", map.handle.maxNodeBytes());
     encoder.generator.writeStringProperty("key", keyCodec.layout());
-    encoder.generator.writeName("keyType");
-    writeKeyType(encoder, keyCodec, map.hasKeyTypeNames);
+    if (map.keyDescription != KeyDescription.AMBIGUOUS) {
+      encoder.generator.writeName("keyType");
+      writeKeyType(encoder, keyCodec, map.keyDescription == KeyDescription.COMPLETE);
+    }
     String valueKind = map.valueKinds == null ? valueCodec.getValueKind() : map.valueKinds.stored();
     if (valueKind != null) {
       encoder.generator.writeStringProperty("value", valueKind);
@@ -65,9 +68,15 @@ final class TreeHandleCodec implements ValueCodec {
               .formatted(layout, keyCodec.type().getName(), keyCodec.layout()));
     }
     String storedKind = null;
-    boolean hasKeyTypeNames = false;
+    KeyDescription description =
+        keyCodec.hasAmbiguousLayout()
+            ? KeyDescription.AMBIGUOUS
+            : KeyDescription.WITHOUT_TYPE_NAMES;
     if ("keyType".equals(decoder.parser.nextName())) {
-      hasKeyTypeNames = checkKeyType(decoder, keyCodec);
+      description =
+          checkKeyType(decoder, keyCodec)
+              ? KeyDescription.COMPLETE
+              : KeyDescription.WITHOUT_TYPE_NAMES;
       if ("value".equals(decoder.parser.nextName())) {
         decoder.parser.nextToken();
         storedKind = decoder.readString();
@@ -81,7 +90,7 @@ final class TreeHandleCodec implements ValueCodec {
             keyCodec,
             valueCodec,
             new ValueKinds(storedKind, valueCodec.getValueKind()),
-            hasKeyTypeNames);
+            description);
     return isSet ? new PersistentSortedSet<>(map) : map;
   }
 

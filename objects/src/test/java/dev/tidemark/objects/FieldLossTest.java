@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.objects.ObjectDatabase.Action;
-import dev.tidemark.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -121,7 +120,6 @@ class FieldLossTest {
   }
 
   @Test
-  @ExpectedFailure(bug = 7, message = "Expecting code to raise a throwable")
   void modifiedCopyWithRemoveAllOfUnreadEntriesIsRefused() {
     assertRefused(
         tx -> {
@@ -131,7 +129,6 @@ class FieldLossTest {
   }
 
   @Test
-  @ExpectedFailure(bug = 7, message = "Expecting code to raise a throwable")
   void modifiedCopyWithClearOfUnreadEntriesIsRefused() {
     assertRefused(
         tx -> {
@@ -141,7 +138,6 @@ class FieldLossTest {
   }
 
   @Test
-  @ExpectedFailure(bug = 7, message = "Expecting code to raise a throwable")
   void modifiedCopyWithDeleteIsRefused() {
     Ref<Old.Draft> article = createWithNewCode(TIDE);
     assertRefused(
@@ -149,6 +145,15 @@ class FieldLossTest {
           tx.create(new Old.Draft("High " + tx.get(article).title()));
           tx.delete(article);
         });
+  }
+
+  @Test
+  void deleteOfUnreadObjectBesideANewInstanceNeedsCopyFields() {
+    Ref<Old.Draft> article = createWithNewCode(TIDE);
+    assertRefused(tx -> tx.delete(article).create(new Old.Draft("High tide")));
+    Old.Draft modified = copyFields(readWithOldCode(article), new Old.Draft("High tide"));
+    Ref<Old.Draft> copy = oldCode.run(tx -> tx.delete(article).create(modified));
+    assertThat(readWithNewCode(copy)).isEqualTo(new Draft("High tide", "print"));
   }
 
   @Test

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.client.ConflictException;
 import dev.tidemark.client.Isolation;
+import dev.tidemark.client.MapHandle;
+import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.TidemarkException;
+import dev.tidemark.client.Transaction;
 import dev.tidemark.objects.StoredCollection.StoredIndex;
 import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.tree.TreeEntry;
@@ -14,6 +17,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -258,7 +262,48 @@ class IndexedCollectionTest {
   }
 
   @Test
+  void serversRefuseByteLevelWritesOfMembers() {
+    long oid = insertPosts(1).getFirst().oid();
+    byte[] data = database.getClient().read(tx -> tx.loadVersion(oid).data());
+    for (Consumer<Transaction> write :
+        List.<Consumer<Transaction>>of(
+            tx -> tx.store(oid, new byte[] {1}),
+            tx -> tx.delete(oid),
+            tx -> tx.replaceWithMap(new MapHandle(oid, 4096)),
+            tx -> tx.create(data))) {
+      try (Transaction transaction = database.getClient().beginLatest()) {
+        write.accept(transaction);
+        assertThatThrownBy(transaction::commit)
+            .isInstanceOf(RefusedException.class)
+            .hasMessageContaining("indexed collection " + posts.definitions.oid());
+      }
+    }
+  }
+
+  @Test
   @ExpectedFailure(bug = 55, message = "Expecting code to raise a throwable")
+  void byteLevelWriteThatChecksTheDefinitionsIsRefused() {
+    long oid = insertPosts(1).getFirst().oid();
+    try (Transaction transaction = database.getClient().beginLatest()) {
+      transaction.checkCurrent(posts.definitions.oid()).delete(oid);
+      assertThatThrownBy(transaction::commit).isInstanceOf(RefusedException.class);
+    }
+  }
+
+  @Test
+  void byteLevelWriteBesideATypedOneIsRefused() {
+    long oid = insertPosts(1).getFirst().oid();
+    assertThatThrownBy(
+            () ->
+                database.execute(
+                    tx -> {
+                      posts.insert(tx, createPost(1));
+                      tx.unwrap().delete(oid);
+                    }))
+        .hasMessageContaining("byte-level write");
+  }
+
+  @Test
   void byteLevelWriteKeepsUniqueKeys() {
     Ref<Post> post = insertPosts(1).getFirst();
     byte[] earlier = database.getClient().read(tx -> tx.loadVersion(post.oid()).data());

@@ -9,6 +9,7 @@ import java.math.BigInteger;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -254,17 +255,73 @@ class SchemaMismatchTest {
   }
 
   @Test
-  @ExpectedFailure(bug = 56, message = "Expecting code to raise a throwable")
-  void reorderedKeyComponentsOfFirstFormatAreRefused() {
+  void ambiguousHandleOfFirstFormatRefusesKeysAlsoAfterARewrite() {
     // [1, "Graph", {"edges": {"root": 39(1), "maxNodeBytes": 4096, "key": "integer,integer"}}]
     byte[] graph =
         HexFormat.of()
             .parseHex(
                 "d9d9f78301654772617068bf656564676573bf64726f6f74d827016c6d61784e6f64654279746573"
                     + "191000636b65796f696e74656765722c696e7465676572ffff");
-    assertThat(decodeObject(graph, Graph.class)).isInstanceOf(Graph.class);
-    assertThatThrownBy(() -> decodeObject(graph, ReorderedGraph.class))
-        .isInstanceOf(SchemaException.class);
+    byte[] rewritten = encodeObject(decodeObject(graph, ReorderedGraph.class));
+    for (byte[] data : List.of(graph, rewritten)) {
+      var edges = ((Graph) decodeObject(data, Graph.class)).edges();
+      assertThatThrownBy(() -> edges.encodeKey(new Edge(1, 2)))
+          .isInstanceOf(SchemaException.class)
+          .hasMessageContaining("adoptKeyType");
+    }
+  }
+
+  @Test
+  void reorderedKeyComponentsOfFirstFormatAreRefusedBeforeAndAfterAdoption() {
+    ObjectDatabase database = SERVER.openDatabase(Graph.class);
+    ObjectDatabase reorderedCode = ObjectDatabase.open(database.getClient(), ReorderedGraph.class);
+    Ref<Graph> graph =
+        database.run(
+            tx -> {
+              var map =
+                  PersistentSortedMap.create(tx, Edge.class, String.class)
+                      .putAll(tx, Map.of(new Edge(1, 2), "a"));
+              return tx.create(
+                  new Graph(
+                      new PersistentSortedMap<>(
+                          map.handle,
+                          map.keyCodec,
+                          EntryValueCodec.create(String.class),
+                          new ValueKinds(null, "text"),
+                          KeyDescription.AMBIGUOUS)));
+            });
+    Ref<ReorderedGraph> reordered = new Ref<>(graph.oid());
+    assertThatThrownBy(
+            () -> reorderedCode.run(tx -> tx.get(reordered).edges().select(tx).findFirst()))
+        .hasMessageContaining("adoptKeyType");
+
+    database.run(tx -> tx.update(graph, old -> new Graph(old.edges().adoptKeyType(tx))));
+
+    Optional<Edge> first =
+        database.run(tx -> tx.get(graph).edges().select(tx).findFirst().map(Map.Entry::getKey));
+    assertThat(first).contains(new Edge(1, 2));
+    assertThatThrownBy(() -> reorderedCode.read(tx -> tx.get(reordered)))
+        .hasMessageContaining("stored keys have source");
+  }
+
+  @Test
+  void adoptedEnumNameRefusesStringKeys() {
+    ObjectDatabase sectionCode = SERVER.openDatabase(SectionsBox.class);
+    ObjectDatabase regionCode = ObjectDatabase.open(sectionCode.getClient(), RegionsBox.class);
+    ObjectDatabase stringCode = ObjectDatabase.open(sectionCode.getClient(), NamesBox.class);
+    Ref<SectionsBox> sections = createSetWithoutEnumName(sectionCode);
+    assertThatThrownBy(
+            () ->
+                regionCode.run(
+                    tx -> tx.get(new Ref<RegionsBox>(sections.oid())).value().adoptKeyType(tx)))
+        .hasMessageContaining("no constant NEWS");
+    sectionCode.run(
+        tx -> tx.update(sections, old -> new SectionsBox(old.value().adoptKeyType(tx))));
+    assertThatThrownBy(
+            () ->
+                stringCode.run(
+                    tx -> tx.get(new Ref<NamesBox>(sections.oid())).value().add(tx, "east")))
+        .hasMessageContaining("the stored keys have the type Section");
   }
 
   @Test
@@ -337,7 +394,11 @@ class SchemaMismatchTest {
               new SectionsBox(
                   new PersistentSortedSet<>(
                       new PersistentSortedMap<>(
-                          map.handle, map.keyCodec, EntryValueCodec.NONE, null, false))));
+                          map.handle,
+                          map.keyCodec,
+                          EntryValueCodec.NONE,
+                          null,
+                          KeyDescription.WITHOUT_TYPE_NAMES))));
         });
   }
 

@@ -2,7 +2,6 @@ package dev.tidemark.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -22,7 +21,6 @@ class WordsTest {
   }
 
   @Test
-  @ExpectedFailure(bug = 76, message = "[\"a1\", \"b\"]")
   void enclosingMarkIsPartOfAWord() {
     String word = "a1" + Character.toString(0x20e3) + "b";
     List<String> keys = new ArrayList<>();

@@ -7,10 +7,11 @@ import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A {@code ZonedDateTime} reads back equal after its zone's rules have changed. */
+/** A {@code ZonedDateTime} keeps its instant and local time after its zone's rules have changed. */
 class ZoneUpdateTest {
   record Meeting(ZonedDateTime start) {}
 
@@ -18,7 +19,6 @@ class ZoneUpdateTest {
   record MeetingText(String start) {}
 
   @ParameterizedTest
-  @ExpectedFailure(bug = 67, message = "SchemaException")
   @CsvSource({
     "2030-06-01T09:00+06:00, Asia/Almaty",
     "2023-07-01T00:00-05:00, America/Mexico_City",
@@ -33,8 +33,26 @@ class ZoneUpdateTest {
     ObjectCodec codec = new ObjectCodec(List.of(Meeting.class));
     Meeting meeting = (Meeting) codec.decodeObject(1, stored).value();
     assertThat(meeting.start().toOffsetDateTime().toString()).isEqualTo(time.toString());
-    assertThat(meeting.start().getZone()).isEqualTo(zone);
+    assertThat(
+            new ObjectCodec(List.of(MeetingText.class))
+                .decodeObject(1, codec.encodeObject(new Meeting(meeting.start()), null).data())
+                .value())
+        .isEqualTo(new MeetingText(time + "[" + zone + "]"));
     assertThat(codec.decodeObject(1, codec.encodeObject(meeting, null).data()).value())
         .isEqualTo(meeting);
+  }
+
+  @Test
+  @ExpectedFailure(bug = 67, message = "the region of a contradicted offset")
+  void regionOfEarlierRulesIsKept() {
+    byte[] stored =
+        new ObjectCodec(List.of(MeetingText.class))
+            .encodeObject(new MeetingText("2030-06-01T09:00+06:00[Asia/Almaty]"), null)
+            .data();
+    Meeting meeting =
+        (Meeting) new ObjectCodec(List.of(Meeting.class)).decodeObject(1, stored).value();
+    assertThat(meeting.start().getZone())
+        .as("the region of a contradicted offset")
+        .isEqualTo(ZoneId.of("Asia/Almaty"));
   }
 }

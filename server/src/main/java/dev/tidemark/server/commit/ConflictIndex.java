@@ -34,10 +34,12 @@ final class ConflictIndex {
   private final ObjectStore store;
   private final RecentCommits recentCommits;
   private final RecentKeys recentKeys;
+  private final MemberGuard memberGuard;
 
   ConflictIndex(CommitContext context) {
     this.context = context;
     this.store = context.environment().store();
+    this.memberGuard = new MemberGuard(store);
     // Both hold the end of the change log, so one setting sizes them.
     this.recentCommits = new RecentCommits(context.settings().changeTailBytes());
     long maxKeyBytes = HeapShare.RECENT_KEYS.getBytes(context.settings().heapBytes());
@@ -90,12 +92,13 @@ final class ConflictIndex {
         && !belowFloor
         && !belowKeyFloor
         && footprint.readsVerified()
+        && !memberGuard.needsCheck(footprint)
         && !countsNodes) {
       verdict.accept(new Verdict(null, cost));
       return;
     }
     DiskValidation validation =
-        new DiskValidation(context, footprint, absentTargets, floorTid, belowKeyFloor);
+        new DiskValidation(context, memberGuard, footprint, absentTargets, floorTid, belowKeyFloor);
     Executor executor =
         belowFloor ? context.catchUpExecutor() : context.environment().loadExecutor();
     CompletableFuture<Verdict> result =

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class DiskValidation {
   private final CommitContext context;
   private final NodeCachingStore store;
+  private final MemberGuard memberGuard;
   private final Footprint footprint;
   private final Vote vote;
   private final LongSet absentTargets;
@@ -36,12 +37,14 @@ final class DiskValidation {
    */
   DiskValidation(
       CommitContext context,
+      MemberGuard memberGuard,
       Footprint footprint,
       LongSet absentTargets,
       long floorTid,
       boolean belowKeyFloor) {
     this.belowKeyFloor = belowKeyFloor;
     this.context = context;
+    this.memberGuard = memberGuard;
     this.store = context.environment().store();
     this.footprint = footprint;
     this.vote = footprint.vote();
@@ -60,6 +63,9 @@ final class DiskValidation {
       }
       if (rejection == null) {
         rejection = findDanglingReference();
+      }
+      if (rejection == null) {
+        rejection = memberGuard.findRefusal(footprint, context.state().get().getLastTid());
       }
       if (rejection == null && countsNodes) {
         cost = cost.addNodes(footprint.maps(), store.viewNodes(context.state().get().getLastTid()));

@@ -1,0 +1,74 @@
+package dev.tidemark.protocol;
+
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+
+/**
+ * The part of a typed object's CBOR header that servers read. Each method reads {@code data} from
+ * its position, and does not move it.
+ *
+ * <pre>
+ * tag 55799  [formatVersion, typeName, [hash, ...], [hash, ...], [39(collectionOid), ...], {fields}]
+ * </pre>
+ */
+public final class TypedObjects {
+  public static final long NO_COLLECTION = -1;
+
+  // The tag, and an array of 3, 5 or 6 elements.
+  private static final int SHORT_PREFIX = 0xd9d9f783;
+  private static final int LONG_PREFIX = 0xd9d9f785;
+  private static final int MEMBER_PREFIX = 0xd9d9f786;
+
+  private TypedObjects() {}
+
+  public static boolean isTypedObject(ByteBuffer data) {
+    return hasPrefix(data, SHORT_PREFIX) || hasPrefix(data, LONG_PREFIX) || isMember(data);
+  }
+
+  /** Returns whether {@code data} is a member of an indexed collection. */
+  public static boolean isMember(ByteBuffer data) {
+    return hasPrefix(data, MEMBER_PREFIX);
+  }
+
+  /** Returns the OID of the definitions of a member's collection, or {@link #NO_COLLECTION}. */
+  public static long findCollectionOid(ByteBuffer data) {
+    if (!isMember(data)) {
+      return NO_COLLECTION;
+    }
+    ByteBuffer input = data.slice().position(Integer.BYTES);
+    try {
+      var _ = readArgument(input); // formatVersion
+      int nameBytes = Math.toIntExact(readArgument(input));
+      input.position(input.position() + nameBytes);
+      skipIntegerArray(input);
+      skipIntegerArray(input);
+      var _ = readArgument(input); // The length of the membership array.
+      var _ = readArgument(input); // The reference tag.
+      return readArgument(input);
+    } catch (BufferUnderflowException | IllegalArgumentException | ArithmeticException _) {
+      return NO_COLLECTION; // An application's own bytes may have the same prefix.
+    }
+  }
+
+  private static boolean hasPrefix(ByteBuffer data, int prefix) {
+    return data.remaining() > Integer.BYTES && data.getInt(data.position()) == prefix;
+  }
+
+  private static void skipIntegerArray(ByteBuffer input) {
+    for (long count = readArgument(input); count > 0; count--) {
+      var _ = readArgument(input);
+    }
+  }
+
+  /** Reads the head of a CBOR item, and returns its value, length or tag number. */
+  private static long readArgument(ByteBuffer input) {
+    int information = input.get() & 0x1f;
+    return switch (information) {
+      case 24 -> Byte.toUnsignedLong(input.get());
+      case 25 -> Short.toUnsignedLong(input.getShort());
+      case 26 -> Integer.toUnsignedLong(input.getInt());
+      case 27 -> input.getLong();
+      default -> information;
+    };
+  }
+}
