@@ -104,8 +104,8 @@ final class Encoder {
         inheritance == null ? ownFields : inheritance.resolveFields(instance, ownFields);
     if (instance != wholeObject) {
       changes.addRecord(instance, fields);
-    } else if (fields == null) {
-      changes.addObject(instance);
+    } else {
+      changes.addObject(instance, fields);
     }
     if (fields == null) {
       return;

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,9 @@ final class RecordChanges {
 
   /** The types of the whole objects that were written without unknown fields. */
   private final Set<Class<?>> objectTypes = new HashSet<>();
+
+  /** The whole objects that were written with the unknown fields of an earlier snapshot. */
+  private final Map<Key, Change> earlierObjects = new HashMap<>();
 
   private final Function<ValueSource, @Nullable Decoded> sourceReader;
 
@@ -94,14 +98,19 @@ final class RecordChanges {
     }
   }
 
-  /** Notes a new instance of a whole object, which may be the copy of a removed nested record. */
-  void addObject(Object instance) {
-    objectTypes.add(instance.getClass());
+  /** Notes a whole object with {@code fields}, which may be the copy of a removed record. */
+  void addObject(Object instance, @Nullable UnknownFields fields) {
+    if (fields == null || (fields.values.isEmpty() && !fields.isCleared())) {
+      objectTypes.add(instance.getClass());
+    } else if (!fields.isCleared() && fields.isOlderThan(snapshotTid)) {
+      earlierObjects.put(new Key(fields.getOriginal(instance), fields), new Change(1, fields));
+    }
   }
 
   void addChanges(RecordChanges other) {
     other.changes.forEach(this::addChange);
     objectTypes.addAll(other.objectTypes);
+    earlierObjects.putAll(other.earlierObjects);
   }
 
   /** Throws if an added record may be a removed one without its current unknown fields. */
@@ -128,7 +137,7 @@ final class RecordChanges {
     if (objectTypes.contains(type)) {
       throw removed.iterator().next().createAmbiguityException();
     }
-    changes.forEach(
+    BiConsumer<Key, Change> additionCheck =
         (key, change) -> {
           if (change.count() < 0 || !TypeFilter.canReplace(key.value().getClass(), type)) {
             return;
@@ -144,7 +153,9 @@ final class RecordChanges {
                   .contains(key)) {
             removed.forEach(earlier::checkContains);
           }
-        });
+        };
+    changes.forEach(additionCheck);
+    earlierObjects.forEach(additionCheck);
   }
 
   private Set<Key> listRecords(ValueSource source) {

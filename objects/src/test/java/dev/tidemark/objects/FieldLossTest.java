@@ -157,6 +157,20 @@ class FieldLossTest {
   }
 
   @Test
+  void earlierMapValueMovedToAnObjectDoesNotRevertAField() {
+    oldCode.run(tx -> oldMap.put(tx, 3, new Old.Draft("Fog")));
+    for (int key : List.of(1, 3)) {
+      Record earlier = (Record) oldCode.<Old.Article>read(tx -> oldMap.get(tx, key).orElseThrow());
+      newCode.run(tx -> newMap.put(tx, key, new Draft("Ebb", "radio")));
+      assertRefused(
+          tx -> {
+            oldMap.remove(tx, key);
+            tx.create(copyFields(earlier, new Old.Draft("High tide")));
+          });
+    }
+  }
+
+  @Test
   void movesAndUnambiguousRemovalsSucceed() {
     oldCode.run(
         tx -> {

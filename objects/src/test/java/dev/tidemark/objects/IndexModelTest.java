@@ -248,12 +248,22 @@ class IndexModelTest {
                   (proxy, method, arguments) -> {
                     try {
                       return method.getName().equals("checkCurrent")
-                          ? proxy
+                          ? checkLatestVersion(transaction, (Long) arguments[0])
                           : method.invoke(transaction, arguments);
                     } catch (InvocationTargetException e) {
                       throw e.getCause();
                     }
                   });
+    }
+
+    /** Adds a check that never conflicts. Servers refuse a member's write without any check. */
+    private Transaction checkLatestVersion(Transaction transaction, long oid) {
+      return transaction.beforeCommit(
+          () -> {
+            try (Transaction latest = client.beginLatest()) {
+              transaction.checkCurrent(oid, latest.loadVersion(oid).startTid());
+            }
+          });
     }
 
     private void commitTransaction(OpenTransaction open) {
