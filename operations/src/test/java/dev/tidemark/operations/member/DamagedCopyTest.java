@@ -8,6 +8,7 @@ import static dev.tidemark.operations.member.TestCluster.readLog;
 import static dev.tidemark.operations.member.TestCluster.restartServer;
 import static dev.tidemark.operations.member.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
@@ -19,6 +20,7 @@ import dev.tidemark.server.node.ServerStatus;
 import dev.tidemark.server.node.StateDirectory;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.segment.SegmentObjectStore;
+import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.testkit.LocalCluster;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -80,12 +82,44 @@ class DamagedCopyTest {
     }
   }
 
+  @Test
+  @ExpectedFailure(bug = 111, message = "DamagedRecordException", race = true)
+  void repairsSupersededRecordOfCopy() throws IOException {
+    try (LocalCluster cluster = TestCluster.configure(directory).create().start()) {
+      long oid = createObjects(cluster, 1).getFirst();
+      try (TidemarkClient client = CheckedLoad.connect(cluster.getServers())) {
+        client.run(
+            (Transaction transaction) -> {
+              transaction.store(oid, createData(1));
+            });
+      }
+      outdateReceiver(cluster);
+      damageObject(cluster, TestCluster.waitForPrimary(cluster), 0);
+
+      restartServer(cluster, 2);
+      cluster.stopServer(2);
+
+      try (ObjectStore store =
+          SegmentObjectStore.open(cluster.getDataDirectory(2).resolve("state/objects"))) {
+        long supersedingTid = store.getCurrentTid(oid);
+        assertThatCode(() -> store.load(oid, supersedingTid - 1))
+            .as("the superseded version")
+            .doesNotThrowAnyException();
+      }
+    }
+  }
+
   /**
    * Returns three objects that all servers hold. Server 2 is stopped, and behind the others' logs.
    */
   private static List<Long> createObjectsAndOutdateReceiver(LocalCluster cluster) {
     List<Long> oids = createObjects(cluster, 3);
     cluster.getServerIndexes().forEach(index -> checkObjects(cluster, index, oids));
+    outdateReceiver(cluster);
+    return oids;
+  }
+
+  private static void outdateReceiver(LocalCluster cluster) {
     cluster.stopServer(2);
     try (TidemarkClient client = CheckedLoad.connect(cluster.getServers())) {
 
@@ -102,7 +136,6 @@ class DamagedCopyTest {
           });
     }
     waitForCheckpoints(cluster);
-    return oids;
   }
 
   static boolean isInLog(LocalCluster cluster, int serverIndex, int objectIndex)

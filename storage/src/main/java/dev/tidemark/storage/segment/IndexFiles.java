@@ -1,6 +1,8 @@
 package dev.tidemark.storage.segment;
 
 import dev.tidemark.protocol.io.Disk;
+import dev.tidemark.protocol.io.Disk.OpenFlag;
+import dev.tidemark.protocol.io.DiskFile;
 import dev.tidemark.protocol.io.DurableFiles;
 import dev.tidemark.protocol.io.FullDisks;
 import dev.tidemark.storage.DamagedRecordException;
@@ -10,6 +12,8 @@ import dev.tidemark.storage.segment.IndexChunk.Pointer;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -35,6 +39,9 @@ final class IndexFiles implements AutoCloseable {
   private final Path directory;
   private final NavigableMap<Long, Long> sizesByFileId = new ConcurrentSkipListMap<>();
   private final Map<Path, NativeFile> openFiles = new ConcurrentHashMap<>();
+
+  /** The page numbers of the chunks that a mirror had to supply. */
+  private final Map<Pointer, Integer> damagedChunks = new ConcurrentHashMap<>();
 
   IndexFiles(Path directory, Map<Long, Long> sizesByFileId) {
     this.directory = directory;
@@ -87,6 +94,9 @@ final class IndexFiles implements AutoCloseable {
         openFiles.computeIfAbsent(path, NativeFile::openFile).readBytes(chunk, pointer.offset());
         Pointer previous = IndexChunk.verifyChunk(chunk, pageNumber);
         if (previous != null) {
+          if (!path.equals(getPath(pointer.fileId()))) {
+            damagedChunks.put(pointer, pageNumber);
+          }
           return previous;
         }
         logger.warn("The chunk at offset {} of {} is damaged", pointer.offset(), path);
@@ -97,6 +107,34 @@ final class IndexFiles implements AutoCloseable {
     throw new DamagedRecordException(
         "Index file %s is damaged at offset %s; rebuild this server from a peer or a backup"
             .formatted(getPath(pointer.fileId()), pointer.offset()));
+  }
+
+  /** Overwrites the chunks that reads have found damaged with their mirror's content. */
+  void repairDamagedChunks() {
+    Map.copyOf(damagedChunks)
+        .forEach(
+            (pointer, pageNumber) -> {
+              if (sizesByFileId.containsKey(pointer.fileId())) {
+                repairChunk(pointer, pageNumber);
+              }
+              damagedChunks.remove(pointer);
+            });
+  }
+
+  boolean hasDamagedChunks() {
+    return !damagedChunks.isEmpty();
+  }
+
+  private void repairChunk(Pointer pointer, int pageNumber) {
+    Path path = getPath(pointer.fileId());
+    try (Arena arena = Arena.ofConfined();
+        DiskFile file = Disk.SYSTEM.openFile(path, OpenFlag.WRITE, OpenFlag.SYNC)) {
+      MemorySegment chunk = arena.allocate(pointer.length());
+      var _ = readChunk(pointer, pageNumber, chunk);
+      file.writeFully(ByteBuffer.wrap(chunk.toArray(ValueLayout.JAVA_BYTE)), pointer.offset());
+    } catch (IOException | DamagedRecordException failure) {
+      logger.error("Cannot repair the chunk at offset {} of {}", pointer.offset(), path, failure);
+    }
   }
 
   /** Writes the missing one of a file and its mirror, as after an upgrade from release 0.2. */

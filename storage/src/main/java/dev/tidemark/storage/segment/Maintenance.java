@@ -97,12 +97,24 @@ final class Maintenance implements AutoCloseable {
     }
   }
 
+  private void repairIndexFiles() {
+    if (store.indexFiles.hasDamagedChunks()) {
+      store.checkpointLock.lock();
+      try {
+        store.indexFiles.repairDamagedChunks();
+      } finally {
+        store.checkpointLock.unlock();
+      }
+    }
+  }
+
   private void reclaimSpace() {
     ChainMerger merger = new ChainMerger(store, reader, () -> stopping);
     Compactor compactor = new Compactor(store, merger, () -> stopping);
     try {
       createMissingIndexCopies();
       while (!stopping) {
+        repairIndexFiles();
         store.segments.getSpareFiles().deleteExpiredFile(store.settings.spareLifetime());
         boolean deleted = checkpointer.deleteObsoleteSegment();
         boolean compacted = compactor.compactSegment();

@@ -8,6 +8,7 @@ import dev.tidemark.protocol.Write;
 import dev.tidemark.storage.MirroredFiles;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.TestFiles;
+import dev.tidemark.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -69,6 +70,30 @@ class MirrorTest {
     try (ObjectStore store = SegmentObjectStore.open(directory)) {
       assertThat(store.getLastTid()).isEqualTo(1);
       assertThat(store.load(1, 1).envelope()).isEqualTo(ENVELOPE);
+    }
+  }
+
+  @Test
+  void damagedIndexFileIsRepaired() throws IOException {
+    assertRepaired(INDEX_FILE, Duration.ofMinutes(1));
+  }
+
+  @Test
+  @ExpectedFailure(bug = 112, message = "both copies are intact")
+  void damagedIndexMirrorIsRepaired() throws IOException {
+    assertRepaired("mirror-" + INDEX_FILE, Duration.ofSeconds(3));
+  }
+
+  private void assertRepaired(String name, Duration timeout) throws IOException {
+    Path file = directory.resolve(name);
+    byte[] expected = Files.readAllBytes(file);
+    TestFiles.flipByte(file, 12);
+
+    try (ObjectStore store = SegmentObjectStore.open(directory)) {
+      assertThat(store.load(1, 1).envelope()).isEqualTo(ENVELOPE);
+      await("both copies are intact")
+          .atMost(timeout)
+          .untilAsserted(() -> assertThat(file).hasBinaryContent(expected));
     }
   }
 
