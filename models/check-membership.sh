@@ -7,10 +7,10 @@ source "$(dirname "$model")/search.sh"
 
 first_leader_only=(-DLEADERS=1 -DBARRIERS=0)
 check_result violated -DPLAN=REPLACEMENT -DNO_REJOIN_RULE
-check_result violated -DPLAN=THROUGH_TWO_VOTERS -DLOSSES=1
-check_result violated -DPLAN=GROWTH "${first_leader_only[@]}" -DEARLY_COMPLETION
+check_result violated -DPLAN=THROUGH_TWO_VOTERS -DLOSSES=1 -DNO_OLD_MAJORITY
+check_result violated -DPLAN=GROWTH "${first_leader_only[@]}" -DNO_OLD_MAJORITY
 check_result violated -DPLAN=TWO_REPLACEMENTS "${first_leader_only[@]}" -DREMOVED_RUNNING
 check_result safe -DPLAN=GROWTH "${first_leader_only[@]}"
-check_result safe -DPLAN=GROWTH "${first_leader_only[@]}" -DUNCHECKED_VOTERS
+check_result violated -DPLAN=GROWTH "${first_leader_only[@]}" -DUNCHECKED_VOTERS
 check_result safe -DPLAN=TWO_REPLACEMENTS -DLEADERS=1
 check_result safe -DPLAN=REPLACEMENT

@@ -4,7 +4,8 @@
  *
  * Checked: one leader per term, and every leader holds all entries committed in earlier terms.
  * Assumed: the servers that have lost data and are not verified again are a minority of each
- * committed membership since the last complete one. One such server is always allowed.
+ * committed membership since the last complete one, except those that a committed promotion has
+ * extended. One such server is always allowed.
  *
  * Messages are not stored. A candidacy keeps its request and, once elected, its log, and a server may
  * act on either at any later time. A vote or an acknowledgment stays counted after its sender has
@@ -59,9 +60,8 @@ hidden byte voters[3] = {7, 6, 14};
 /*
  * Each of these switches removes a rule, and the search must then find a violation:
  *   NO_REJOIN_RULE     a restarted server counts at once, as in plain Raft
- *   EARLY_COMPLETION   a change counts as complete once it is committed
+ *   NO_OLD_MAJORITY    a promoted voter always counts toward the commit of its promotion
  *   REMOVED_RUNNING    a removed server keeps running after its removal is complete
- * This one removes a rule that limits how long a change stays incomplete, and is safe by itself:
  *   UNCHECKED_VOTERS   a change starts although a voter that stays lacks the last one
  */
 
@@ -217,9 +217,6 @@ inline startCandidacy() {
 inline completeChange() {
   last = committed[c];
   findHolders(membershipEntry[last]);
-#ifdef EARLY_COMPLETION
-  holders = VOTERS_OF(last);
-#endif
   if
   :: membership[last] > completeMembership && (holders & VOTERS_OF(last)) == VOTERS_OF(last) ->
        completeMembership = membership[last];
@@ -255,6 +252,13 @@ inline acceptEntries() {
   :: !HAS(unverified, s) && HAS(running, c) && choice > acknowledged[KNOWN(c, s)] ->
        acknowledged[KNOWN(c, s)] = choice;
        findHolders(choice);
+#ifndef NO_OLD_MAJORITY
+       if
+       :: membership[choice] > committedMembership && COUNT(VOTERS_OF(choice)) % 2 == 1 ->
+            holders = holders & voters[committedMembership]
+       :: else
+       fi;
+#endif
        if
        :: entryTerm[choice] == candidacyTerm[c] && choice > committed[c] &&
             IS_MAJORITY(holders, VOTERS_OF(candidacyLog[c])) ->
@@ -308,7 +312,9 @@ inline loseData() {
 inline checkSafety() {
   for (i : completeMembership .. committedMembership) {
     assumptionHolds =
-      assumptionHolds && (COUNT(lost & voters[i]) <= 1 || 2 * COUNT(lost & voters[i]) < COUNT(voters[i]))
+      assumptionHolds &&
+      ((i < committedMembership && (voters[i] & ~voters[i + 1]) == 0) ||
+       COUNT(lost & voters[i]) <= 1 || 2 * COUNT(lost & voters[i]) < COUNT(voters[i]))
   };
   for (i : 0 .. candidacyCount) {
     for (j : 0 .. candidacyCount) {

@@ -65,6 +65,8 @@ class InterruptedRecoveryTest {
     }
 
     recoverIntoTarget().assertFailure(ExitCode.USAGE, "Complete it first");
+    runCommand(new MemberCommand(), "recover", "--config=" + source.resolve("server-0"))
+        .assertFailure(ExitCode.USAGE, "Complete it first");
 
     runRecover().assertSuccess();
     recoverIntoTarget().assertSuccess();

@@ -47,6 +47,7 @@ final class Elections {
   private long quietUntilNanos;
   private long transferEndNanos;
   private boolean reportedShortLog;
+  private boolean reportedEmptyLogs;
 
   /** Whether this server, being degraded, has delayed its pre-vote since it last knew a leader. */
   private boolean deferredCandidacy;
@@ -175,9 +176,11 @@ final class Elections {
       fence.checkBeforeGrant(Objects.requireNonNull(handledRequest));
     }
     long nonce = context.getGate().getNonce();
+    boolean emptyLog = context.getLog().getTail().getLastIndex() == 0;
     context
         .getNetwork()
-        .sendMessage(target, new VoteReply(term, preVote, granted, nonce, fence.getProcessId()));
+        .sendMessage(
+            target, new VoteReply(term, preVote, granted, nonce, fence.getProcessId(), emptyLog));
   }
 
   private void onVoteCast() {
@@ -202,6 +205,18 @@ final class Elections {
     }
   }
 
+  private void recordEmptyLog(int voterId, Set<Integer> voterIds) {
+    context.getGate().recordEmptyLog(voterId);
+    if (!context.getGate().hasMajorityOfLogs(voterIds) && !reportedEmptyLogs) {
+      reportedEmptyLogs = true;
+      LOG.warn(
+          "Member {} cannot be elected: at least half of the voters {} have empty logs. If this"
+              + " server was removed, stop it. If their disks were lost, run 'tidemark member recover'",
+          selfId,
+          voterIds);
+    }
+  }
+
   void onReply(Member sender, VoteReply reply) {
     Consensus consensus = context.getConsensus();
     int requestTerm = reply.preVote() ? consensus.getTerm() + 1 : consensus.getTerm();
@@ -220,6 +235,9 @@ final class Elections {
     int id = sender.id();
     if (reply.preVote()) {
       processIdsByVoter.put(id, reply.processId());
+      if (reply.emptyLog()) {
+        recordEmptyLog(id, voterIds);
+      }
     }
     Set<Integer> quorum =
         reply.preVote()

@@ -152,16 +152,31 @@ final class Leadership {
     }
     boolean verified = reply.nonce() == PeerMessage.VERIFIED;
     if (verified && reply.accepted()) {
-      consensus.reportMatch(id, reply.index());
+      reportMatch(id, reply.index());
     }
     if (verified || gate.isExempt(id)) {
       consensus.reportContact(id);
     }
   }
 
+  /**
+   * Makes a promotion wait for a majority of the old voters too. A majority of the new voters
+   * implies that unless their number is odd; then the promoted voter does not count toward it.
+   */
+  private void reportMatch(int voterId, long index) {
+    CommitPoint committed = context.getLog().getTail().getCommitPoint();
+    long membersIndex = consensus.getMembersIndex();
+    boolean isExcluded =
+        membersIndex > committed.index()
+            && consensus.listVoterIds().size() % 2 == 1
+            && committed.members().stream()
+                .anyMatch(member -> member.id() == voterId && !member.voter());
+    consensus.reportMatch(voterId, isExcluded ? Math.min(index, membersIndex - 1) : index);
+  }
+
   /** Reports the leader's own durable entries and appends the waiting ones. */
   void advanceLog() {
-    consensus.reportMatch(selfId, context.getLog().getDurableIndex());
+    reportMatch(selfId, context.getLog().getDurableIndex());
     if (resigned || (transfer != null && transfer.advanceTransfer())) {
       return;
     }

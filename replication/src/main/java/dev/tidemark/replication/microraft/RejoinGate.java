@@ -19,7 +19,8 @@ import java.util.TreeSet;
  *   <li>An election needs a majority of verified voters that includes the candidate, or else every
  *       voter. In the second case each nonce must have reached the candidate before its candidacy
  *       began, so that no vote predates another voter's loss. A verified voter becomes unverified
- *       with such a vote.
+ *       with such a vote. A majority must also have a log: servers with empty disks may have been
+ *       removed, like the candidate.
  *   <li>It becomes verified once it durably holds a leader's barrier that names its nonce, if that
  *       entry is committed (therefore without it), or if every voter elected that leader and the
  *       leader holds it durably.
@@ -41,6 +42,7 @@ final class RejoinGate {
   private final Map<Integer, Long> preVotes = new HashMap<>();
   private final Map<Integer, Long> votes = new HashMap<>();
   private Map<Integer, Long> noncesBeforeCandidacy = Map.of();
+  private final Set<Integer> emptyLogVoterIds = new TreeSet<>();
   private boolean needsEveryVoter;
   private long assignedNonce;
 
@@ -75,14 +77,26 @@ final class RejoinGate {
 
   void startPreVote() {
     preVotes.clear();
+    emptyLogVoterIds.clear();
     needsEveryVoter = false;
+  }
+
+  /** Precedes {@link #onPreVoteGranted} if the log of {@code voterId} is empty. */
+  void recordEmptyLog(int voterId) {
+    emptyLogVoterIds.add(voterId);
+  }
+
+  /** Returns whether less than half of {@code voterIds} reported an empty log in this pre-vote. */
+  boolean hasMajorityOfLogs(Set<Integer> voterIds) {
+    return 2 * voterIds.stream().filter(emptyLogVoterIds::contains).count() < voterIds.size();
   }
 
   /** Returns the voters whose pre-votes Raft may now count: a quorum, or none. */
   Set<Integer> onPreVoteGranted(int voterId, long voterNonce, Set<Integer> voterIds) {
     preVotes.put(voterId, voterNonce);
     boolean hasMajority = hasVerifiedMajority(preVotes, voterIds);
-    needsEveryVoter = !hasMajority && hasEveryVoter(preVotes, voterIds);
+    needsEveryVoter =
+        !hasMajority && hasEveryVoter(preVotes, voterIds) && hasMajorityOfLogs(voterIds);
     return hasMajority || needsEveryVoter ? new TreeSet<>(preVotes.keySet()) : Set.of();
   }
 

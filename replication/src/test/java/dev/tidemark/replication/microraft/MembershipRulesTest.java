@@ -129,69 +129,48 @@ class MembershipRulesTest {
   }
 
   @Test
-  @ExpectedFailure(bug = 50, message = OUTDATED_LEADER)
-  void commitDuringIncompletePromotionSurvivesTheLossOfTwoOfFiveDisks() throws IOException {
+  void promotionDoesNotCommitOnTwoOfFourOldVoters() {
     List<Member> members = new ArrayList<>(startCluster(4).stream().map(Node::getMember).toList());
-    members.add(addReplica().toVoter());
-    List<Node> founders = cluster.getNodesByRole().subList(0, 4);
-    founders.getFirst().waitUntilVotersAreCurrent();
-    CountDownLatch crash = new CountDownLatch(1);
-    for (Node stalled : founders.subList(2, 4)) {
-      cluster.setWriteHook(
-          stalled,
-          () -> {
-            crash.await();
-            throw new IOException("The process ended before the write");
-          });
-    }
+    Member promoted = addReplica().toVoter();
+    members.add(promoted);
+    List<Node> nodes = cluster.getNodesByRole();
+    CountDownLatch stallEnd = new CountDownLatch(1);
+    nodes.subList(2, 4).forEach(stalled -> cluster.setWriteHook(stalled, stallEnd::await));
     try {
-      waitUntil(
-          "the promotion is committed",
-          () -> {
-            var _ =
-                cluster
-                    .waitForLeader()
-                    .getLog()
-                    .changeMembers(members)
-                    .orTimeout(1, TimeUnit.SECONDS)
-                    .exceptionally(_ -> null)
-                    .join();
-            return founders.getFirst().getLog().getMembers().containsAll(members);
-          });
-      cluster.commit();
-      founders.subList(0, 2).forEach(cluster::stop);
+      await()
+          .pollInterval(Duration.ofMillis(500))
+          .during(Duration.ofSeconds(3))
+          .atMost(Duration.ofMinutes(1))
+          .failFast(
+              "the promotion is committed",
+              () -> nodes.stream().anyMatch(node -> node.getLog().getMembers().contains(promoted)))
+          .until(
+              () -> {
+                var _ = nodes.getFirst().getLog().changeMembers(members);
+                return cluster.getFailures().isEmpty();
+              });
     } finally {
-      crash.countDown();
+      stallEnd.countDown();
     }
-    waitUntil("both stalled servers fail", () -> cluster.getFailures().size() >= 2);
-    cluster.getRunningNodes().forEach(cluster::stop);
-    cluster.getFailures().clear();
-    for (Node lost : founders.subList(0, 2)) {
-      cluster.restoreBackup(lost, FaultyCluster.EMPTY_DISK);
-    }
-    founders.forEach(node -> cluster.setWriteHook(node, WriteHook.NONE));
 
-    startAndAssertNoLeader(founders);
+    changeMembers(members);
+    cluster.commit();
+    cluster.waitUntilCaughtUp();
   }
 
+  /** Removed servers are in this state if one missed its removal, and the others were emptied. */
   @Test
-  @ExpectedFailure(bug = 51, message = OUTDATED_LEADER)
-  void removedServersWithOneOldAndTwoEmptyDisksElectNobody() throws IOException {
-    List<Node> founders = startCluster(3);
-    List<Member> members = new ArrayList<>(founders.stream().map(Node::getMember).toList());
-    for (Node replaced : founders.reversed()) {
-      members.add(addReplica().toVoter());
-      cluster.stop(replaced);
-      members.remove(replaced.getMember());
-      changeMembers(members);
-    }
+  void oneOldAndTwoEmptyDisksElectNobody() throws IOException {
+    cluster = new FaultyCluster(directory, 3);
     cluster.commit();
-    cluster.getRunningNodes().forEach(cluster::stop);
-    for (Node wiped : founders.subList(0, 2)) {
+    cluster.waitUntilCaughtUp();
+    List<Node> nodes = cluster.getNodes();
+    nodes.forEach(cluster::stop);
+    for (Node wiped : nodes.subList(0, 2)) {
       cluster.restoreBackup(wiped, FaultyCluster.EMPTY_DISK);
     }
 
-    startAndAssertNoLeader(founders);
+    startAndAssertNoLeader(nodes, Duration.ofSeconds(3));
   }
 
   @Test
@@ -209,13 +188,13 @@ class MembershipRulesTest {
     cluster.restoreBackup(restored, backup);
     Files.write(cluster.getMarkerFile(restored), marker);
 
-    startAndAssertNoLeader(nodes.subList(1, 3));
+    startAndAssertNoLeader(nodes.subList(1, 3), Duration.ofSeconds(30));
   }
 
-  private static void startAndAssertNoLeader(List<Node> outdatedNodes) {
+  private static void startAndAssertNoLeader(List<Node> outdatedNodes, Duration period) {
     outdatedNodes.forEach(node -> node.start(false));
     await()
-        .during(Duration.ofSeconds(30))
+        .during(period)
         .atMost(Duration.ofMinutes(1))
         .failFast(
             OUTDATED_LEADER, () -> outdatedNodes.stream().anyMatch(node -> node.getLedTerm() >= 0))

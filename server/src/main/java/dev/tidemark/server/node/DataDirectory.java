@@ -143,6 +143,14 @@ public final class DataDirectory implements AutoCloseable {
 
   /** Opens the log of this stopped server for reading, from the checkpoint on. */
   public OfflineLog openOfflineLog(ServerConfig config) throws IOException {
+    checkNoInterruptedRecovery();
+    getCopyDirectories().finishInstallation();
+    return new OfflineLog(
+        config.createLogSettings(getLogDirectory(), ClusterKind.REPLICATED, false, null),
+        getState().readCheckpoint(config.get(Settings.DATABASE_ID)).getPosition());
+  }
+
+  void checkNoInterruptedRecovery() {
     if (Files.exists(getFinishedRecoveryState().path())) {
       // The log or the state may already be in recovered/.
       throw new CommandException(
@@ -150,10 +158,6 @@ public final class DataDirectory implements AutoCloseable {
           "A recovery of %s was interrupted. Complete it first: run 'tidemark member recover --accept-data-loss' without --directory"
               .formatted(path));
     }
-    getCopyDirectories().finishInstallation();
-    return new OfflineLog(
-        config.createLogSettings(getLogDirectory(), ClusterKind.REPLICATED, false, null),
-        getState().readCheckpoint(config.get(Settings.DATABASE_ID)).getPosition());
   }
 
   public Path getLogDirectory() {

@@ -20,6 +20,7 @@ public record HistoryEnd(LogPosition position, long tid) {
   /** Reads the checkpoint and the intact entries after it. */
   public static HistoryEnd readFrom(ServerConfig config, DataDirectory directory)
       throws IOException {
+    directory.checkNoInterruptedRecovery();
     if (!Files.isDirectory(directory.getLogDirectory())) {
       return readCheckpoint(config, directory);
     }

@@ -148,9 +148,16 @@ final class PeerCodec {
         frame.writeLong(request.loggedNonce()).writeLong(request.assignedNonce());
         frame.writeLong(request.assigneeProcessId());
       }
-      case VoteReply(int term, boolean preVote, boolean granted, long nonce, long processId) -> {
+      case VoteReply(
+              int term,
+              boolean preVote,
+              boolean granted,
+              long nonce,
+              long processId,
+              boolean emptyLog) -> {
         frame.writeByte(VOTE_REPLY).writeInt(term);
         frame.writeBoolean(preVote).writeBoolean(granted).writeLong(nonce).writeLong(processId);
+        frame.writeBoolean(emptyLog);
       }
       case TimeoutNow(int term, int lastTerm, long lastIndex) ->
           frame.writeByte(TIMEOUT_NOW).writeInt(term).writeInt(lastTerm).writeLong(lastIndex);
@@ -202,7 +209,12 @@ final class PeerCodec {
               frame.readLong());
       case VOTE_REPLY ->
           new VoteReply(
-              term, frame.readBoolean(), frame.readBoolean(), frame.readLong(), frame.readLong());
+              term,
+              frame.readBoolean(),
+              frame.readBoolean(),
+              frame.readLong(),
+              frame.readLong(),
+              frame.isReadable() && frame.readBoolean());
       case TIMEOUT_NOW -> new TimeoutNow(term, frame.readInt(), frame.readLong());
       default -> throw new CorruptedFrameException("Unknown message type " + type);
     };

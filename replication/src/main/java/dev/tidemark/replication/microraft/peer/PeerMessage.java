@@ -103,8 +103,12 @@ public sealed interface PeerMessage {
     }
   }
 
-  /** {@code processId} is random for each start of the voter. */
-  record VoteReply(int term, boolean preVote, boolean granted, long nonce, long processId)
+  /**
+   * {@code processId} is random for each start of the voter. Release 0.2 does not send {@code
+   * emptyLog}, which then is false.
+   */
+  record VoteReply(
+      int term, boolean preVote, boolean granted, long nonce, long processId, boolean emptyLog)
       implements PeerMessage {}
 
   /** Asks a follower whose log ends at the given position to start an election. */
