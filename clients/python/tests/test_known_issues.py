@@ -11,17 +11,13 @@ import ZODB
 from BTrees.Length import Length
 from expected_failures import expected_failure
 from helpers import Resource, open_connection, open_database
-from persistent.mapping import PersistentMapping
-from persistent.wref import WeakRef
 from ZODB.POSException import Unsupported
 from ZODB.tests.hexstorage import HexStorage
 from ZODB.utils import z64
 
 from tidemark_zodb import FinishFailedError, TidemarkStorage, UnavailableError
 from tidemark_zodb.agent import NO_SNAPSHOT, AgentConnection, VoteConflict, Write
-from tidemark_zodb.records import starts_like_pickle
 from tidemark_zodb.serials import to_tid
-from tidemark_zodb.transfer import import_file_storage
 
 
 @expected_failure(bug=61, message="read without an agent")
@@ -94,31 +90,6 @@ def test_lost_vote_does_not_deadlock_two_databases(create_deployment):
         increment_counts(Resource("~", on_vote=lose_first_vote_to_another_transaction))
         competitors[0].result()
         assert not errors, "The transactions deadlocked until a timeout"
-
-
-@expected_failure(bug=96, message="passes for an untransformed one")
-def test_import_recognizes_a_transformed_record_by_more_than_one_byte():
-    assert not starts_like_pickle(b"compressed:x\x9c"), "The record passes for an untransformed one"
-
-
-@expected_failure(bug=106, message="The weak reference's OID")
-def test_import_reserves_the_target_of_a_weak_reference(deployment, tmp_path):
-    path = str(tmp_path / "Data.fs")
-    source = ZODB.DB(path)
-    target = PersistentMapping()
-    with source.transaction() as connection:
-        connection.root()["target"] = target
-    target_oid = target._p_oid
-    with source.transaction() as connection:
-        connection.root()["weak"] = WeakRef(connection.root().pop("target"))
-    source.pack(time.time() + 1)
-    source.close()
-    storage = TidemarkStorage(deployment.socket_path)
-    try:
-        import_file_storage(path, storage)
-        assert storage.new_oid() > target_oid, "The weak reference's OID can be issued again"
-    finally:
-        storage.close()
 
 
 @expected_failure(bug=107, message="UnpicklingError")

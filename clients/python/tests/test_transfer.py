@@ -2,6 +2,8 @@ import itertools
 import os
 import subprocess
 import sys
+import time
+import zlib
 from contextlib import closing
 from pathlib import Path
 from unittest import mock
@@ -13,6 +15,7 @@ from BTrees.OOBTree import OOBTree
 from expected_failures import expected_failure
 from helpers import open_connection, open_database
 from persistent.mapping import PersistentMapping
+from persistent.wref import WeakRef
 from ZODB.blob import Blob
 from ZODB.POSException import POSKeyError, StorageError, Unsupported
 from ZODB.tests.hexstorage import HexStorage
@@ -210,6 +213,41 @@ def test_transformed_file_is_inspected_for_blobs(deployment, tmp_path):
     import_file_storage(create_transformed_source("Data.fs", Length(1)), storage, untransform)
     with closing(ZODB.DB(HexStorage(storage))) as database:
         assert open_connection(database)[1]["value"]() == 1
+
+
+@pytest.mark.parametrize("prefix", [b"compressed:", b"(zlib)", b"\x80\x03"])
+def test_prefix_that_starts_like_a_pickle_is_refused(shared_deployment, tmp_path, prefix):
+    path = str(tmp_path / "Data.fs")
+    with closing(ZODB.FileStorage.FileStorage(path)) as source:
+        metadata = ZODB.Connection.TransactionMetaData()
+        source.tpc_begin(metadata)
+        source.store(z64, z64, prefix + zlib.compress(b"cZODB.blob\nBlob\n.N."), "", metadata)
+        source.tpc_vote(metadata)
+        source.tpc_finish(metadata)
+    with (
+        closing(TidemarkStorage(shared_deployment.socket_path)) as storage,
+        pytest.raises(Unsupported, match="may hide a blob"),
+    ):
+        import_file_storage(path, storage)
+
+
+def test_import_reserves_the_target_of_a_weak_reference(deployment, tmp_path):
+    path = str(tmp_path / "Data.fs")
+    source = ZODB.DB(path)
+    target = PersistentMapping()
+    with source.transaction() as connection:
+        connection.root()["target"] = target
+    target_oid = target._p_oid
+    with source.transaction() as connection:
+        connection.root()["weak"] = WeakRef(connection.root().pop("target"))
+    source.pack(time.time() + 1)
+    source.close()
+    storage = TidemarkStorage(deployment.socket_path)
+    try:
+        import_file_storage(path, storage)
+        assert storage.new_oid() > target_oid, "The weak reference's OID can be issued again"
+    finally:
+        storage.close()
 
 
 def test_one_conflict_corrects_the_tids_of_all_imported_objects(deployment, tmp_path, monkeypatch):

@@ -16,7 +16,7 @@ from ZODB.utils import load_current, oid_repr, p64, u64, z64
 from tidemark_zodb.agent import MAX_CLAIMED_OID, MAX_OBJECT_BYTES, MAX_OID
 from tidemark_zodb.commit import ImportTransaction
 from tidemark_zodb.errors import AgentError
-from tidemark_zodb.records import find_references, starts_like_pickle
+from tidemark_zodb.records import find_references, find_weak_references
 from tidemark_zodb.storage import TidemarkStorage
 
 # While this object exists, the servers refuse every other load and every commit that ignores it.
@@ -94,7 +94,8 @@ def _inspect_source(
             continue
         data, serial = record.data or b"", record.serial
         pickles = untransform(data)
-        if not starts_like_pickle(pickles):
+        references = find_references(pickles)
+        if references is None:
             raise Unsupported(
                 f"Object {oid_repr(oid)} is no pickle, so it may hide a blob; if a storage wrapper"
                 " wrote the file, pass its decoding function as --untransform MODULE:FUNCTION"
@@ -107,11 +108,12 @@ def _inspect_source(
             raise Unsupported(f"Object {oid_repr(oid)} has {len(data)} bytes; the limit is 64 MiB")
         digest.update(oid + serial + p64(len(data)) + data)
         record_count += 1
-        targets = [
-            target for target in find_references(pickles) or () if target not in source._index
-        ]
+        targets = [target for target in references if target not in source._index]
         dangling_count += len(targets)
         absent_oids.update(targets)
+        absent_oids.update(
+            target for target in find_weak_references(pickles) if target not in source._index
+        )
     if dangling_count:
         _logger.warning(
             "%s has %s references to objects that it lacks; they are imported as they are",

@@ -6,9 +6,12 @@ serial, and so its ``_p_mtime``, in a header that no pickle can start with::
     00 'T' 'M' 'Z'  serial:8  record
 """
 
+import io
+import re
 from collections.abc import Callable
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
+from ZODB._compat import PersistentUnpickler
 from ZODB.serialize import referencesf
 from ZODB.utils import maxtid
 from zodbpickle.pickle import UnpicklingError
@@ -19,7 +22,7 @@ _MAGIC = b"\0TMZ"
 _HEADER_BYTES = len(_MAGIC) + 8
 
 # PROTO, and MARK or GLOBAL in the protocols of Python 2.
-_PICKLE_STARTS = b"\x80", b"(", b"c"
+_PICKLE_START = re.compile(rb"\x80[\x02-\x05]|\(|c[\w.-]+\n[\w.]+\n")
 
 # What parsing raises for bytes that are not a pickle. Other exceptions come from signal handlers.
 _PARSE_ERRORS = (
@@ -61,7 +64,7 @@ def decode_record(stored_bytes: bytes, start_tid: int) -> tuple[bytes, bytes]:
 
 
 def starts_like_pickle(record: bytes) -> bool:
-    return record.startswith(_PICKLE_STARTS)
+    return _PICKLE_START.match(record) is not None
 
 
 def find_references(pickles: bytes) -> list[bytes] | None:
@@ -76,3 +79,17 @@ def find_references(pickles: bytes) -> list[bytes] | None:
     except _PARSE_ERRORS:
         return None
     return oids if all(len(oid) == 8 for oid in oids) else None
+
+
+def find_weak_references(pickles: bytes) -> list[bytes]:
+    """Return the weak references within the database. ``pickles`` must be parsable."""
+    references: list[Any] = []
+    unpickler = PersistentUnpickler(None, references.append, io.BytesIO(pickles))
+    unpickler.noload()  # The class.
+    unpickler.noload()  # The state.
+    oids = []
+    for reference in references:
+        match reference:
+            case ["w", [oid]] | [oid]:
+                oids.append(oid.encode("ascii") if isinstance(oid, str) else oid)
+    return oids
