@@ -8,3 +8,6 @@
   A majority of the old voters then holds the entry, and one that keeps its disk refuses every candidate without it. Later commits need no such rule.
 - **Cost:** Until a primary knows that the promotion of a fifth voter is committed, commits need three of the four old voters.
 - **Tests:** `MembershipRulesTest.promotionDoesNotCommitOnTwoOfFourOldVoters`, and `models/membership.pml` with and without `NO_OLD_MAJORITY`.
+
+The model now tolerates two lost disks as soon as the fifth voter's promotion is committed. That also needs the existing rule that every
+voter holds the last change before the next starts: `UNCHECKED_VOTERS`, which is safe under the former assumption, now shows a violation.
