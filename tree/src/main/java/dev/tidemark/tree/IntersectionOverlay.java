@@ -50,17 +50,25 @@ public final class IntersectionOverlay implements EntryCursor {
         finished = true;
         break;
       }
+      // A lookup can throw, so the cursor advances only after it.
+      nextStored = stored;
+      TreeEntry entry = Arrays.equals(writtenKey, key) ? findWrittenMatch(key) : stored;
       lastSuffix = Arrays.copyOfRange(key, intersection.prefix().length, key.length);
-      nextStored = stored != null && Arrays.equals(stored.key(), key) ? null : stored;
-      if (!Arrays.equals(writtenKey, key)) {
-        return stored;
+      if (stored != null && Arrays.equals(stored.key(), key)) {
+        nextStored = null;
       }
-      TreeEntry entry = changes.findEntry(key, storedEntries);
-      if (entry != null && changes.findEntry(intersection.toOtherKey(key), storedEntries) != null) {
+      if (entry != null) {
         return entry;
       }
     }
     return null;
+  }
+
+  private @Nullable TreeEntry findWrittenMatch(byte[] key) {
+    TreeEntry entry = changes.findEntry(key, storedEntries);
+    return entry != null && changes.findEntry(intersection.toOtherKey(key), storedEntries) != null
+        ? entry
+        : null;
   }
 
   /** Returns the key, under the first prefix, of the next suffix that has an operation. */
