@@ -5,17 +5,13 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
 import transaction
-import ZODB
 from BTrees.Length import Length
 from expected_failures import expected_failure
 from helpers import Resource, open_connection, open_database
-from ZODB.POSException import Unsupported
-from ZODB.tests.hexstorage import HexStorage
 from ZODB.utils import z64
 
-from tidemark_zodb import FinishFailedError, TidemarkStorage, UnavailableError
+from tidemark_zodb import FinishFailedError, UnavailableError
 from tidemark_zodb.agent import NO_SNAPSHOT, AgentConnection, VoteConflict, Write
 from tidemark_zodb.serials import to_tid
 
@@ -90,15 +86,3 @@ def test_lost_vote_does_not_deadlock_two_databases(create_deployment):
         increment_counts(Resource("~", on_vote=lose_first_vote_to_another_transaction))
         competitors[0].result()
         assert not errors, "The transactions deadlocked until a timeout"
-
-
-@expected_failure(bug=107, message="UnpicklingError")
-def test_read_only_storage_refuses_a_bypassed_wrapper(deployment):
-    class InstanceWrapper(HexStorage):
-        def new_instance(self):
-            return type(self)(self.base.new_instance())
-
-    ZODB.DB(HexStorage(HexStorage(TidemarkStorage(deployment.socket_path)))).close()
-    storage = TidemarkStorage(deployment.socket_path, read_only=True)
-    with pytest.raises(Unsupported):
-        ZODB.DB(HexStorage(InstanceWrapper(storage))).close()

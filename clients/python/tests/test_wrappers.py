@@ -6,7 +6,7 @@ from BTrees.Length import Length
 from helpers import open_connection
 from ZODB.blob import BlobStorage
 from ZODB.DemoStorage import DemoStorage
-from ZODB.POSException import POSKeyError, Unsupported
+from ZODB.POSException import POSKeyError, ReadOnlyError, Unsupported
 from ZODB.tests.hexstorage import HexStorage
 from ZODB.utils import p64, z64
 from zope.interface import directlyProvides, providedBy
@@ -100,6 +100,27 @@ class TestWrapperChecks:
         with pytest.raises(Unsupported, match=message):
             ZODB.DB(wrap(TidemarkStorage(shared_deployment.socket_path)))
         assert observer.lastTransaction() == last_serial
+
+
+def test_read_only_storage_refuses_only_a_bypassed_wrapper(deployment):
+    class WriteRefusingStorage(HexStorage):
+        def tpc_begin(self, transaction):
+            raise ReadOnlyError()
+
+    def open_stack(inner_wrapper, read_only=True):
+        storage = TidemarkStorage(deployment.socket_path, read_only=read_only)
+        return ZODB.DB(HexStorage(inner_wrapper(storage)))
+
+    open_stack(HexStorage, read_only=False).close()
+    with pytest.raises(Unsupported, match="bypass"):
+        open_stack(InstanceWrappingStorage)
+    for wrapper in HexStorage, WriteRefusingStorage:
+        with closing(open_stack(wrapper)) as database:
+            manager, root = open_connection(database)
+            root["count"] = 1
+            with pytest.raises(ReadOnlyError):
+                manager.commit()
+            manager.abort()
 
 
 def test_unregistered_wrapper_with_instances_is_accepted(deployment):

@@ -44,6 +44,7 @@ from tidemark_zodb.snapshots import SnapshotTracker
 from tidemark_zodb.wrapper_checks import (
     PROBE_OID,
     ProbeStored,
+    ProbeTransaction,
     check_connection_is_wrapped,
     check_snapshots_are_exposed,
 )
@@ -244,7 +245,8 @@ class TidemarkStorage:
         return self._oids.allocate_oid(self._snapshots.snapshot)
 
     def tpc_begin(self, transaction: TransactionMetaData, tid: bytes | None = None) -> None:
-        self._check_writable()
+        if not isinstance(transaction, ProbeTransaction):
+            self._check_writable()
         if tid is not None:
             raise Unsupported("The server assigns transaction IDs")
         if transaction in self._commits:
@@ -260,7 +262,8 @@ class TidemarkStorage:
         version: str,
         transaction: TransactionMetaData,
     ) -> None:
-        self._check_writable()
+        if oid != PROBE_OID:
+            self._check_writable()
         commit = self._get_commit(transaction)
         record = self._wrapping.applied.transform(data)
         if oid == PROBE_OID:

@@ -24,6 +24,10 @@ PROBE_OID = b"tidemark"
 _PROBE_PICKLES = pickle.dumps(PersistentMapping, 3) + pickle.dumps({"data": {0: "0" * 4096}}, 3)
 
 
+class ProbeTransaction(TransactionMetaData):  # type: ignore[misc,unused-ignore]
+    """Saves nothing, so a read-only storage accepts it."""
+
+
 class ProbeStored(Exception):
     """Ends the probe's commit when its record reaches the storage."""
 
@@ -54,7 +58,7 @@ def check_connection_is_wrapped(
 ) -> None:
     """Refuse a new database unless ``connection`` reads what all of its wrappers would store."""
     database = find_caller(DB, "__init__")
-    if database is None or database.storage.isReadOnly():
+    if database is None:
         return
     refusal = Unsupported(
         f"Connections would bypass the wrapper {type(database.storage).__name__} or one below it;"
@@ -62,7 +66,10 @@ def check_connection_is_wrapped(
         " wrappers or none must define new_instance"
     )
     try:
-        set_probe_record(_store_probe(database.storage))
+        record = _store_probe(database.storage)
+        if record is None and database.storage.isReadOnly():
+            return
+        set_probe_record(record)
         pickles, _ = connection._storage.load(PROBE_OID)
     except Exception as error:
         raise refusal from error
@@ -74,13 +81,19 @@ def check_connection_is_wrapped(
 
 def _store_probe(storage: IStorage) -> bytes | None:
     """Return the record that the wrappers of ``storage`` produce, or None if they drop it."""
-    transaction = TransactionMetaData(description="tidemark-zodb wrapper probe")
-    storage.tpc_begin(transaction)
+    transaction = ProbeTransaction(description="tidemark-zodb wrapper probe")
+    is_begun = False
     try:
+        storage.tpc_begin(transaction)
+        is_begun = True
         storage.store(PROBE_OID, z64, _PROBE_PICKLES, "", transaction)
         storage.tpc_vote(transaction)  # A wrapper may buffer its stores.
     except ProbeStored as probe:
         return probe.record
+    except Exception:
+        if not storage.isReadOnly():  # A read-only wrapper may refuse the probe itself.
+            raise
     finally:
-        storage.tpc_abort(transaction)
+        if is_begun:
+            storage.tpc_abort(transaction)
     return None
