@@ -18,7 +18,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -41,7 +40,7 @@ class MembershipRulesTest {
   void standaloneServerTakesNoReadReplica() {
     Node node = startCluster(1).getFirst();
     Member replica = new Member(1, "client-1:1", "127.0.0.1:1", false);
-    assertThatThrownBy(() -> changeMembers(List.of(node.getMember(), replica)))
+    assertThatThrownBy(() -> cluster.changeMembers(List.of(node.getMember(), replica)))
         .hasMessageContaining("standalone");
   }
 
@@ -65,7 +64,7 @@ class MembershipRulesTest {
     assertThat(nodes.getFirst().getLog().getMembers()).doesNotContain(added);
 
     members.remove(2);
-    changeMembers(members);
+    cluster.changeMembers(members);
     assertThat(promotion).failsWithin(30, TimeUnit.SECONDS);
     assertThat(cluster.waitForLeader().getLog().getMembers())
         .containsExactlyInAnyOrderElementsOf(members);
@@ -75,7 +74,7 @@ class MembershipRulesTest {
   void serverThatMissedItsRemovalStopsAtItsFirstContact() {
     List<Node> nodes = startCluster(4);
     cluster.stop(nodes.getLast());
-    changeMembers(nodes.subList(0, 3).stream().map(Node::getMember).toList());
+    cluster.changeMembers(nodes.subList(0, 3).stream().map(Node::getMember).toList());
 
     nodes.getLast().start(false);
 
@@ -89,7 +88,7 @@ class MembershipRulesTest {
     Member added = addReplica().toVoter();
     List<Member> members = new ArrayList<>(nodes.stream().map(Node::getMember).toList());
     members.add(added);
-    changeMembers(members);
+    cluster.changeMembers(members);
     cluster.waitForLeader().getLog().transferLeadership(added.id()).join();
     cluster.stop(nodes.getLast());
     cluster.restoreBackup(nodes.getLast(), FaultyCluster.EMPTY_DISK);
@@ -153,7 +152,7 @@ class MembershipRulesTest {
       stallEnd.countDown();
     }
 
-    changeMembers(members);
+    cluster.changeMembers(members);
     cluster.commit();
     cluster.waitUntilCaughtUp();
   }
@@ -213,30 +212,8 @@ class MembershipRulesTest {
   private Member addReplica() {
     List<Member> members = new ArrayList<>(cluster.waitForLeader().getLog().getMembers());
     members.add(cluster.addNode(false).getMember());
-    changeMembers(members);
+    cluster.changeMembers(members);
     cluster.waitUntilCaughtUp();
     return members.getLast();
-  }
-
-  /** Retries while the leader has not yet heard that a voter is verified. */
-  private void changeMembers(List<Member> members) {
-    waitUntil(
-        "the change is complete",
-        () -> {
-          try {
-            cluster
-                .waitForLeader()
-                .getLog()
-                .changeMembers(members)
-                .orTimeout(30, TimeUnit.SECONDS)
-                .join();
-            return true;
-          } catch (CompletionException failure) {
-            if (failure.getCause() instanceof IllegalStateException) {
-              return false;
-            }
-            throw failure;
-          }
-        });
   }
 }
