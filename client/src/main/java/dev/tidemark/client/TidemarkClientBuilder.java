@@ -174,8 +174,8 @@ public final class TidemarkClientBuilder {
   }
 
   /**
-   * Calls {@code observer} with each new watermark, on the network thread, to measure visibility
-   * lag. It must neither block nor call the client.
+   * Calls {@code observer} with each new watermark, on the client's event loop, to measure
+   * visibility lag. It must neither block nor call the client.
    */
   public TidemarkClientBuilder watermarkObserver(LongConsumer observer) {
     watermarkObserver = observer;

@@ -115,8 +115,8 @@ public interface Transaction extends ReadTransaction {
   /**
    * Passes the ID of each commit attempt to {@code observer} before it is sent, so that another
    * process can call {@link TidemarkClient#resolveCommit} if this one dies. A new ID means that the
-   * earlier ones were not saved. It runs on the network thread and must not block. If it throws,
-   * the commit fails unsaved.
+   * earlier ones were not saved. It runs with the session's lock, on any thread that uses the
+   * client, and must not block. If it throws, the commit fails unsaved.
    */
   Transaction observeCommitIds(Consumer<CommitId> observer);
 
