@@ -1,22 +1,19 @@
-# Bug 67: a time-zone update makes an object unreadable
+# Bug 67: a time-zone update makes an object unreadable (open)
 
 **Found by** an independent model-written test of the documented limits.
 
-**Symptom.** After a zone's offset for a future date changed, every read of an object with a `ZonedDateTime` at that date threw.
+**Symptom.** After a zone's offset for a future date changed, every read of an object with a `ZonedDateTime` at that date throws.
 
-**Cause.** `ZonedDateTime.parse` moves the local time to the current rules. The result no longer printed as the stored text, so the
-check for an exact read refused it.
+**Cause.** `ZonedDateTime.parse` moves the local time to the current rules, so the result is not the stored value.
 
-**Failed attempt.** Only Java deserialization can create a `ZonedDateTime` whose offset contradicts its zone. ecbfcb9 built one from the
-JDK's serialized form, and the value read back equal. It was undone: the product uses no Java serialization, which `ArchitectureTest`
-enforces, and a JVM with a serialization filter would still have failed.
+**Failed attempts.**
+- ecbfcb9 built the instance from the JDK's serialized form, and it read back equal. It was undone: the product uses no Java
+  serialization, which `ArchitectureTest` enforces, and a JVM with a serialization filter would still have failed.
+- 9b89ba51 returned the stored local time with the offset as its zone. That was a wrong answer in place of an error
+  ([bug 116](bug-116-zone-replaced-by-offset.md)), and was undone.
 
-**Fix.** `ZonedText` returns the stored local time and offset, with the offset as the zone, so the instant and index keys made from
-those stay right. A weak identity map keeps the stored text, which a write of that instance stores again. No format changed.
+**Why it stays.** A read must give an equal value or an error. An equal value has the stored local time, offset and zone ID. Every
+public factory validates the offset against the zone's rules, `ZoneId` is sealed, and a provider cannot register an ID twice. So only
+deserialization creates one. The error now names the cause, and the remedy: a `String` component reads the stored text.
 
-**Rejected.** Keeping the instant and the region changes the local time.
-
-**Open.** `getZone` gives the offset, and a value computed from the instance lacks the region. Every public factory validates the
-offset against the region's rules, and `ZoneId` is sealed.
-
-**Tests.** `ZoneUpdateTest.offsetOfEarlierRulesIsKept`; expected failure `regionOfEarlierRulesIsKept`.
+**Test.** Expected failure: `ZoneUpdateTest.offsetOfEarlierRulesIsKept`.

@@ -1,17 +1,20 @@
-# Bug 76: `Words` splits at enclosing marks
+# Bug 76: `Words` splits at enclosing marks (open)
 
 **Found by** an independent model-written test of typed objects.
 
 **Symptom.** A word with a mark of the Unicode category Me, such as U+20E3, gives two keys. The manual counted every combining
-mark as a part of a word.
+mark as a part of a word. A query that uses `splitText` finds the text; `createKey` of the whole word does not.
 
 **Cause.** `Words.isWordCharacter` omits `ENCLOSING_MARK`.
 
-**Fix.** An enclosing mark is a part of a word. If a member's checksum does not match, its functions run again with the old rule
-bound in a `ScopedValue`, which also reaches a function that filters `Words`. So a write removes exactly the stored entries. The
-verification of bug 1 finds such members, and the first `openCollection` rewrites them.
+**Failed attempt.** 9b89ba51 changed the rule, and the first `openCollection` rewrote the affected members. That caused
+[bug 115](bug-115-two-word-rules.md), and was undone.
 
-**Cost.** That verification now decodes each member and runs its functions, and covers only declared indexes. Clients of 0.2 cannot
-write a repaired member, and what they write after the repair has the old keys until its next write.
+**Why it stays.** Two promises of 0.2 contradict each other: the rule counts all combining marks, and it never changes.
+- Applications may store the keys themselves, in a sorted set for example. No repair can find those.
+- A rule for each index does not help a query that splits its own text, which does not know the index.
+- Clients of 0.2 would have to lose queries as well as writes, in every collection: any function may call `Words` for some member.
 
-**Tests.** `WordsTest.enclosingMarkIsPartOfAWord` and `LegacyWordsTest`.
+A correction needs a second tokenizer under a new name.
+
+**Test.** Expected failure: `WordsTest.enclosingMarkIsPartOfAWord`.

@@ -99,30 +99,13 @@ final class Declarations<T> {
     if (member == null || checksum.isEmpty()) {
       return MemberEntries.createEmpty(index);
     }
-    MemberEntries entries = computeEntries(index, oid, member);
-    if (entries.getChecksum() != checksum.getAsInt()) {
-      entries = Words.callWithLegacyRule(() -> computeEntries(index, oid, member));
-    }
+    MemberEntries entries = MemberEntries.computeEntries(index, oid, castMember(member.value()));
     if (entries.getChecksum() != checksum.getAsInt()) {
       throw new SchemaException(
           "The functions of the index %s give other entries for object %s than the collection %s has: another code version declares it differently, or a function depends on more than its argument. Give a changed index a new name, and drop this one"
               .formatted(index.name, oid, collectionName));
     }
     return entries;
-  }
-
-  /** Returns whether the entries of {@code member} match only the {@link Words} of version 0.2. */
-  boolean hasLegacyEntries(StoredIndex stored, long oid, Decoded member) {
-    Index<T, ?, ?> index = getDeclaration(stored);
-    OptionalInt checksum = member.findChecksum(stored.id());
-    return checksum.isPresent()
-        && computeEntries(index, oid, member).getChecksum() != checksum.getAsInt()
-        && Words.callWithLegacyRule(() -> computeEntries(index, oid, member)).getChecksum()
-            == checksum.getAsInt();
-  }
-
-  private MemberEntries computeEntries(Index<T, ?, ?> index, long oid, Decoded member) {
-    return MemberEntries.computeEntries(index, oid, castMember(member.value()));
   }
 
   T castMember(Object value) {

@@ -26,10 +26,8 @@ final class IndexLifecycle {
   private static final int MAX_BATCH_BYTES = 4 << 20;
 
   private final Ref<StoredCollection> definitions;
-  private final Declarations<?> declarations;
 
-  IndexLifecycle(Ref<StoredCollection> definitions, Declarations<?> declarations) {
-    this.declarations = declarations;
+  IndexLifecycle(Ref<StoredCollection> definitions) {
     this.definitions = definitions;
   }
 
@@ -140,15 +138,13 @@ final class IndexLifecycle {
   }
 
   /** Indexes as many of the members {@code oids} as fit in a batch, and returns their number. */
-  private int indexMembers(ObjectTransaction transaction, StoredIndex stored, long[] oids) {
+  private static int indexMembers(ObjectTransaction transaction, StoredIndex stored, long[] oids) {
     transaction.unwrap().setCacheAdmission(false);
     @Nullable Decoded[] members = transaction.findAllDecoded(oids);
     int position = 0;
     for (; position < oids.length && !isBatchFull(transaction); position++) {
       Decoded member = members[position];
-      if (member != null
-          && (member.findChecksum(stored.id()).isEmpty()
-              || declarations.hasLegacyEntries(stored, oids[position], member))) {
+      if (member != null && member.findChecksum(stored.id()).isEmpty()) {
         transaction.replaceObject(oids[position], member, member.value());
       }
     }

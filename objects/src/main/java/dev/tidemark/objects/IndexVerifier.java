@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether an index that is stored as complete, but is not {@linkplain
- * StoredCollection#isVerified verified}, holds every member under its current keys. It checks only
- * the indexes that this code version declares. Thread-safe.
+ * StoredCollection#isVerified verified}, holds every member. It reads only the members' headers, so
+ * it needs neither their types nor the index's functions. Thread-safe.
  *
  * <p>Every write of a member adds it to each stored index. So an index that holds a member in one
  * snapshot holds it in all later ones, and a scan may use a newer snapshot for each batch.
@@ -37,12 +37,12 @@ final class IndexVerifier {
   }
 
   private final ObjectDatabase database;
-  private final Declarations<?> declarations;
+  private final Class<?> memberType;
   private volatile Scan lastScan = new Scan(0, 0, END_OF_SCAN, Map.of());
 
-  IndexVerifier(ObjectDatabase database, Declarations<?> declarations) {
+  IndexVerifier(ObjectDatabase database, Class<?> memberType) {
     this.database = database;
-    this.declarations = declarations;
+    this.memberType = memberType;
   }
 
   /** Returns whether {@code index} holds every member of {@code snapshot}. */
@@ -82,11 +82,10 @@ final class IndexVerifier {
     return scan.isCompleteById().getOrDefault(index.id(), false);
   }
 
-  private Scan startScan(StoredCollection collection) {
+  private static Scan startScan(StoredCollection collection) {
     Map<Integer, Boolean> isCompleteById = new HashMap<>();
     collection.indexes().stream()
-        .filter(
-            index -> collection.needsVerification(index) && declarations.declaresName(index.name()))
+        .filter(collection::needsVerification)
         .forEach(index -> isCompleteById.put(index.id(), true));
     return new Scan(0, 0, 0, isCompleteById);
   }
@@ -94,14 +93,12 @@ final class IndexVerifier {
   private Scan scanBatch(ObjectSnapshot snapshot, StoredCollection collection, Scan scan) {
     long[] oids = collection.listMemberOids(snapshot, scan.nextOid(), BATCH_MEMBERS);
     Map<Integer, Boolean> isCompleteById = new HashMap<>(scan.isCompleteById());
-    Class<?> memberType = declarations.memberType;
     BatchLoader<?> loader =
         new BatchLoader<>(snapshot, memberType, database.codec.createFilter(memberType));
     for (int position = 0; position < oids.length; ) {
       int end = Math.min(oids.length, position + loader.getBatchSize());
       for (ObjectVersion member : loader.loadPrefix(Arrays.copyOfRange(oids, position, end))) {
         isCompleteById.replaceAll((id, isComplete) -> isComplete && !isOmitted(member, id));
-        markLegacyIndexes(member, collection, isCompleteById);
         position++;
       }
     }
@@ -110,28 +107,6 @@ final class IndexVerifier {
         snapshot.getSnapshotTid(),
         oids.length < BATCH_MEMBERS ? END_OF_SCAN : oids[oids.length - 1] + 1,
         isCompleteById);
-  }
-
-  /** Marks each index incomplete in which {@code member} has the {@link Words} of version 0.2. */
-  private void markLegacyIndexes(
-      ObjectVersion member, StoredCollection collection, Map<Integer, Boolean> isCompleteById) {
-    byte[] data = member.data();
-    if (data == null) {
-      return;
-    }
-    Decoded decoded;
-    try {
-      decoded = database.codec.decodeObject(member.oid(), data);
-      var _ = declarations.castMember(decoded.value());
-    } catch (SchemaException _) {
-      return; // A subtype that this code version lacks prevents no use of the other members.
-    }
-    for (StoredIndex index : collection.indexes()) {
-      isCompleteById.computeIfPresent(
-          index.id(),
-          (_, isComplete) ->
-              isComplete && !declarations.hasLegacyEntries(index, member.oid(), decoded));
-    }
   }
 
   private static boolean isOmitted(ObjectVersion member, int indexId) {

@@ -35,9 +35,9 @@ public final class IndexedCollection<T> {
     this.database = database;
     this.definitions = definitions;
     this.declarations = declarations;
-    verifier = new IndexVerifier(database, declarations);
+    verifier = new IndexVerifier(database, declarations.memberType);
     writer = new MemberWriter<>(definitions, declarations, verifier);
-    lifecycle = new IndexLifecycle(definitions, declarations);
+    lifecycle = new IndexLifecycle(definitions);
   }
 
   static <T> IndexedCollection<T> openOrCreate(

@@ -9,7 +9,9 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -173,14 +175,30 @@ record ScalarCodec(
             BigInteger.class, BigInteger::new)
         .forEach(
             (type, parser) -> codecs.put(type, createTextCodec(type, Object::toString, parser)));
+    ScalarCodec zoned =
+        createCheckedCodec(
+            ZonedDateTime.class, ZonedDateTime::toString, ScalarCodec::parseStoredZonedTime);
     codecs.put(
         ZonedDateTime.class,
-        createCheckedCodec(ZonedDateTime.class, ZonedText::formatText, ZonedText::parseText));
+        new ScalarCodec(zoned.kind, zoned.writer, zoned.reader, ZonedDateTime::parse, null));
     codecs.put(URI.class, createCheckedCodec(URI.class, URI::toString, URI::create));
     codecs.put(
         Locale.class,
         createCheckedCodec(Locale.class, Locale::toLanguageTag, Locale::forLanguageTag));
     return Map.copyOf(codecs);
+  }
+
+  /** No public factory creates an instance whose offset contradicts the rules of its zone. */
+  private static ZonedDateTime parseStoredZonedTime(String text) {
+    ZonedDateTime value = ZonedDateTime.parse(text);
+    if (!value
+        .getOffset()
+        .equals(ZoneOffset.from(DateTimeFormatter.ISO_ZONED_DATE_TIME.parse(text)))) {
+      throw new SchemaException(
+          "the time-zone database contradicts the offset of \"%s\": that instant is now %s. Declare it as a String, and store the text with the intended local time and offset"
+              .formatted(text, value));
+    }
+    return value;
   }
 
   private static ScalarCodec createNarrowCodec(String typeName, LongFunction<Number> cast) {

@@ -6,14 +6,14 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
-import java.util.function.Supplier;
 
 /**
  * The words of a text, as the keys of a {@linkplain Index#declareMultiValued multi-valued index}. A
- * word is a run of letters, digits and combining marks, and its key is {@link #createKey}. An index
- * whose function returns this class encodes the keys without a string for each. Immutable.
+ * word is a run of letters, digits and combining marks other than enclosing ones, and its key is
+ * {@link #createKey}. An index whose function returns this class encodes the keys without a string
+ * for each. Immutable.
  *
- * <p>Stored indexes depend on these rules. In version 0.2, an enclosing mark ended a word.
+ * <p>Stored indexes depend on these rules, so they never change. An enclosing mark ends a word.
  */
 public final class Words implements Iterable<String> {
   private static final int MAX_WORD_CHARS = 64;
@@ -22,9 +22,6 @@ public final class Words implements Iterable<String> {
 
   /** The lower case of each ASCII letter and digit, and 0 for a separator. */
   private static final byte[] ASCII_KEYS = createAsciiKeys();
-
-  /** Bound while an index's functions reproduce the entries that version 0.2 stored. */
-  private static final ScopedValue<Boolean> LEGACY_RULE = ScopedValue.newInstance();
 
   private final String text;
 
@@ -59,11 +56,6 @@ public final class Words implements Iterable<String> {
       start = skipSeparator(end);
     }
     return keys.iterator();
-  }
-
-  /** Calls {@code function} with enclosing marks as separators, on this thread. */
-  static <R> R callWithLegacyRule(Supplier<R> function) {
-    return ScopedValue.where(LEGACY_RULE, true).call(function::get);
   }
 
   int estimateCount() {
@@ -116,8 +108,7 @@ public final class Words implements Iterable<String> {
     int type = Character.getType(codePoint);
     return Character.isLetterOrDigit(codePoint)
         || type == Character.NON_SPACING_MARK
-        || type == Character.COMBINING_SPACING_MARK
-        || (type == Character.ENCLOSING_MARK && !LEGACY_RULE.isBound());
+        || type == Character.COMBINING_SPACING_MARK;
   }
 
   private static byte[] createAsciiKeys() {

@@ -2,6 +2,7 @@ package dev.tidemark.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -20,7 +21,17 @@ class WordsTest {
         .isNotEqualTo(Words.createKey("a".repeat(66)));
   }
 
+  /** The expected checksum is the result of the same calls in release 0.2.0. */
   @Test
+  void entriesWithEnclosingMarksEqualThoseOfEarlierReleases() {
+    Index<String, String, Void> index =
+        Index.declareMultiValued("byWord", String.class, String.class, Words::splitText);
+    String text = "a1\u20e3b 1\ufe0f\u20e3 \u0430\u0488x";
+    assertThat(MemberEntries.computeEntries(index, 1, text).getChecksum()).isEqualTo(1201635222);
+  }
+
+  @Test
+  @ExpectedFailure(bug = 76, message = "[\"a1\", \"b\"]")
   void enclosingMarkIsPartOfAWord() {
     String word = "a1" + Character.toString(0x20e3) + "b";
     List<String> keys = new ArrayList<>();
