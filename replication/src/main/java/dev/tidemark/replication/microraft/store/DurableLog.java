@@ -80,7 +80,7 @@ public final class DurableLog implements AutoCloseable {
             stateFile,
             marker,
             listener,
-            _ -> settings.kind() == ClusterKind.STANDALONE);
+            settings.kind() == ClusterKind.STANDALONE);
   }
 
   /**
@@ -153,6 +153,7 @@ public final class DurableLog implements AutoCloseable {
   /** Returns whether nothing shows that an entry after {@code checkpoint} is lost or damaged. */
   private boolean isComplete(LogScan scan, LogPosition checkpoint) throws IOException {
     return scan.intact()
+        && scan.writeCounter() >= stateFile.getLogWriteCounter()
         && !marker.provesLostLogWrite(scan.writeCounter())
         && stateFile.getDiskStatus() != DiskStatus.JOINING
         && tail.getLastIndex() >= Math.max(checkpoint.index(), CommitPoint.FOUNDING_INDEX);

@@ -3,7 +3,6 @@ package dev.tidemark.replication.microraft.store;
 import dev.tidemark.protocol.Invariant;
 import dev.tidemark.protocol.io.DiskFile;
 import dev.tidemark.protocol.io.FullDisks;
-import dev.tidemark.replication.Member;
 import dev.tidemark.replication.ReplicatedLog;
 import dev.tidemark.replication.microraft.store.Segment.StoredBatch;
 import java.io.IOException;
@@ -17,7 +16,6 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,7 +41,7 @@ final class LogWriter implements AutoCloseable {
   private final DiskMarker marker;
   private final DurableLog.Listener listener;
   private final LogEnvironment environment;
-  private final Predicate<List<Member>> needsParity;
+  private final boolean standalone;
 
   /** Held for a whole step. Taken before this object's monitor. */
   private final ReentrantLock stepLock = new ReentrantLock();
@@ -71,20 +69,23 @@ final class LogWriter implements AutoCloseable {
   private volatile int recentWriteMicros;
   private final AtomicLong queuedBytes = new AtomicLong();
 
-  /** A segment gets parity if {@code needsParity} accepts the members at its start. */
+  /**
+   * If {@code standalone}, no peer has the records. Each then gets parity, and counts as durable
+   * only once {@code stateFile} has its end, so that later damage is never taken for a torn write.
+   */
   LogWriter(
       LogEnvironment environment,
       SegmentFiles files,
       StateFile stateFile,
       DiskMarker marker,
       DurableLog.Listener listener,
-      Predicate<List<Member>> needsParity) {
+      boolean standalone) {
     this.environment = environment;
     this.files = files;
     this.stateFile = stateFile;
     this.marker = marker;
     this.listener = listener;
-    this.needsParity = needsParity;
+    this.standalone = standalone;
     nextReportNanos = environment.nanoClock().getAsLong();
   }
 
@@ -161,7 +162,7 @@ final class LogWriter implements AutoCloseable {
             environment.random().nextLong(),
             startsLog,
             previousIndex,
-            needsParity.test(point.members()),
+            standalone,
             point);
     if (file != null) {
       file.close();
@@ -285,7 +286,16 @@ final class LogWriter implements AutoCloseable {
             segment.path(),
             () ->
                 segment.writeBatch(current, offset, buffer, new StoredBatch(controlIndex, batch)));
-    marker.recordLogWrite(segment.getWriteCounter(offset));
+    long writeCounter = segment.getWriteCounter(offset);
+    if (standalone) {
+      FullDisks.writeWhenSpace(
+          files.getDirectory(),
+          () -> {
+            stateFile.saveLogWriteCounter(writeCounter);
+            return writeCounter;
+          });
+    }
+    marker.recordLogWrite(writeCounter);
     for (Entry entry : batch.entries()) {
       durableNonces = durableNonces.advanceTo(entry);
       if (entry.kind() != Entry.Kind.COMMAND) {

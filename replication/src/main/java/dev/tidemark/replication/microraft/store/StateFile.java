@@ -40,9 +40,12 @@ public final class StateFile implements AutoCloseable {
   private long writeCounter;
   private long incarnation;
   private long segmentSequence;
-  private int term;
-  private int votedFor = NO_VOTE;
-  private DiskStatus diskStatus = DiskStatus.JOINING;
+  private long logWriteCounter;
+
+  // Volatile, so that the Raft thread reads them without waiting for a write of the log writer.
+  private volatile int term;
+  private volatile int votedFor = NO_VOTE;
+  private volatile DiskStatus diskStatus = DiskStatus.JOINING;
 
   StateFile(Disk disk, LogSettings settings, DiskMarker marker) throws IOException {
     this.settings = settings;
@@ -92,18 +95,20 @@ public final class StateFile implements AutoCloseable {
       term = body.readInt();
       votedFor = body.readInt();
       diskStatus = DISK_STATUSES.get(body.readByte());
+      // Releases before 0.3 end the block here.
+      logWriteCounter = body.isReadable() ? body.readLong() : 0;
     }
   }
 
-  public synchronized int getTerm() {
+  public int getTerm() {
     return term;
   }
 
-  public synchronized int getVotedFor() {
+  public int getVotedFor() {
     return votedFor;
   }
 
-  public synchronized DiskStatus getDiskStatus() {
+  public DiskStatus getDiskStatus() {
     return diskStatus;
   }
 
@@ -119,6 +124,16 @@ public final class StateFile implements AutoCloseable {
   /** Returns the sequence of the newest segment, by which recovery notices its loss. */
   synchronized long getSegmentSequence() {
     return segmentSequence;
+  }
+
+  /** Returns the {@link Segment#getWriteCounter} of a standalone server's last record, or 0. */
+  synchronized long getLogWriteCounter() {
+    return logWriteCounter;
+  }
+
+  synchronized void saveLogWriteCounter(long counter) throws IOException {
+    logWriteCounter = counter;
+    writeBlock();
   }
 
   synchronized void saveVote(int newTerm, int newVotedFor) throws IOException {
@@ -155,7 +170,8 @@ public final class StateFile implements AutoCloseable {
                 .writeLong(segmentSequence)
                 .writeInt(term)
                 .writeInt(votedFor)
-                .writeByte(DISK_STATUSES.indexOf(diskStatus)));
+                .writeByte(DISK_STATUSES.indexOf(diskStatus))
+                .writeLong(logWriteCounter));
     marker.recordStateWrite(writeCounter);
   }
 

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.protocol.io.MemoryDisk;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.ReplicatedLog;
-import dev.tidemark.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
@@ -25,6 +24,9 @@ class LastRecordTest {
 
   private static final int DATA_OFFSET = PARITY_OFFSET + BLOCK_BYTES;
 
+  private static final Path STATE_FILE = SimulatedLog.DIRECTORY.resolve("state");
+
+  private byte[] stateBeforeLastRecord;
   private SimulatedLog simulation;
   private MemoryDisk disk;
   private Path segment;
@@ -116,13 +118,13 @@ class LastRecordTest {
   void dropsTornWriteThatExceedsTheParity() throws IOException {
     writeLog(4_900);
     simulation.rebootMachine();
+    disk.damageBytes(STATE_FILE, 0, stateBeforeLastRecord);
     disk.damageBytes(segment, DATA_OFFSET, new byte[BLOCK_BYTES + SECTOR_BYTES]);
 
     assertThat(simulation.recoverLog(LogPosition.START)).isEqualTo(LAST_INDEX - 1);
   }
 
   @Test
-  @ExpectedFailure(bug = 52, message = "the start drops the acknowledged record")
   void refusesAcknowledgedRecordThatLostASectorAndItsParityAfterReboot() throws IOException {
     writeLog(4_900);
     simulation.rebootMachine();
@@ -151,6 +153,7 @@ class LastRecordTest {
     simulation = new SimulatedLog(1, 1, 64 << 10);
     disk = simulation.disk;
     simulation.commitCommand(100);
+    stateBeforeLastRecord = disk.readFile(STATE_FILE);
     simulation.commitCommand(lastPayloadBytes);
     segment = simulation.listSegments().getLast().path();
   }
