@@ -8,7 +8,6 @@ import dev.tidemark.client.Transaction;
 import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.node.ClusterDirectory;
-import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.testkit.EmbeddedServer;
 import dev.tidemark.testkit.LocalCluster;
 import java.io.IOException;
@@ -107,7 +106,6 @@ class LostFilesTest {
   }
 
   @Test
-  @ExpectedFailure(bug = 58, message = "is damaged or missing")
   void standaloneServerWritesDeletedUnreadSegmentAgainBeforeItStops() {
     EmbeddedServer server = startServer();
     long oid = createObject(server.getAddress());

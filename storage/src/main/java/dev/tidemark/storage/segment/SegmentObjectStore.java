@@ -58,6 +58,7 @@ public final class SegmentObjectStore implements ObjectStore {
 
   private SegmentObjectStore(Path directory, SegmentSettings settings, Manifest manifest) {
     store = new StoreState(directory, settings, manifest);
+    store.segments.openFiles();
     reader = new VersionReader(store);
     checkpointer = new Checkpointer(store, manifest);
     deltas = new ObjectDeltas(store, reader);

@@ -1,6 +1,8 @@
 package dev.tidemark.storage.segment;
 
+import dev.tidemark.storage.DamagedRecordException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Comparator;
@@ -29,6 +31,17 @@ final class SegmentTable {
     lastId = manifest.lastSegmentId();
     for (Segment.State state : manifest.segments()) {
       segments.put(state.id(), new Segment(directory, state, null, 0));
+    }
+  }
+
+  /** Opens every segment, so that its contents outlast a deletion by another process. */
+  void openFiles() {
+    for (Segment segment : segments.values()) {
+      try {
+        var _ = segment.getFile();
+      } catch (DamagedRecordException | UncheckedIOException _) {
+        // The reads of this segment repeat the attempt and report its failure.
+      }
     }
   }
 
