@@ -139,7 +139,12 @@ final class DiskMarker implements AutoCloseable {
     // A copy in another directory shares the marker's name, but not its writes.
     return content != null
         && content.getLong(24) > logWriteCounter
-        && decodeLogDirectory(content).normalize().equals(logDirectory.normalize());
+        && resolveLinks(decodeLogDirectory(content)).equals(resolveLinks(logDirectory));
+  }
+
+  /** Unlike {@link Path#toRealPath}, accepts a {@code directory} that no longer exists. */
+  private static String resolveLinks(Path directory) throws IOException {
+    return directory.toFile().getCanonicalPath();
   }
 
   private static Path decodeLogDirectory(ByteBuffer content) {
