@@ -17,6 +17,7 @@ import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Set;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +49,7 @@ final class DiskMarker implements AutoCloseable {
   private final MarkerDirectory markerDirectory;
   private final String fileName;
   private final Path logDirectory;
+  private final long logDirectoryHash;
   private final ByteBuffer fileContent;
 
   /** Null until the directory has been usable once. */
@@ -62,6 +64,7 @@ final class DiskMarker implements AutoCloseable {
     this.markerDirectory = markerDirectory;
     fileName = settings.databaseId() + "-" + settings.memberId() + SUFFIX;
     logDirectory = settings.directory().toAbsolutePath();
+    logDirectoryHash = hashPath(logDirectory);
     byte[] owner = logDirectory.toString().getBytes(StandardCharsets.UTF_8);
     fileContent = ByteBuffer.allocateDirect(HEADER_BYTES + owner.length);
     fileContent.putLong(0, FORMAT_VERSION).put(HEADER_BYTES, owner);
@@ -133,18 +136,36 @@ final class DiskMarker implements AutoCloseable {
         && content.getLong(24) <= logWriteCounter;
   }
 
-  /** Returns whether a log that ends at {@code logWriteCounter} lacks a write of this machine. */
-  boolean provesLostLogWrite(long logWriteCounter) throws IOException {
+  /**
+   * Returns whether a log that ends at {@code logWriteCounter} lacks a write of this machine. A
+   * copy in another directory shares the marker's name but not its writes, so the log must be in
+   * the marker's directory, under any path, or must originate from it if that path no longer
+   * exists.
+   *
+   * @param lastDirectoryHash {@link #getLogDirectoryHash} at the last write of the log's state
+   */
+  boolean provesLostLogWrite(long logWriteCounter, long lastDirectoryHash) throws IOException {
     ByteBuffer content = readOwnMarker();
-    // A copy in another directory shares the marker's name, but not its writes.
-    return content != null
-        && content.getLong(24) > logWriteCounter
-        && resolveLinks(decodeLogDirectory(content)).equals(resolveLinks(logDirectory));
+    if (content == null || content.getLong(24) <= logWriteCounter) {
+      return false;
+    }
+    Path writtenDirectory = decodeLogDirectory(content);
+    if (writtenDirectory.normalize().equals(logDirectory.normalize())) {
+      return true;
+    }
+    return Files.exists(writtenDirectory)
+        ? Files.isSameFile(writtenDirectory, logDirectory)
+        : hashPath(writtenDirectory) == lastDirectoryHash;
   }
 
-  /** Unlike {@link Path#toRealPath}, accepts a {@code directory} that no longer exists. */
-  private static String resolveLinks(Path directory) throws IOException {
-    return directory.toFile().getCanonicalPath();
+  /** Returns a hash of the log directory's absolute path. */
+  long getLogDirectoryHash() {
+    return logDirectoryHash;
+  }
+
+  private static long hashPath(Path directory) {
+    byte[] name = directory.normalize().toString().getBytes(StandardCharsets.UTF_8);
+    return UUID.nameUUIDFromBytes(name).getMostSignificantBits();
   }
 
   private static Path decodeLogDirectory(ByteBuffer content) {

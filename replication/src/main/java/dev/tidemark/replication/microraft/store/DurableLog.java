@@ -98,8 +98,7 @@ public final class DurableLog implements AutoCloseable {
       tail.resetTo(createFoundingPoint(checkpoint, settings.initialMembers()));
       diskStatus = DiskStatus.MEMBER;
     }
-    boolean isFirstStart =
-        isNew && settings.bootstrap() && !marker.provesLostLogWrite(scan.writeCounter());
+    boolean isFirstStart = isNew && settings.bootstrap() && !isRolledBack(scan);
     if (standalone && !isFirstStart && !isComplete(scan, checkpoint)) {
       throw new IOException(
           ("The log in %s is rolled back, missing or damaged after index %s (the checkpoint is at"
@@ -154,9 +153,13 @@ public final class DurableLog implements AutoCloseable {
   private boolean isComplete(LogScan scan, LogPosition checkpoint) throws IOException {
     return scan.intact()
         && scan.writeCounter() >= stateFile.getLogWriteCounter()
-        && !marker.provesLostLogWrite(scan.writeCounter())
+        && !isRolledBack(scan)
         && stateFile.getDiskStatus() != DiskStatus.JOINING
         && tail.getLastIndex() >= Math.max(checkpoint.index(), CommitPoint.FOUNDING_INDEX);
+  }
+
+  private boolean isRolledBack(LogScan scan) throws IOException {
+    return marker.provesLostLogWrite(scan.writeCounter(), stateFile.getLastDirectoryHash());
   }
 
   /**

@@ -41,6 +41,7 @@ public final class StateFile implements AutoCloseable {
   private long incarnation;
   private long segmentSequence;
   private long logWriteCounter;
+  private long lastDirectoryHash;
 
   // Volatile, so that the Raft thread reads them without waiting for a write of the log writer.
   private volatile int term;
@@ -97,6 +98,7 @@ public final class StateFile implements AutoCloseable {
       diskStatus = DISK_STATUSES.get(body.readByte());
       // Releases before 0.3 end the block here.
       logWriteCounter = body.isReadable() ? body.readLong() : 0;
+      lastDirectoryHash = body.isReadable() ? body.readLong() : 0;
     }
   }
 
@@ -129,6 +131,11 @@ public final class StateFile implements AutoCloseable {
   /** Returns the {@link Segment#getWriteCounter} of a standalone server's last record, or 0. */
   synchronized long getLogWriteCounter() {
     return logWriteCounter;
+  }
+
+  /** Returns the {@link DiskMarker#getLogDirectoryHash} of the previous process, or 0. */
+  synchronized long getLastDirectoryHash() {
+    return lastDirectoryHash;
   }
 
   synchronized void saveLogWriteCounter(long counter) throws IOException {
@@ -171,7 +178,8 @@ public final class StateFile implements AutoCloseable {
                 .writeInt(term)
                 .writeInt(votedFor)
                 .writeByte(DISK_STATUSES.indexOf(diskStatus))
-                .writeLong(logWriteCounter));
+                .writeLong(logWriteCounter)
+                .writeLong(marker.getLogDirectoryHash()));
     marker.recordStateWrite(writeCounter);
   }
 
