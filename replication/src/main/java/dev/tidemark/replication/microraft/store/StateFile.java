@@ -96,9 +96,10 @@ public final class StateFile implements AutoCloseable {
       term = body.readInt();
       votedFor = body.readInt();
       diskStatus = DISK_STATUSES.get(body.readByte());
-      // Releases before 0.3 end the block here.
-      logWriteCounter = body.isReadable() ? body.readLong() : 0;
-      lastDirectoryHash = body.isReadable() ? body.readLong() : 0;
+      // Release 0.2 ends the block here, and 0.1 after one more byte.
+      boolean hasCounter = body.isReadable(2 * Long.BYTES);
+      logWriteCounter = hasCounter ? body.readLong() : 0;
+      lastDirectoryHash = hasCounter ? body.readLong() : 0;
     }
   }
 
