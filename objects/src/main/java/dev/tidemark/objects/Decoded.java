@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param unknownFields the fields of all records in {@code value} that this code version lacks
  * @param immutable false if a record's constructor substituted a mutable collection
  * @param valueCount the number of values inside {@code value}, to estimate its heap use
+ * @param sizeBytes the encoded size, or 0 if {@code value} has no CBOR
  * @param formerTypeHashes see {@link ObjectHeader}; empty unless {@code value} is a whole object
  * @param membership null unless {@code value} is a member of an indexed collection
  */
@@ -18,19 +19,25 @@ record Decoded(
     List<UnknownFields> unknownFields,
     boolean immutable,
     int valueCount,
+    int sizeBytes,
     List<Integer> formerTypeHashes,
     @Nullable Membership membership) {
   Decoded(Object value, List<UnknownFields> unknownFields, boolean immutable, int valueCount) {
-    this(value, unknownFields, immutable, valueCount, List.of(), null);
+    this(value, unknownFields, immutable, valueCount, 0, List.of(), null);
   }
 
   /** Notes that the snapshot {@code snapshotTid} has this value, and returns it. */
   Decoded recordRead(long snapshotTid) {
-    ValueSource source = unknownFields.isEmpty() ? null : unknownFields.getFirst().source;
+    ValueSource source = findSource();
     if (source != null) {
       source.recordRead(snapshotTid);
     }
     return this;
+  }
+
+  /** Returns null unless the value has unknown fields. */
+  @Nullable ValueSource findSource() {
+    return unknownFields.isEmpty() ? null : unknownFields.getFirst().source;
   }
 
   /** Returns the checksum of this member's entries in an index, or empty if that lacks it. */

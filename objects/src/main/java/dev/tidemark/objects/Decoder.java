@@ -33,11 +33,15 @@ final class Decoder {
       parser.nextToken();
       Decoder decoder = new Decoder(parser, source);
       Object value = reader.apply(decoder);
+      if (!decoder.unknownFields.isEmpty()) {
+        source.recordData(data); // The outermost call is the last.
+      }
       return new Decoded(
           value,
           List.copyOf(decoder.unknownFields),
           decoder.immutable,
           decoder.valueCount,
+          data.length,
           decoder.formerTypeHashes,
           decoder.membership);
     } catch (JacksonException e) {

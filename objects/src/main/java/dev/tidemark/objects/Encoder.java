@@ -2,6 +2,7 @@ package dev.tidemark.objects;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.ByteArrayOutputStream;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -21,11 +22,15 @@ final class Encoder {
   /** Null if the encoded value is that of a map entry. */
   private final @Nullable Object wholeObject;
 
+  private final @Nullable Decoded previous;
+
   private Encoder(
       CBORGenerator generator,
       @Nullable FieldInheritance inheritance,
       RecordChanges changes,
-      @Nullable Object wholeObject) {
+      @Nullable Object wholeObject,
+      @Nullable Decoded previous) {
+    this.previous = previous;
     this.generator = generator;
     this.inheritance = inheritance;
     this.changes = changes;
@@ -51,12 +56,16 @@ final class Encoder {
             ? null
             : new FieldInheritance(value, previous, isWholeObject, changes.snapshotTid);
     if (previous != null) {
-      changes.removeRecords(previous, isWholeObject);
+      changes.removeRecords(previous);
     }
     ByteArrayOutputStream output = new ByteArrayOutputStream(256);
     Encoder encoder =
         new Encoder(
-            Cbor.createGenerator(output), inheritance, changes, isWholeObject ? value : null);
+            Cbor.createGenerator(output),
+            inheritance,
+            changes,
+            isWholeObject ? value : null,
+            previous);
     try (CBORGenerator _ = encoder.generator) {
       writer.accept(encoder);
     } catch (JacksonException | ClassCastException e) {
@@ -102,14 +111,16 @@ final class Encoder {
   void writeUnknownFields(Object instance, @Nullable UnknownFields ownFields) {
     UnknownFields fields =
         inheritance == null ? ownFields : inheritance.resolveFields(instance, ownFields);
-    if (instance != wholeObject) {
-      changes.addRecord(instance, fields);
-    } else {
-      changes.addObject(instance, fields);
-    }
+    changes.addInstance(instance, ownFields);
     if (fields == null) {
       return;
     }
+    // An object that keeps its fields is the same record, whatever its components are.
+    boolean isSameObject =
+        instance == wholeObject && previous != null && fields.isStoredIn(previous.value());
+    changes.addRecord(
+        isSameObject ? Objects.requireNonNull(previous).value() : fields.getOriginal(instance),
+        fields);
     fields.values.forEach(
         (name, value) -> {
           generator.writeName(name);

@@ -143,7 +143,11 @@ sealed interface EntryValueCodec {
       }
       long oid = entry.referencedOids()[0];
       return Encoder.encode(
-              entry, null, false, new RecordChanges(), encoder -> encoder.writeReference(oid))
+              entry,
+              null,
+              false,
+              new RecordChanges(new ReadRecords()),
+              encoder -> encoder.writeReference(oid))
           .data();
     }
   }

@@ -52,7 +52,11 @@ final class ObjectCodec {
    * @throws SchemaException if it would not read back equal, or cannot replace {@code previous}
    */
   Encoded encodeObject(Object value, @Nullable Decoded previous) {
-    return encodeObject(value, previous, null, new RecordChanges());
+    ReadRecords readRecords = new ReadRecords();
+    if (previous != null) {
+      readRecords.addValue(previous);
+    }
+    return encodeObject(value, previous, null, new RecordChanges(readRecords));
   }
 
   /** Also stores {@code membership}, unless it is null, and fills the empty {@code changes}. */

@@ -184,7 +184,12 @@ public sealed class ObjectSnapshot implements AutoCloseable permits ObjectTransa
       return null;
     }
     transaction.noteReferences(oid, entry.referencedOids());
-    return entry.decoded().recordRead(getSnapshotTid());
+    return recordRead(entry.decoded());
+  }
+
+  /** Notes that the application may get {@code decoded} from this snapshot, and returns it. */
+  Decoded recordRead(Decoded decoded) {
+    return decoded.recordRead(getSnapshotTid());
   }
 
   MapReader openMap(MapHandle handle) {
@@ -206,7 +211,7 @@ public sealed class ObjectSnapshot implements AutoCloseable permits ObjectTransa
     if (data == null) {
       return null;
     }
-    Decoded decoded = database.codec.decodeObject(version.oid(), data).recordRead(getSnapshotTid());
+    Decoded decoded = recordRead(database.codec.decodeObject(version.oid(), data));
     if (decoded.immutable() && version.startTid() != ObjectVersion.UNCOMMITTED) {
       database.decodedCache.put(
           generation,

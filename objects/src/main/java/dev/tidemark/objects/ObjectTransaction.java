@@ -123,7 +123,7 @@ public final class ObjectTransaction extends ObjectSnapshot {
           .writeMember(this, oid, stored, null, _ -> runTypedWrite(() -> transaction.delete(oid)));
     }
     if (stored != null) {
-      fieldLossCheck.recordUnreadRemoval(() -> stored);
+      fieldLossCheck.recordRemoval(stored);
     } else if (data != null) {
       fieldLossCheck.recordUnreadRemoval(() -> database.codec.decodeObject(oid, data));
     }
@@ -187,6 +187,12 @@ public final class ObjectTransaction extends ObjectSnapshot {
     return (MapWriter) super.openMap(handle);
   }
 
+  @Override
+  Decoded recordRead(Decoded decoded) {
+    fieldLossCheck.readRecords.addValue(decoded);
+    return super.recordRead(decoded);
+  }
+
   long getWrittenObjectBytes() {
     return writtenObjectBytes;
   }
@@ -210,7 +216,7 @@ public final class ObjectTransaction extends ObjectSnapshot {
     Encoded encoded = database.codec.encodeObject(value, null, membership, changes);
     writtenObjectBytes += encoded.data().length;
     transaction.create(oid, encoded.data(), References.of(encoded.referencedOids()));
-    fieldLossCheck.recordWrite(changes, null);
+    fieldLossCheck.recordWrite(changes, encoded.data().length, null);
     writeCount++;
   }
 
@@ -221,7 +227,7 @@ public final class ObjectTransaction extends ObjectSnapshot {
     writtenObjectBytes += encoded.data().length;
     runTypedWrite(
         () -> transaction.store(oid, encoded.data(), References.of(encoded.referencedOids())));
-    fieldLossCheck.recordWrite(changes, previous);
+    fieldLossCheck.recordWrite(changes, encoded.data().length, previous);
     writeCount++;
   }
 

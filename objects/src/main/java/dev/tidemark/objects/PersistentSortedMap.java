@@ -193,12 +193,12 @@ public final class PersistentSortedMap<K, V> {
           if (needsPrevious) {
             map.loadPaths(encodedKeys);
           }
-          KeyInterval checked =
-              isKindUnknown() ? KeyInterval.ALL : transaction.fieldLossCheck.findReadKeys(handle);
           for (byte[] key : encodedKeys) {
             TreeEntry previous = needsPrevious ? map.findEntry(key) : null;
-            if (previous != null) {
-              recordBulkRemoval(transaction, previous, checked);
+            if (isKindUnknown()) {
+              var _ = recordRemoval(transaction, previous); // Throws if it has another type.
+            } else if (previous != null) {
+              recordUnreadRemoval(transaction, previous);
             }
             map.remove(key);
           }
@@ -316,11 +316,12 @@ public final class PersistentSortedMap<K, V> {
 
   @SuppressWarnings("unchecked")
   private V decodeValue(ObjectSnapshot snapshot, TreeEntry entry) {
-    Decoded decoded = valueCodec.decode(handle, entry).recordRead(snapshot.getSnapshotTid());
-    if (!decoded.unknownFields().isEmpty() && snapshot instanceof ObjectTransaction transaction) {
-      transaction.fieldLossCheck.recordReadKey(handle, entry.key());
-    }
-    return (V) decoded.value();
+    return (V) readValue(snapshot, entry).value();
+  }
+
+  private Decoded readValue(ObjectSnapshot snapshot, TreeEntry entry) {
+    Decoded decoded = valueCodec.decode(handle, entry);
+    return valueCodec.needsPreviousEntry() ? snapshot.recordRead(decoded) : decoded;
   }
 
   private Optional<V> decodeOptionalValue(ObjectSnapshot snapshot, @Nullable TreeEntry entry) {
@@ -333,29 +334,28 @@ public final class PersistentSortedMap<K, V> {
     if (entry == null) {
       return Optional.empty();
     }
-    Decoded decoded = valueCodec.decode(handle, entry).recordRead(transaction.getSnapshotTid());
+    Decoded decoded = readValue(transaction, entry);
     transaction.fieldLossCheck.recordRemoval(decoded);
     return Optional.of((V) decoded.value());
   }
 
   private MapWriter openForClearing(ObjectTransaction transaction) {
     MapWriter map = transaction.openMap(handle);
-    KeyInterval readKeys = transaction.fieldLossCheck.findReadKeys(handle);
-    if (valueCodec.needsPreviousEntry()) {
-      EntryStreams.streamCursor(map.openCursor(KeyInterval.ALL, false))
-          .forEach(entry -> recordBulkRemoval(transaction, entry, readKeys));
+    if (!valueCodec.needsPreviousEntry()
+        || map.openCursor(KeyInterval.ALL, false).readNext() == null) {
+      return map;
+    }
+    // A cursor of the transaction retains a checksum of each entry, so only own writes use one.
+    try (ObjectSnapshot separate = transaction.database.beginAt(transaction.getSnapshotTid())) {
+      MapReader entries = map.getWriteCount() > 0 ? map : separate.openMap(handle);
+      EntryStreams.streamCursor(entries.openCursor(KeyInterval.ALL, false))
+          .forEach(entry -> recordUnreadRemoval(transaction, entry));
     }
     return map;
   }
 
-  /** Only an {@code entry} in {@code checkedKeys} must be decodable. */
-  private void recordBulkRemoval(
-      ObjectTransaction transaction, TreeEntry entry, @Nullable KeyInterval checkedKeys) {
-    if (checkedKeys != null && checkedKeys.contains(entry.key())) {
-      recordRemoval(transaction, entry);
-    } else {
-      transaction.fieldLossCheck.recordUnreadRemoval(() -> valueCodec.decode(handle, entry));
-    }
+  private void recordUnreadRemoval(ObjectTransaction transaction, TreeEntry entry) {
+    transaction.fieldLossCheck.recordUnreadRemoval(() -> valueCodec.decode(handle, entry));
   }
 
   private boolean needsPreviousEntries() {
@@ -441,7 +441,7 @@ public final class PersistentSortedMap<K, V> {
             : valueCodec.decode(handle, previous);
     RecordChanges changes = transaction.fieldLossCheck.createChanges();
     Encoded encoded = valueCodec.encode(Objects.requireNonNull(value, "value"), replaced, changes);
-    transaction.fieldLossCheck.recordWrite(changes, replaced);
+    transaction.fieldLossCheck.recordWrite(changes, encoded.data().length, replaced);
     long[] valueOids = encoded.referencedOids();
     long[] keyOids = key.referencedOids();
     long[] oids = Arrays.copyOf(valueOids, valueOids.length + keyOids.length);

@@ -1,173 +1,181 @@
 package dev.tidemark.objects;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiConsumer;
-import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The nested records and map values that one write or one transaction removes and adds. A record
- * that is removed and added with the same {@link UnknownFields} was kept or moved, and cancels out.
- * Any other removal of unknown fields is intended only if no added record can be a version of the
- * removed one. One thread uses it at a time.
+ * The records that one write or one transaction removes and adds. A record that is removed and
+ * added with the same {@link UnknownFields} was kept or moved. Any other removal drops its fields.
+ * That is intended only if every written instance that can replace the record is known to be
+ * another one: it is current in the snapshot, or a result of {@code clearFields}. One thread uses
+ * it at a time.
  */
 final class RecordChanges {
-  /** With {@code sourceOid}, an equal record of another object or map cancels no removal. */
-  private record Key(Object value, Map<String, Bytes> unknownValues, long sourceOid) {
-    Key(Object value, @Nullable UnknownFields fields) {
-      this(
-          value,
-          fields == null ? Map.of() : fields.values,
-          (fields == null || fields.source == null) ? 0 : fields.source.oid);
-    }
-  }
+  /** Limits the encoded size of the values whose records a transaction retains. */
+  private static final int MAX_RETAINED_BYTES = 4 << 20;
 
-  /**
-   * The additions minus the removals of one {@link Key}.
-   *
-   * @param fields those of a removed record, or those of an added one from an earlier snapshot
-   */
-  private record Change(int count, @Nullable UnknownFields fields) {
+  private static final int RECORD_OVERHEAD_BYTES = 512;
+
+  /** With {@code sourceOid}, an equal record of another object or map cancels no removal. */
+  private record Key(Object value, Map<String, Bytes> unknownValues, long sourceOid) {}
+
+  /** The additions minus the removals of one {@link Key}, and the fields of a removal if any. */
+  private record Change(int count, UnknownFields fields) {
     @Nullable Change addChange(Change other) {
       int sum = count + other.count;
-      boolean keepsFields =
-          (count > 0) == (other.count > 0) ? fields != null : (count > 0) == (sum > 0);
-      return sum == 0 ? null : new Change(sum, keepsFields ? fields : other.fields);
+      return sum == 0 ? null : new Change(sum, count < 0 ? fields : other.fields);
     }
   }
+
+  /** A written instance of {@code type} that is {@code original} or was copied from it. */
+  private record Written(Class<?> type, Object original) {}
 
   final long snapshotTid;
+  private final ReadRecords readRecords;
+  private final Predicate<ValueSource> unchangedSourceTest;
+
+  /** Only records with unknown fields are counted. */
   private final Map<Key, Change> changes = new HashMap<>();
 
-  /** The types of the whole objects that were written without unknown fields. */
-  private final Set<Class<?>> objectTypes = new HashSet<>();
+  private long changeBytes;
 
-  /** The whole objects that were written with the unknown fields of an earlier snapshot. */
-  private final Map<Key, Change> earlierObjects = new HashMap<>();
+  /** By type, one removal that {@link #changes} had no capacity for. No addition cancels it. */
+  private final Map<Class<?>, UnknownFields> uncountedRemovals = new HashMap<>();
 
-  private final Function<ValueSource, @Nullable Decoded> sourceReader;
+  /** The written instances without unknown fields, until {@link #classifyInstances}. */
+  private final List<Written> unclassifiedInstances = new ArrayList<>();
+
+  private long unclassifiedBytes;
+
+  /** The types of the written instances that have no unknown fields and were not read. */
+  private final Set<Class<?>> newTypes = new HashSet<>();
+
+  /** The written fields that were read in an earlier snapshot. */
+  private final List<UnknownFields> earlierFields = new ArrayList<>();
 
   /** Creates the changes of an encoding outside any transaction, where no instance is outdated. */
-  RecordChanges() {
-    this(0, _ -> null);
+  RecordChanges(ReadRecords readRecords) {
+    this(0, readRecords, _ -> true);
   }
 
-  /** {@code sourceReader} returns the value of a source in the snapshot {@code snapshotTid}. */
-  RecordChanges(long snapshotTid, Function<ValueSource, @Nullable Decoded> sourceReader) {
-    this.sourceReader = sourceReader;
+  /** {@code unchangedSourceTest} compares a source with the snapshot {@code snapshotTid}. */
+  RecordChanges(
+      long snapshotTid, ReadRecords readRecords, Predicate<ValueSource> unchangedSourceTest) {
     this.snapshotTid = snapshotTid;
+    this.readRecords = readRecords;
+    this.unchangedSourceTest = unchangedSourceTest;
   }
 
-  /** Counts the records inside {@code previous} as removed, and itself unless it is an object. */
-  @SuppressWarnings("ReferenceEquality")
-  void removeRecords(Decoded previous, boolean isWholeObject) {
-    Set<Class<?>> detachedTypes = new HashSet<>();
-    for (UnknownFields fields :
-        UnknownFields.listDetached(previous.unknownFields(), previous.value())) {
-      // A constructor replaced this record with a copy, which only seems to have no fields.
-      detachedTypes.add(fields.type);
-      addChange(new Key(new Object(), fields), new Change(-1, fields));
+  /** Counts {@code previous} and the records inside it as removed. */
+  void removeRecords(Decoded previous) {
+    if (previous.unknownFields().isEmpty()) {
+      return;
     }
+    UnknownFields.listDetached(previous.unknownFields(), previous.value())
+        .forEach(fields -> countRecord(new Object(), fields, -1));
     RecordShape.visitValues(
-        previous.value(),
-        item -> {
-          if (item instanceof Record
-              && !(item instanceof Ref)
-              && !(isWholeObject && item == previous.value())) {
-            UnknownFields fields = UnknownFields.find(item);
-            if (fields != null) {
-              addChange(new Key(item, fields), new Change(-1, fields));
-            } else if (!detachedTypes.contains(item.getClass())) {
-              addChange(new Key(item, null), new Change(-1, null));
-            }
+        previous.value(), item -> countRecord(item, UnknownFields.find(item), -1));
+  }
+
+  /** Counts the record {@code original} as written again with {@code fields}. */
+  void addRecord(Object original, @Nullable UnknownFields fields) {
+    countRecord(original, fields, 1);
+  }
+
+  /** Notes the origin of a written {@code instance}, which has {@code ownFields} attached. */
+  void addInstance(Object instance, @Nullable UnknownFields ownFields) {
+    if (ownFields == null) {
+      unclassifiedInstances.add(new Written(instance.getClass(), instance));
+    } else if (ownFields.source == null && !ownFields.isCleared()) {
+      unclassifiedInstances.add(new Written(instance.getClass(), ownFields.getOriginal(instance)));
+    } else if (ownFields.isOlderThan(snapshotTid)) {
+      earlierFields.add(ownFields);
+    }
+  }
+
+  /** Adds the changes of a write whose old and new value have {@code sizeBytes} together. */
+  void addChanges(RecordChanges write, int sizeBytes) {
+    boolean hasCapacity = changeBytes < MAX_RETAINED_BYTES;
+    write.changes.forEach(
+        (key, change) -> {
+          if (hasCapacity || changes.containsKey(key)) {
+            changes.merge(key, change, Change::addChange);
+          } else if (change.count() < 0) {
+            uncountedRemovals.putIfAbsent(change.fields().type, change.fields());
           }
         });
-  }
-
-  /** Counts {@code instance}, which is written with {@code fields}, as added. */
-  void addRecord(Object instance, @Nullable UnknownFields fields) {
-    if (fields == null) {
-      addChange(new Key(instance, null), new Change(1, null));
-    } else if (!fields.isCleared()) {
-      addChange(
-          new Key(fields.getOriginal(instance), fields),
-          new Change(1, fields.isOlderThan(snapshotTid) ? fields : null));
+    if (!write.changes.isEmpty()) {
+      changeBytes += sizeBytes + (long) write.changes.size() * RECORD_OVERHEAD_BYTES;
+    }
+    newTypes.addAll(write.newTypes);
+    earlierFields.addAll(write.earlierFields);
+    unclassifiedInstances.addAll(write.unclassifiedInstances);
+    unclassifiedBytes += sizeBytes + RECORD_OVERHEAD_BYTES;
+    if (unclassifiedBytes > MAX_RETAINED_BYTES) {
+      classifyInstances();
     }
   }
 
-  /** Notes a whole object with {@code fields}, which may be the copy of a removed record. */
-  void addObject(Object instance, @Nullable UnknownFields fields) {
-    if (fields == null || (fields.values.isEmpty() && !fields.isCleared())) {
-      objectTypes.add(instance.getClass());
-    } else if (!fields.isCleared() && fields.isOlderThan(snapshotTid)) {
-      earlierObjects.put(new Key(fields.getOriginal(instance), fields), new Change(1, fields));
-    }
-  }
-
-  void addChanges(RecordChanges other) {
-    other.changes.forEach(this::addChange);
-    objectTypes.addAll(other.objectTypes);
-    earlierObjects.putAll(other.earlierObjects);
-  }
-
-  /** Throws if an added record may be a removed one without its current unknown fields. */
+  /** Throws if a written instance may be a removed record without its current unknown fields. */
   void checkNoFieldLost() {
-    Map<Class<?>, Set<UnknownFields>> removedByType = new HashMap<>();
-    changes.forEach(
-        (_, change) -> {
-          if (change.count() < 0 && change.fields() != null && !change.fields().values.isEmpty()) {
-            removedByType
-                .computeIfAbsent(change.fields().type, _ -> new HashSet<>())
-                .add(change.fields());
-          }
-        });
-    Map<ValueSource, Set<Key>> recordsBySource = new HashMap<>();
-    removedByType.forEach((type, removed) -> checkRemoval(type, removed, recordsBySource));
+    Map<Class<?>, Set<UnknownFields>> droppedByType = new HashMap<>();
+    uncountedRemovals.forEach((type, fields) -> droppedByType.put(type, Set.of(fields)));
+    for (Change change : changes.values()) {
+      if (change.count() < 0 && !uncountedRemovals.containsKey(change.fields().type)) {
+        droppedByType
+            .computeIfAbsent(change.fields().type, _ -> new HashSet<>())
+            .add(change.fields());
+      }
+    }
+    Map<ValueSource, Boolean> isUnchangedBySource = new HashMap<>();
+    droppedByType.forEach((type, dropped) -> checkRemoval(type, dropped, isUnchangedBySource));
   }
 
   /**
-   * A new instance may be the copy of any removed record. An instance from an earlier snapshot may
-   * be its outdated version, unless that instance is still stored where it was read.
+   * A new instance may be the copy of any removed record. An instance whose source has changed
+   * since it was read may be its outdated version.
    */
   private void checkRemoval(
-      Class<?> type, Set<UnknownFields> removed, Map<ValueSource, Set<Key>> recordsBySource) {
-    if (objectTypes.contains(type)) {
-      throw removed.iterator().next().createAmbiguityException();
+      Class<?> type, Set<UnknownFields> dropped, Map<ValueSource, Boolean> isUnchangedBySource) {
+    classifyInstances();
+    if (newTypes.stream().anyMatch(newType -> TypeFilter.canReplace(newType, type))) {
+      throw dropped.iterator().next().createAmbiguityException();
     }
-    BiConsumer<Key, Change> additionCheck =
-        (key, change) -> {
-          if (change.count() < 0 || !TypeFilter.canReplace(key.value().getClass(), type)) {
-            return;
-          }
-          if (key.unknownValues().isEmpty()) {
-            throw removed.iterator().next().createAmbiguityException();
-          }
-          UnknownFields earlier = change.fields();
-          if (earlier != null
-              && earlier.source != null
-              && !recordsBySource
-                  .computeIfAbsent(earlier.source, this::listRecords)
-                  .contains(key)) {
-            removed.forEach(earlier::checkContains);
-          }
-        };
-    changes.forEach(additionCheck);
-    earlierObjects.forEach(additionCheck);
+    for (UnknownFields earlier : earlierFields) {
+      if (TypeFilter.canReplace(earlier.type, type)
+          && !isUnchangedBySource.computeIfAbsent(
+              Objects.requireNonNull(earlier.source), unchangedSourceTest::test)) {
+        dropped.forEach(earlier::checkContains);
+        if (uncountedRemovals.containsKey(type)) {
+          throw dropped.iterator().next().createAmbiguityException();
+        }
+      }
+    }
   }
 
-  private Set<Key> listRecords(ValueSource source) {
-    RecordChanges removal = new RecordChanges();
-    Decoded value = sourceReader.apply(source);
-    if (value != null) {
-      removal.removeRecords(value, false);
+  private void classifyInstances() {
+    for (Written written : unclassifiedInstances) {
+      if (!newTypes.contains(written.type()) && !readRecords.containsInstance(written.original())) {
+        newTypes.add(written.type());
+      }
     }
-    return removal.changes.keySet();
+    unclassifiedInstances.clear();
+    unclassifiedBytes = 0;
   }
 
-  private void addChange(Key key, Change change) {
-    changes.merge(key, change, Change::addChange);
+  private void countRecord(Object value, @Nullable UnknownFields fields, int count) {
+    if (fields != null && fields.source != null) {
+      changes.merge(
+          new Key(value, fields.values, fields.source.oid),
+          new Change(count, fields),
+          Change::addChange);
+    }
   }
 }

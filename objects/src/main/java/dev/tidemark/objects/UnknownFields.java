@@ -142,6 +142,16 @@ public final class UnknownFields {
     return original != null ? original : instance;
   }
 
+  /** Returns whether {@code record} has equal values that were read from the same object. */
+  boolean isStoredIn(Object record) {
+    UnknownFields stored = find(record);
+    return stored != null
+        && stored.source != null
+        && source != null
+        && stored.source.oid == source.oid
+        && stored.values.equals(values);
+  }
+
   /** Returns whether the stored fields may have changed before the snapshot {@code snapshotTid}. */
   boolean isOlderThan(long snapshotTid) {
     return source != null && source.isOlderThan(snapshotTid);

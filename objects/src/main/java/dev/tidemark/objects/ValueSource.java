@@ -3,6 +3,7 @@ package dev.tidemark.objects;
 import dev.tidemark.client.ObjectNotFoundException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** The object or map entry that one value was decoded from. Thread-safe. */
@@ -13,6 +14,8 @@ final class ValueSource {
   /** The latest snapshot that returned the value. Transactions share a decoded object. */
   private final AtomicLong lastReadTid = new AtomicLong();
 
+  private volatile long checksum;
+
   private final Function<ObjectSnapshot, @Nullable Decoded> reader;
 
   ValueSource(long oid, Function<ObjectSnapshot, @Nullable Decoded> reader) {
@@ -20,12 +23,21 @@ final class ValueSource {
     this.reader = reader;
   }
 
-  /** Returns the source's value in {@code snapshot}, or null if it is absent or unreadable. */
-  @Nullable Decoded findValue(ObjectSnapshot snapshot) {
+  /** Notes the encoded value, which has unknown fields. */
+  void recordData(byte[] data) {
+    CRC32C crc = new CRC32C();
+    crc.update(data);
+    checksum = crc.getValue();
+  }
+
+  /** Returns whether {@code snapshot} has the recorded data at this source. */
+  boolean isUnchanged(ObjectSnapshot snapshot) {
     try {
-      return reader.apply(snapshot);
+      Decoded value = reader.apply(snapshot);
+      ValueSource current = value == null ? null : value.findSource();
+      return current != null && current.checksum == checksum;
     } catch (ObjectNotFoundException | SchemaException _) {
-      return null;
+      return false;
     }
   }
 

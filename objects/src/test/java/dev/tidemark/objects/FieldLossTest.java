@@ -8,6 +8,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.objects.ObjectDatabase.Action;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -276,9 +279,114 @@ class FieldLossTest {
   }
 
   @Test
+  void removalBesideANewObjectOfAnotherSubtypeIsRefused() {
+    Ref<Old.Draft> article = createWithNewCode(TIDE);
+    assertRefused(tx -> oldMap.remove(tx, 1).ifPresent(_ -> tx.create(new Old.Published("Tide"))));
+    assertRefused(tx -> tx.delete(article).create(new Old.Published("Tide")));
+  }
+
+  @Test
+  void deleteBesideANewInstanceThatInheritsNeedsCopyFields() {
+    Ref<Old.Draft> source = createWithNewCode(TIDE);
+    Ref<Old.Draft> withoutFields = oldCode.run(tx -> tx.create(new Old.Draft("Fog")));
+    Ref<Old.Draft> withFields = createWithNewCode(GALE);
+    for (Ref<Old.Draft> target : List.of(withoutFields, withFields)) {
+      assertRefused(tx -> tx.delete(source).set(target, new Old.Draft("Tide")));
+    }
+    oldCode.run(
+        tx -> {
+          tx.update(withoutFields, old -> copyFields(old, new Old.Draft("Mist")));
+          tx.update(withFields, _ -> copyFields(tx.get(source), new Old.Draft("High tide")));
+          tx.delete(source);
+        });
+    assertThat(readWithNewCode(withoutFields)).isEqualTo(new Draft("Mist", null));
+    assertThat(readWithNewCode(withFields)).isEqualTo(new Draft("High tide", "print"));
+  }
+
+  @Test
+  void overwrittenObjectCountsAsARemoval() {
+    Ref<Old.Draft> first = createWithNewCode(TIDE);
+    Ref<Old.Draft> second = createWithNewCode(GALE);
+    assertRefused(tx -> tx.set(first, tx.get(second)).set(second, new Old.Draft("Tide")));
+    assertRefused(
+        tx -> tx.set(first, clearFields(new Old.Draft("Ebb"))).create(new Old.Draft("Tide")));
+  }
+
+  @Test
+  void newInstanceThatEqualsAReplacedRecordDoesNotHideALoss() {
+    Old.Issue issue = new Old.Issue(List.of(new Old.Draft("Tide")));
+    Ref<Old.Issue> withoutFields = oldCode.run(tx -> tx.create(issue));
+    Ref<Old.Issue> withFields = createWithNewCode(new Issue(List.of(new Draft("Tide", "web"))));
+    oldCode.run(tx -> oldMap.put(tx, 3, new Old.Draft("Tide")));
+    newCode.run(tx -> newMap.put(tx, 4, new Draft("Tide", "web")));
+    for (int key : List.of(3, 4)) {
+      assertRefused(
+          tx -> oldMap.remove(tx, 1).ifPresent(_ -> oldMap.put(tx, key, new Old.Draft("Tide"))));
+    }
+    for (Ref<Old.Issue> target : List.of(withoutFields, withFields)) {
+      assertRefused(tx -> oldMap.remove(tx, 1).ifPresent(_ -> tx.set(target, issue)));
+    }
+  }
+
+  @Test
+  void equalRecordOfAChangedSourceDoesNotHideARevertedField() {
+    Ref<Old.Issue> issue = createWithNewCode(new Issue(List.of(TIDE, TIDE, GALE)));
+    List<Old.Article> earlier = readWithOldCode(issue).articles();
+    setWithNewCode(issue, new Issue(List.of(TIDE, new Draft("Tide", "web"), GALE)));
+    assertRefused(tx -> tx.set(issue, new Old.Issue(earlier.subList(0, 2))));
+    assertRefused(tx -> tx.set(issue, new Old.Issue(earlier.subList(1, 3))));
+  }
+
+  /** The transactions exceed the sizes up to which reads and removals are retained. */
+  @Test
+  void largeTransactionDistinguishesReadInstancesFromNewOnes() {
+    int keyCount = 20_000;
+    newCode.run(
+        tx -> newMap.putAll(tx, createEntries(keyCount, key -> new Draft("" + key, "web"))));
+    oldCode.run(
+        tx ->
+            oldMap.putAll(
+                tx, createEntries(keyCount / 2, key -> clearFields(new Old.Draft("" + key)))));
+    Action<ObjectTransaction> removalOfLastEntry =
+        tx -> {
+          List<Map.Entry<Integer, Old.Article>> entries = oldMap.select(tx).stream().toList();
+          oldMap.clear(tx).buildFromSorted(tx, entries.stream().limit(keyCount - 1));
+        };
+    assertRefused(
+        tx -> {
+          removalOfLastEntry.accept(tx);
+          tx.create(new Old.Draft("New"));
+        });
+    assertRefused(
+        tx -> {
+          tx.create(new Old.Draft("New"));
+          removalOfLastEntry.accept(tx);
+        });
+    List<Article> expected = listMapValues().subList(0, keyCount - 1);
+    oldCode.execute(removalOfLastEntry);
+    assertThat(listMapValues()).isEqualTo(expected);
+  }
+
+  @Test
+  void clearCountsTheTransactionsOwnEntries() {
+    Ref<Old.Draft> article = createWithNewCode(TIDE);
+    oldCode.run(tx -> oldMap.clear(tx));
+    assertRefused(
+        tx -> {
+          oldMap.put(tx, 1, tx.get(article));
+          tx.delete(article);
+          oldMap.clear(tx).put(tx, 1, new Old.Draft("Tide"));
+        });
+  }
+
+  @Test
   void recordWhoseConstructorDiscardedFieldsIsNotWritten() {
     Ref<Old.Teaser> teaser = createWithNewCode(new Teaser(TIDE));
     assertRefused(tx -> tx.create(tx.get(teaser)));
+  }
+
+  private static <V> Map<Integer, V> createEntries(int keyCount, Function<Integer, V> values) {
+    return IntStream.range(0, keyCount).boxed().collect(Collectors.toMap(key -> key, values));
   }
 
   private <T> Ref<T> createWithNewCode(Object value) {

@@ -1,0 +1,70 @@
+package dev.tidemark.objects;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The record instances that one transaction has read. Only identity distinguishes one without
+ * {@link UnknownFields} from a new instance, which may be the copy of a record that has some. One
+ * thread uses it at a time.
+ */
+final class ReadRecords {
+  private static final int MAX_PENDING_BYTES = 256 << 10;
+  private static final int VALUE_OVERHEAD_BYTES = 64;
+
+  /** The values that have not been traversed yet. Most transactions never need that. */
+  private final List<Decoded> pendingValues = new ArrayList<>(0);
+
+  private long pendingBytes;
+
+  /** A weak identity set, created on first use. */
+  private @Nullable Cache<Object, Boolean> instances;
+
+  void addValue(Decoded decoded) {
+    pendingValues.add(decoded);
+    pendingBytes += VALUE_OVERHEAD_BYTES + decoded.sizeBytes();
+    if (pendingBytes > MAX_PENDING_BYTES) {
+      var _ = traversePendingValues();
+    }
+  }
+
+  boolean containsInstance(Object instance) {
+    return traversePendingValues().getIfPresent(instance) != null;
+  }
+
+  private Cache<Object, Boolean> traversePendingValues() {
+    if (instances == null) {
+      instances = Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
+    }
+    for (Decoded decoded : pendingValues) {
+      if (instances.getIfPresent(decoded.value()) == null) {
+        addInstances(decoded, instances);
+      }
+    }
+    pendingValues.clear();
+    pendingBytes = 0;
+    return instances;
+  }
+
+  private static void addInstances(Decoded decoded, Cache<Object, Boolean> instances) {
+    // A constructor replaced these records with copies, which only seem to have no fields.
+    Set<Class<?>> detachedTypes =
+        UnknownFields.listDetached(decoded.unknownFields(), decoded.value()).stream()
+            .map(fields -> fields.type)
+            .collect(Collectors.toSet());
+    RecordShape.visitValues(
+        decoded.value(),
+        item -> {
+          if (item instanceof Record
+              && !(item instanceof Ref)
+              && !detachedTypes.contains(item.getClass())) {
+            instances.put(item, true);
+          }
+        });
+  }
+}
