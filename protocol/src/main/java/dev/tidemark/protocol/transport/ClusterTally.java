@@ -63,8 +63,8 @@ public final class ClusterTally {
 
   /**
    * Chooses the cluster for a caller that is bound to none. A cluster needs a majority of the
-   * addresses. The only one that answered may instead have a majority of its members among them,
-   * and at least two, because any one address may have been reused. Even then it needs half of the
+   * addresses. The only one that answered may instead have all of its members among them, and at
+   * least two, because some addresses may have been reused. Even then it needs half of the
    * addresses if there is evidence of another cluster that is down: it is a copy, or the cache is
    * of another database.
    *
@@ -79,10 +79,10 @@ public final class ClusterTally {
       boolean suspect =
           !cluster.ancestors().isEmpty()
               || (cachedDatabaseId != null && !cachedDatabaseId.equals(cluster.databaseId()));
-      boolean mostMembersListed = supportCount >= 2 && 2 * supportCount > countMembers(cluster);
+      boolean allMembersListed = supportCount >= Math.max(2, countMembers(cluster));
       if (2 * supportCount > addresses.size()
           || (listClusters().size() == 1
-              && mostMembersListed
+              && allMembersListed
               && (!suspect || 2 * supportCount == addresses.size()))) {
         return new Chosen(cluster);
       }

@@ -74,12 +74,22 @@ class ClusterTallyTest {
   }
 
   @Test
-  @ExpectedFailure(bug = 11, message = "a foreign cluster at two of five addresses")
   void foreignClusterAtTwoOfFiveAddressesIsRejected() {
     Identity foreign = new Identity(FOREIGN.cluster(), false, List.of("3", "4", "x"));
     assertThat(createTally(null, null, null, foreign, foreign).chooseCluster(null))
         .as("a foreign cluster at two of five addresses")
-        .isNotEqualTo(new Chosen(foreign.cluster()));
+        .isInstanceOf(Rejected.class);
+    assertThat(createTally(null, null, FOREIGN, FOREIGN).chooseCluster(null))
+        .as("a foreign cluster at two of four addresses")
+        .isInstanceOf(Rejected.class);
+  }
+
+  @Test
+  @ExpectedFailure(bug = 11, message = "a foreign cluster at two of three addresses")
+  void foreignClusterAtTwoOfThreeAddressesIsRejected() {
+    assertThat(createTally(null, FOREIGN, FOREIGN).chooseCluster(null))
+        .as("a foreign cluster at two of three addresses")
+        .isInstanceOf(Rejected.class);
   }
 
   @Test
@@ -87,9 +97,10 @@ class ClusterTallyTest {
     ClusterTally tally = createTally(OWN, null, null, null, null, null, null);
     assertThat(tally.chooseCluster(null)).isEqualTo(new Chosen(OWN.cluster()));
     assertThat(tally.chooseCluster(FOREIGN.cluster().databaseId())).isInstanceOf(Rejected.class);
-    assertThat(createTally(null, null, null, COPY, COPY).chooseCluster(null))
+    Identity listedCopy = new Identity(COPY.cluster(), false, List.of("0", "1", "2"));
+    assertThat(createTally(listedCopy, null, null, null, null, null, null).chooseCluster(null))
         .isInstanceOf(Rejected.class);
-    assertThat(createTally(null, null, COPY, COPY).chooseCluster(null))
+    assertThat(createTally(listedCopy, null, null, null, null, null).chooseCluster(null))
         .isEqualTo(new Chosen(COPY.cluster()));
   }
 
