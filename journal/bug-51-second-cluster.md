@@ -9,6 +9,22 @@
   saved commits. The reply has one more byte, which 0.2 ignores and does not send, so the rule needs upgraded servers.
 - **Test:** `MembershipRulesTest.oneOldAndTwoEmptyDisksElectNobody`.
 
-**Open.** A former majority that starts after `member recover` still serves (`SupersededServersTest`). Its disks are exactly those of a
-cluster with one server down, which must serve, so no rule helps while it cannot reach the successor. It could retire at its
-first contact with the successor; that is not implemented.
+## After `member recover`
+
+- **Symptom:** Two of three servers started again after the third had been recovered, and acknowledged a running client's commit.
+- **Cause:** The successor only refused them.
+- **Fix:** `recover` writes the lost members of its configuration and its log into `replication.superseded_servers`. `RecoveryFence`
+  retires such a server durably: before its log starts, if a successor answers at a configured member's address, and otherwise at the
+  successor's next request, every 250 ms. Both commands need the server role.
+- **Rejected:** Retiring at contact with any descendant. A restore drill is one, and so is the copy from which an operator reads diverged
+  commits beside the running cluster. For the same reason, a configuration without other members, or with changed addresses, supersedes nothing.
+- **Rejected:** Retiring on a client's report. The old server cannot check it, so a read-only certificate could stop a cluster for good. If it
+  asks the successor instead, the report adds nothing. A client that has used the successor already refuses the ancestor.
+- **Cost:** A start waits up to 2 s for a silent member. The successor dials the old addresses until the key is deleted. Release 0.2
+  refuses that key. A mistaken `recover` now retires the healthy servers too, whose data then needs another `recover`.
+- **Test:** `SupersededServersTest`.
+
+**Open, and impossible to fix.** Take an execution in which A is merely down. Until a message from the successor reaches B or C, directly or
+through a client, they have the same disks and messages as after a recovery of A. They must commit in the first execution, so they do in the
+second. That covers a successor that is down or cut off, one whose certificates are of another authority, and the time until the
+next request of one at new addresses. `formerMajorityDoesNotServeWhileItsSuccessorIsDown` is the expected failure.

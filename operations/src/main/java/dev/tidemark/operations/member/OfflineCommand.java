@@ -1,6 +1,7 @@
 package dev.tidemark.operations.member;
 
 import dev.tidemark.protocol.transport.ControlClient;
+import dev.tidemark.replication.Member;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Mixin;
@@ -45,7 +47,7 @@ abstract class OfflineCommand implements Callable<Integer> {
   public final Integer call() throws IOException {
     ServerConfig config = ServerConfig.read(getConfigFile(), Map.of());
     try (DataDirectory directory = DataDirectory.openForRecovery(config)) {
-      checkPeers(config);
+      checkPeers(config, config.getMembers());
       String message = execute(config, directory);
       output.printResult(new Result(message), () -> message);
       return ExitCode.SUCCESS.getCode();
@@ -56,12 +58,13 @@ abstract class OfflineCommand implements Callable<Integer> {
     return Files.isDirectory(configPath) ? configPath.resolve(ServerConfig.FILE_NAME) : configPath;
   }
 
-  private void checkPeers(ServerConfig config) {
+  /** Refuses the command if one of {@code members} blocks it. */
+  final void checkPeers(ServerConfig config, List<Member> members) {
     var credentials =
         ConnectionOptions.loadCredentials(config.findCertificateDirectory().orElse(null));
     for (ServerStatus peer :
         ServerStatus.fetchAll(
-                config.getMembers(),
+                members,
                 config.get(Settings.DATABASE_ID),
                 address ->
                     ControlClient.connect(

@@ -1,15 +1,20 @@
 package dev.tidemark.operations.member;
 
+import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.OfflineLog;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.config.ServerConfig;
+import dev.tidemark.server.config.Settings;
+import dev.tidemark.server.config.SupersededServers;
 import dev.tidemark.server.node.DataDirectory;
 import dev.tidemark.server.node.InPlaceRecovery;
 import dev.tidemark.server.node.NewClusterOptions;
 import dev.tidemark.server.node.ServerStatus;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -24,7 +29,7 @@ import picocli.CommandLine.Option;
 final class RecoverCommand extends OfflineCommand {
   private static final String RISK =
       "Saved commits that this server had not received, or that follow damage in its log or a write of a damaged map node, are lost."
-          + " If the other servers ever start again with their data, they form a second cluster.";
+          + " The new cluster retires the other servers at its first contact with them. If they start again without that contact, they form a second cluster.";
 
   @Mixin private DataLossOption dataLoss;
   @Mixin private NewClusterOptions cluster;
@@ -48,15 +53,43 @@ final class RecoverCommand extends OfflineCommand {
           ExitCode.USAGE, "A cluster in a new directory needs both --directory and --servers");
     }
     dataLoss.checkAccepted(RISK, config, directory);
+    List<Member> lostMembers = listLostMembers(config, directory);
+    checkPeers(
+        config,
+        lostMembers.stream().filter(member -> !config.getMembers().contains(member)).toList());
+    SupersededServers superseded =
+        config.get(Settings.SUPERSEDED_SERVERS).addMembers(config.getClusterId(), lostMembers);
     if (targetDirectory == null) {
-      Path formerFiles = InPlaceRecovery.recoverServer(getConfigFile(), directory);
+      Path formerFiles = InPlaceRecovery.recoverServer(getConfigFile(), directory, superseded);
       return ("Server %s is now a standalone server; start it, and give clients only its address."
               + " Its former log, state and configuration are in %s.")
           .formatted(config.getSelf().id(), formerFiles);
     }
+    cluster.setSupersededServers(superseded);
     try (OfflineLog log = directory.openOfflineLog(config)) {
       return new SuccessorCluster(targetDirectory, cluster, /* dataLossAccepted= */ true)
           .createFrom(getConfigFile(), config, directory, log);
     }
+  }
+
+  /**
+   * Returns the other members in {@code config} and in the log. A configuration without other
+   * members, or with addresses that differ from the log's, belongs to a copy that is read beside
+   * its running cluster, and the result is empty.
+   */
+  private static List<Member> listLostMembers(ServerConfig config, DataDirectory directory)
+      throws IOException {
+    if (config.getMembers().size() == 1) {
+      return List.of();
+    }
+    List<Member> members = new ArrayList<>(config.getMembers());
+    if (!directory.hasInterruptedRecovery()) {
+      try (OfflineLog log = directory.openOfflineLog(config)) {
+        members.addAll(log.getMembers());
+      }
+    }
+    Member self = config.getSelf();
+    members.removeIf(self::isSameServer);
+    return members.stream().anyMatch(member -> member.id() == self.id()) ? List.of() : members;
   }
 }

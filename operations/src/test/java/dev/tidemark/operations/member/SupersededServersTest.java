@@ -1,46 +1,162 @@
 package dev.tidemark.operations.member;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.tidemark.protocol.transport.FreePorts;
+import dev.tidemark.replication.Member;
 import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.server.config.ConfigFile;
+import dev.tidemark.server.config.ServerConfig;
+import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.node.ServerStatus;
 import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.testkit.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
+/** Each test recovers server 0 of three. */
 class SupersededServersTest {
-  private static final String SECOND_CLUSTER = "a superseded server serves beside its successor";
+  private static final String SECOND_CLUSTER = "a superseded server serves";
+  private static final String RETIREMENT = "'tidemark member recover' replaced its cluster";
 
   @TempDir Path directory;
+  @TempDir Path successorDirectory;
+  private LocalCluster cluster;
+  private Path configFile;
+
+  @BeforeEach
+  void startAndKillCluster() {
+    cluster = TestCluster.configure(directory).create().start();
+    cluster.getServerIndexes().forEach(cluster::killServer);
+    configFile = cluster.getDirectory().getConfigFile(0);
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
 
   @Test
-  @ExpectedFailure(bug = 51, message = SECOND_CLUSTER)
-  void formerMajorityDoesNotServeAfterRecovery() {
-    try (LocalCluster cluster = TestCluster.configure(directory).create().start()) {
-      cluster.getServerIndexes().forEach(cluster::killServer);
-      TestCluster.runMember(
-          ExitCode.SUCCESS,
-          "recover",
-          "--config",
-          cluster.getDirectory().getConfigFile(0),
-          "--accept-data-loss");
-      TestCluster.restartServer(cluster, 0);
+  void startingServerRetiresIfItsSuccessorHasAMembersAddress() throws IOException {
+    recoverServer();
+    // The successor's requests go to its own address, which leaves only the query of a start.
+    Map<String, String> settings = new TreeMap<>(ConfigFile.read(configFile).settings());
+    settings.compute(
+        Settings.SUPERSEDED_SERVERS.name(),
+        (_, value) -> value.replace(cluster.getClientAddress(1), cluster.getClientAddress(0)));
+    writeConfig(settings, List.of(cluster.getConfig(0).getSelf()));
+    TestCluster.restartServer(cluster, 0);
 
-      cluster.startServer(1);
-      cluster.startServer(2);
+    TestCluster.waitUntil(
+        "server 1 retires",
+        () -> {
+          // A stall of the host can make a query time out.
+          if (cluster.findStatus(1).isPresent()) {
+            cluster.killServer(1);
+          }
+          boolean retired = TestCluster.readLog(cluster, 1).contains(RETIREMENT);
+          if (!retired) {
+            cluster.startServer(1);
+          }
+          return retired;
+        });
 
-      await()
-          .during(Duration.ofMinutes(1))
-          .atMost(Duration.ofMinutes(2))
-          .failFast(SECOND_CLUSTER, () -> isServing(cluster, 1))
-          .until(() -> isServing(cluster, 0));
+    assertRetirementIsDurable(1);
+    assertThat(cluster.getProcess(0)).isPresent();
+  }
+
+  @Test
+  void servingMajorityRetiresWhenItsSuccessorStartsAtOtherAddresses() throws IOException {
+    recoverServer(
+        "--directory", successorDirectory, "--servers", SuccessorClusterTest.findAddresses(1));
+    List.of(1, 2).forEach(cluster::startServer);
+    List.of(1, 2).forEach(cluster::awaitServing);
+
+    try (LocalCluster successor = TestCluster.configure(successorDirectory).create().start()) {
+      assertRetirementIsDurable(1);
+      assertRetirementIsDurable(2);
+      assertThat(successor.getProcess(0)).isPresent();
     }
   }
 
-  private static boolean isServing(LocalCluster cluster, int serverId) {
-    return cluster.findStatus(serverId).filter(ServerStatus::serving).isPresent();
+  /** The manual's procedure for diverged commits makes both changes; either one suffices. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void recoveredCopySupersedesNoServer(boolean changesAddresses) throws IOException {
+    Member self = cluster.getConfig(0).getSelf();
+    int port = FreePorts.findRange(2);
+    Member moved =
+        new Member(0, FreePorts.formatAddress(port), FreePorts.formatAddress(port + 1), true);
+    writeConfig(
+        ConfigFile.read(configFile).settings(),
+        changesAddresses ? List.of(moved, cluster.getConfig(1).getSelf()) : List.of(self));
+
+    recoverServer();
+
+    assertThat(ServerConfig.read(configFile, Map.of()).get(Settings.SUPERSEDED_SERVERS).servers())
+        .isEmpty();
+  }
+
+  @Test
+  void recoveryChecksAndSupersedesAMemberThatOnlyTheLogLists() throws IOException {
+    writeConfig(
+        ConfigFile.read(configFile).settings(), cluster.getConfig(0).getMembers().subList(0, 2));
+    cluster.startServer(2);
+    TestCluster.waitUntil("server 2 answers", () -> cluster.findStatus(2).isPresent());
+    assertThat(
+            TestCluster.runMember(
+                ExitCode.IN_USE, "recover", "--config", configFile, "--accept-data-loss"))
+        .contains("Server 2 is running");
+    cluster.killServer(2);
+
+    recoverServer();
+
+    assertThat(ConfigFile.read(configFile).settings().get(Settings.SUPERSEDED_SERVERS.name()))
+        .contains(cluster.getClientAddress(1), cluster.getClientAddress(2));
+  }
+
+  @Test
+  @ExpectedFailure(bug = 51, message = SECOND_CLUSTER)
+  void formerMajorityDoesNotServeWhileItsSuccessorIsDown() {
+    recoverServer();
+    List.of(1, 2).forEach(cluster::startServer);
+
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .failFast(
+            SECOND_CLUSTER, () -> cluster.findStatus(1).filter(ServerStatus::serving).isPresent())
+        .until(() -> cluster.getProcess(1).isEmpty());
+  }
+
+  private void recoverServer(Object... options) {
+    List<Object> arguments =
+        new ArrayList<>(List.of("recover", "--config", configFile, "--accept-data-loss"));
+    arguments.addAll(List.of(options));
+    TestCluster.runMember(ExitCode.SUCCESS, arguments.toArray());
+  }
+
+  private void writeConfig(Map<String, String> settings, List<Member> members) throws IOException {
+    Files.writeString(configFile, ConfigFile.create(settings, members).formatToml());
+  }
+
+  private void assertRetirementIsDurable(int serverId) throws IOException {
+    TestCluster.waitUntil("the server exits", () -> cluster.getProcess(serverId).isEmpty());
+    assertThat(TestCluster.readLog(cluster, serverId)).contains(RETIREMENT);
+    assertThatThrownBy(() -> TestCluster.restartServer(cluster, serverId))
+        .hasMessageContaining("must not be served again, because " + RETIREMENT);
   }
 }

@@ -88,6 +88,13 @@ public final class Settings {
 
   public static final Setting<UUID> CLUSTER_ID =
       register(Setting.createUuid("replication.cluster_id"));
+  public static final Setting<SupersededServers> SUPERSEDED_SERVERS =
+      register(
+          new Setting<>(
+              "replication.superseded_servers",
+              SupersededServers.class,
+              SupersededServers::parseSetting,
+              SupersededServers.NONE));
   public static final Setting<Duration> ELECTION_TIMEOUT =
       register(
           Setting.createDuration(

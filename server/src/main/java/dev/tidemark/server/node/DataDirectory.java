@@ -150,8 +150,12 @@ public final class DataDirectory implements AutoCloseable {
         getState().readCheckpoint(config.get(Settings.DATABASE_ID)).getPosition());
   }
 
+  public boolean hasInterruptedRecovery() {
+    return Files.exists(getFinishedRecoveryState().path());
+  }
+
   void checkNoInterruptedRecovery() {
-    if (Files.exists(getFinishedRecoveryState().path())) {
+    if (hasInterruptedRecovery()) {
       // The log or the state may already be in recovered/.
       throw new CommandException(
           ExitCode.USAGE,

@@ -8,6 +8,7 @@ import dev.tidemark.server.config.ConfigFile;
 import dev.tidemark.server.config.PrivateFiles;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
+import dev.tidemark.server.config.SupersededServers;
 import dev.tidemark.server.state.ReplicatedState;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,7 +27,8 @@ public final class InPlaceRecovery {
   private InPlaceRecovery() {}
 
   /** Recovers {@code directory}, and returns where its former files are. */
-  public static Path recoverServer(Path configFile, DataDirectory directory) throws IOException {
+  public static Path recoverServer(
+      Path configFile, DataDirectory directory, SupersededServers superseded) throws IOException {
     ServerConfig config = ServerConfig.read(configFile, Map.of());
     Path recovered = directory.getRecoveredDirectory();
     StateDirectory finished = directory.getFinishedRecoveryState();
@@ -49,16 +51,19 @@ public final class InPlaceRecovery {
         DurableFiles.moveAtomically(part, former.resolve(part.getFileName()));
       }
     }
-    rewriteConfig(configFile, config, finished.readCheckpoint(config.get(Settings.DATABASE_ID)));
+    rewriteConfig(
+        configFile, config, finished.readCheckpoint(config.get(Settings.DATABASE_ID)), superseded);
     DurableFiles.moveAtomically(finished.path(), directory.getState().path());
     DataDirectory.createForBootstrap(ServerConfig.read(configFile, Map.of()));
     return former;
   }
 
-  private static void rewriteConfig(Path configFile, ServerConfig config, ReplicatedState state)
+  private static void rewriteConfig(
+      Path configFile, ServerConfig config, ReplicatedState state, SupersededServers superseded)
       throws IOException {
     Map<String, String> settings = new TreeMap<>(ConfigFile.read(configFile).settings());
     settings.put(Settings.CLUSTER_ID.name(), state.getClusterIdentity().clusterId().toString());
+    superseded.writeSetting(settings::put);
     PrivateFiles.writeText(
         configFile, ConfigFile.create(settings, List.of(config.getSelf().toVoter())).formatToml());
   }

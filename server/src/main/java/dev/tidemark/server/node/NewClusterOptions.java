@@ -7,6 +7,7 @@ import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.config.CertificateAuthority;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
+import dev.tidemark.server.config.SupersededServers;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -93,6 +94,11 @@ public final class NewClusterOptions {
     inherited.forEach(settings::putIfAbsent);
     tls |=
         !insecure && ServerConfig.read(configFile, Map.of()).findCertificateDirectory().isPresent();
+  }
+
+  /** Writes {@code superseded} into each configuration, unless {@code --set} has that key. */
+  public void setSupersededServers(SupersededServers superseded) {
+    superseded.writeSetting(settings::putIfAbsent);
   }
 
   /** Returns whether any of these options was given. */

@@ -149,9 +149,13 @@ public final class TidemarkServer implements AutoCloseable {
       HistoryCommands.register(node.adminCommands(), this::getReplica);
       StatusCommands status = new StatusCommands(node, this::getReplica);
       status.register();
+      RecoveryFence fence = new RecoveryFence(node);
+      fence.registerCommands();
+      fence.checkNotSuperseded();
       log.start(replicaHolder, replicaHolder.getPosition());
       directory.completeBootstrap();
       resources.add(fileMonitor.startChecks(this::getCore, node.failureHandler()));
+      resources.add(fence.startRequests());
       acceptor.complete(connection -> interceptor.accept(connection, getCore()::accept));
       // The port closes before the core does.
       resources.add(earlyListener == null ? listen.get() : earlyListener);

@@ -1,0 +1,57 @@
+package dev.tidemark.server.config;
+
+import dev.tidemark.protocol.transport.Addresses;
+import dev.tidemark.replication.Member;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The servers that the forced recoveries of a cluster and of its ancestors declared as lost. */
+public record SupersededServers(List<Server> servers) {
+  static final SupersededServers NONE = new SupersededServers(List.of());
+
+  /** A server of the superseded cluster {@code clusterId}. */
+  public record Server(UUID clusterId, String clientAddress) {}
+
+  /** Parses the value that {@link #writeSetting} writes. */
+  static SupersededServers parseSetting(String text) {
+    return text.isEmpty()
+        ? NONE
+        : new SupersededServers(
+            Stream.of(text.split(",", -1)).map(SupersededServers::parseServer).toList());
+  }
+
+  private static Server parseServer(String text) {
+    String[] parts = text.strip().split("@", -1);
+    if (parts.length != 2) {
+      throw new IllegalArgumentException(
+          "'" + text + "' is not allowed; expected CLUSTER_ID@HOST:PORT");
+    }
+    return new Server(
+        Settings.CLUSTER_ID.parser().apply(parts[0]), Addresses.format(Addresses.parse(parts[1])));
+  }
+
+  /** Returns these servers and the {@code members} of the cluster {@code clusterId}. */
+  public SupersededServers addMembers(UUID clusterId, List<Member> members) {
+    Stream<Server> added =
+        members.stream().map(member -> new Server(clusterId, member.clientAddress()));
+    return new SupersededServers(Stream.concat(servers.stream(), added).distinct().toList());
+  }
+
+  public boolean containsCluster(UUID clusterId) {
+    return servers.stream().anyMatch(server -> server.clusterId().equals(clusterId));
+  }
+
+  /** Passes {@link Settings#SUPERSEDED_SERVERS} and its value to {@code writer}, unless empty. */
+  public void writeSetting(BiConsumer<String, String> writer) {
+    if (!servers.isEmpty()) {
+      writer.accept(
+          Settings.SUPERSEDED_SERVERS.name(),
+          servers.stream()
+              .map(server -> server.clusterId() + "@" + server.clientAddress())
+              .collect(Collectors.joining(",")));
+    }
+  }
+}
