@@ -10,6 +10,3 @@ The entries that a `clear` removes are not counted.
 **Cost.** A commit that names an absent target reads the stored entry of each of its keys.
 
 **Test.** `CommitAdmissionTest.danglingReferenceMayMoveToAnotherKeyButNotMultiply`.
-
-**Still open.** An addition to a counter conflicts with another if the primary changed after its snapshot. A leaf's TID does not tell an
-addition from a put or a clear, with which it must conflict. `additionsDoNotConflictAcrossAFailover` is the expected failure.

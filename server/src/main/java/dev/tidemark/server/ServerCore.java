@@ -71,12 +71,13 @@ public final class ServerCore {
       ServerSettings settings, ServerEnvironment environment, ReplicatedState checkpoint) {
     this.environment = environment;
     scheduler = new GuardedScheduler(environment.commitScheduler(), environment.failureHandler());
+    MapEvaluator evaluator = new MapEvaluator(environment.store());
     stateMachine =
         new StateMachine(
             checkpoint,
             environment.store(),
             environment.changeLog(),
-            new MapEvaluator(environment.store()),
+            evaluator,
             settings.changeTailBytes(),
             counters,
             this::onEntryApplied);
@@ -88,7 +89,15 @@ public final class ServerCore {
             environment.clock(), scheduler::getNanos, environment.memberId(), this::listVoterIds);
     commitContext =
         new CommitContext(
-            settings, environment, scheduler, catchUpExecutor, state, clock, counters, conflicts);
+            settings,
+            environment,
+            scheduler,
+            catchUpExecutor,
+            state,
+            evaluator.getOverwrites(),
+            clock,
+            counters,
+            conflicts);
     router = new PrimaryRouter(commitContext, () -> barriers.request(true));
     maintenance =
         new Maintenance(

@@ -300,7 +300,6 @@ class CommitAdmissionTest {
   }
 
   @Test
-  @ExpectedFailure(bug = 68, message = "an addition from before the failover")
   void additionsDoNotConflictAcrossAFailover() {
     createMap(0);
     Write addition = createWrite(ROOT_OID, 4096, map -> map.add(new byte[0], 1));
@@ -314,6 +313,46 @@ class CommitAdmissionTest {
         .as("an addition from before the failover")
         .isNotInstanceOf(Message.Conflict.class);
     assertThat(reply).isInstanceOf(Saved.class);
+  }
+
+  @Test
+  @ExpectedFailure(bug = 68, message = "an addition from before the restart")
+  void additionsDoNotConflictAcrossARestartOfThePrimary() {
+    createMap(0);
+    Write addition = createWrite(ROOT_OID, 4096, map -> map.add(new byte[0], 1));
+    Vote earlier = client.createCommit(addition);
+    client.commit(addition);
+
+    Message reply = server.createRestarted().connect().call(earlier);
+
+    assertThat(reply)
+        .as("an addition from before the restart")
+        .isNotInstanceOf(Message.Conflict.class);
+    assertThat(reply).isInstanceOf(Saved.class);
+  }
+
+  @Test
+  void additionConflictsWithAPutOrAClearAcrossAFailover() {
+    createMap(0);
+    byte[] key = {};
+    Write addition = createWrite(ROOT_OID, 4096, map -> map.add(key, 1));
+    Write put =
+        createWrite(ROOT_OID, 4096, map -> map.put(new TreeEntry(key, new byte[8], NO_OIDS)));
+    Write clear = createWrite(ROOT_OID, 4096, map -> map.reset(MapWrite.Action.CLEAR));
+
+    for (Write overwrite : List.of(put, clear)) {
+      assertConflictAcrossFailover(addition, overwrite);
+      assertConflictAcrossFailover(overwrite, addition);
+    }
+  }
+
+  private void assertConflictAcrossFailover(Write winner, Write loser) {
+    client.commit(createWrite(ROOT_OID, 4096, map -> map.add(new byte[0], 1)));
+    Vote earlier = client.createCommit(loser);
+    client.commit(winner);
+    server.startNextTerm();
+
+    assertThat(client.call(earlier)).isInstanceOf(Message.Conflict.class);
   }
 
   @Test

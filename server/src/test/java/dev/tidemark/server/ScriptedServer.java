@@ -43,13 +43,14 @@ final class ScriptedServer {
   private static final Member SELF = new Member(0, "client", "peer", true);
 
   final ManualScheduler scheduler = new ManualScheduler();
-  final NodeCachingStore store = new NodeCachingStore(new MemoryObjectStore());
+  final NodeCachingStore store;
   final MemoryChangeLog changeLog;
   final ServerCore core;
   final List<ReplicatedState> checkpoints = new ArrayList<>();
   final List<Member> members;
   long freeBytes = 1L << 40;
   Instant wallTime = Instant.parse("2027-01-01T00:00:00Z");
+  private final MemoryObjectStore objects;
   private final Queue<byte[]> uncommittedEntries = new ArrayDeque<>();
   private long term;
   private long lastIndex;
@@ -69,7 +70,8 @@ final class ScriptedServer {
         changeTailBytes,
         ReplicatedState.createEmpty(new UUID(1, 2)),
         1,
-        new ArrayList<>(List.of(SELF)));
+        new ArrayList<>(List.of(SELF)),
+        new MemoryObjectStore());
   }
 
   private ScriptedServer(
@@ -77,7 +79,10 @@ final class ScriptedServer {
       int changeTailBytes,
       ReplicatedState checkpoint,
       long term,
-      List<Member> members) {
+      List<Member> members,
+      MemoryObjectStore objects) {
+    this.objects = objects;
+    store = new NodeCachingStore(objects);
     this.members = members;
     this.term = term;
     changeLog = new MemoryChangeLog(checkpoint.getLastTid());
@@ -138,12 +143,22 @@ final class ScriptedServer {
 
   /** Returns another server that starts from this one's state, which must have no commits. */
   ScriptedServer createNextPrimary() {
+    return createFromCheckpoint(new MemoryObjectStore());
+  }
+
+  /** Returns this server after a restart with its store. This object must not be used again. */
+  ScriptedServer createRestarted() {
+    return createFromCheckpoint(objects);
+  }
+
+  private ScriptedServer createFromCheckpoint(MemoryObjectStore initialObjects) {
     return new ScriptedServer(
         ServerSettings.DEFAULTS.heapBytes(),
         ServerSettings.DEFAULTS.changeTailBytes(),
         CheckpointCodec.decode(CheckpointCodec.encode(core.getState())),
         term + 1,
-        members);
+        members,
+        initialObjects);
   }
 
   void submitBarrier(Message.Barrier barrier) {

@@ -4,6 +4,7 @@ import dev.tidemark.protocol.transport.Scheduler;
 import dev.tidemark.server.ServerCounters;
 import dev.tidemark.server.ServerEnvironment;
 import dev.tidemark.server.ServerSettings;
+import dev.tidemark.server.state.RecentOverwrites;
 import dev.tidemark.server.state.ReplicatedState;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -15,6 +16,7 @@ public record CommitContext(
     Scheduler scheduler,
     Executor catchUpExecutor,
     Supplier<ReplicatedState> state,
+    RecentOverwrites overwrites,
     ClusterClock clock,
     ServerCounters counters,
     ConflictStatistics conflicts) {

@@ -87,7 +87,7 @@ final class DiskValidation {
         continue;
       }
       StoredMapValidation validation = createMapValidation(map);
-      Conflict conflict = belowKeyFloor ? validation.findNewerLeaf() : null;
+      Conflict conflict = belowKeyFloor ? validation.findNewerLeaf(context.overwrites()) : null;
       if (conflict == null && !footprint.readsVerified()) {
         conflict = validation.findCacheFault();
       }

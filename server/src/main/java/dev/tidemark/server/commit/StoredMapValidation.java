@@ -2,6 +2,7 @@ package dev.tidemark.server.commit;
 
 import dev.tidemark.protocol.Message.Conflict;
 import dev.tidemark.server.state.NodeCachingStore;
+import dev.tidemark.server.state.RecentOverwrites;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.MapWrite;
 import dev.tidemark.tree.NodeSource;
@@ -35,9 +36,13 @@ final class StoredMapValidation {
     RequiredNodes.readNodes(nodes, store::isCached, map.rootOid(), write);
   }
 
-  /** Every operation versions its leaf, so this may report a needless conflict but misses none. */
-  @Nullable Conflict findNewerLeaf() {
-    LongSet leafOids = collectWrittenLeaves();
+  /**
+   * Every operation versions its leaf, so this may report a needless conflict but misses none. An
+   * addition is exempt if {@code overwrites} shows that the map has had only additions.
+   */
+  @Nullable Conflict findNewerLeaf(RecentOverwrites overwrites) {
+    LongSet leafOids =
+        collectWrittenLeaves(overwrites.hasOnlyAdditionsAfter(map.rootOid(), snapshotTid));
     write.checks().forEach(check -> nodes.visitLeafOids(map.rootOid(), check, leafOids::add));
     long newestTid =
         leafOids.longStream().map(oid -> Math.abs(store.getCurrentTid(oid))).max().orElse(0);
@@ -49,13 +54,15 @@ final class StoredMapValidation {
     return map.matchesReads(nodes) ? null : createConflict(snapshotTid, true);
   }
 
-  private LongSet collectWrittenLeaves() {
+  private LongSet collectWrittenLeaves(boolean skipsAdditions) {
     LongSet leafOids = new LongOpenHashSet();
     if (map.writesEveryKey()) {
       nodes.visitLeafOids(map.rootOid(), KeyInterval.ALL, leafOids::add);
     }
     for (int index = 0; index < map.keyIds().length; index++) {
-      leafOids.add(nodes.findLeafOid(map.rootOid(), write.operations().getKey(index)));
+      if (!skipsAdditions || !map.isAddition(index)) {
+        leafOids.add(nodes.findLeafOid(map.rootOid(), write.operations().getKey(index)));
+      }
     }
     return leafOids;
   }

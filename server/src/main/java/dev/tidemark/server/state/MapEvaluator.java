@@ -39,6 +39,7 @@ public final class MapEvaluator implements CommitEvaluator {
   private final NodeCachingStore store;
   private final TreeUpdater updater;
   private final LeafHints leafHints = new LeafHints();
+  private final RecentOverwrites overwrites = new RecentOverwrites();
 
   /** What is left of the current commit's allowance for changed nodes that will be cached. */
   private long cacheableBytes;
@@ -55,8 +56,13 @@ public final class MapEvaluator implements CommitEvaluator {
     this.store = store;
   }
 
+  public RecentOverwrites getOverwrites() {
+    return overwrites;
+  }
+
   @Override
   public void startAt(long lastCommitTid) {
+    overwrites.startAfter(lastCommitTid);
     store.startAt(lastCommitTid);
   }
 
@@ -83,9 +89,16 @@ public final class MapEvaluator implements CommitEvaluator {
       if (write.isMapWrite()) {
         ChangedNodes nodes =
             new ChangedNodes(table, write, commit.tid(), previousTid, oidAllocator);
-        updater.applyWrite(nodes, write.oid(), decodeWrite(write));
+        MapWrite mapWrite = decodeWrite(write);
+        if (!hasOnlyAdditions(mapWrite)) {
+          overwrites.recordOverwrite(write.oid(), commit.tid());
+        }
+        updater.applyWrite(nodes, write.oid(), mapWrite);
         nodes.collectVersions(versions, patches, changedOids);
       } else {
+        if (isRootHandover(write)) {
+          overwrites.recordOverwrite(write.oid(), commit.tid());
+        }
         table.removeNode(write.oid());
         versions.addWrite(write);
         changedOids.addInvalidated(write.oid());
@@ -97,6 +110,22 @@ public final class MapEvaluator implements CommitEvaluator {
         patches,
         changedOids.listInvalidated(),
         changedOids.extendRecord(commit.record()));
+  }
+
+  private static boolean hasOnlyAdditions(MapWrite write) {
+    KeyOperations operations = write.operations();
+    for (int index = 0; index < operations.getCount(); index++) {
+      if (operations.getKind(index) != KeyOperations.Kind.ADD) {
+        return false;
+      }
+    }
+    return write.action() == MapWrite.Action.UPDATE;
+  }
+
+  /** Until a handover has written the root, clients may have written any node directly. */
+  private static boolean isRootHandover(Write write) {
+    byte[] envelope = write.envelope();
+    return envelope != null && Envelope.getKind(envelope).isRoot();
   }
 
   private static MapWrite decodeWrite(Write write) {
