@@ -8,6 +8,7 @@
 | The primary receives no large packet | Standbys reconnected, and small barriers passed until the next commit | After a timeout, 9,000 bytes of padding precede the probe, so the standby stays not current | `LargePacketLossTest` |
 | A needed voter takes 850 ms for each write | A vote takes two writes, and both the backoff and the silence timeout ended at 1.6 s. A slow candidate also granted the other's pre-vote | The backoff ends at 12.8 s, the silence timeout follows it, and a candidate grants no pre-vote for its own term | `SickMemberTest.electionCompletes…` |
 | Two of five servers have bad links (seeds 8005101, 8091852) | The successor was the other sick server, and nothing is appended while a transfer makes any progress | Successors are ranked by backlog and delay; following the commit index earns no time; a primary with bad links resigns after 0.8 s; a degraded server stands later | `SimulationTest.sickMinorityStopsNoCommits` |
+| A standby's disk is slow, and the primary's slightly so (seed 9007291); its clients stayed | The standby was compared only with the primary | It is also compared with a majority of the voters | The same |
 
 Any change of the messages moves the seeds. 8005101 fails on 0.2.0, and passes on 0.2.0 with only the new handover rules.
 8091852 failed shortly before this fix.

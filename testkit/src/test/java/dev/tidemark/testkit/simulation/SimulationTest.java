@@ -47,9 +47,12 @@ class SimulationTest {
     }
   }
 
-  /** Each of these once stopped all commits for 8 s (journal/bug-39-sick-primary.md). */
+  /**
+   * Each of these once stopped all commits, or kept a client on a slow disk, for 8 s
+   * (journal/bug-39-sick-primary.md).
+   */
   @ParameterizedTest
-  @ValueSource(longs = {8005101, 8091852})
+  @ValueSource(longs = {8005101, 8091852, 9007291})
   void sickMinorityStopsNoCommits(long seed) {
     Simulation.Result result = Simulation.run(seed, null);
 
