@@ -15,7 +15,8 @@ import org.slf4j.LoggerFactory;
  * Fences a disk that its member has replaced. The marker proves only that a disk is the last one
  * written on its machine, but the log names the nonce of each member's last rejoin. A verified
  * server that meets another nonce for itself, in an entry, a manifest or a vote request, becomes
- * unverified before it stores or answers anything.
+ * unverified before it stores or answers anything. So does one whose log lacks an entry that a
+ * candidate knows it to have acknowledged: its marker was restored together with its disk.
  *
  * <p>It belongs to the Raft thread. journal/rejoin.md has the argument.
  */
@@ -73,9 +74,22 @@ final class DiskFence {
     if (request.loggedNonce() != RejoinNonces.NO_NONCE) {
       checkNonce(request.loggedNonce());
     }
+    checkAcknowledgedIndex(request.unanimousIndex());
     if (request.assignedNonce() != PeerMessage.VERIFIED && context.getGate().isVerified()) {
       LOG.info("Member {} is unverified until an election by every voter has ended", selfId);
       revokeVerification(selectVoteNonce(request, processId, createNonce()));
+    }
+  }
+
+  private void checkAcknowledgedIndex(long index) {
+    if (context.getGate().isVerified() && log.getTail().getLastIndex() < index && !isOverridden()) {
+      LOG.warn(
+          "Member {} has acknowledged index {}, but its log ends at {}. Its machine was restored,"
+              + " so it is unverified until it has caught up",
+          selfId,
+          index,
+          log.getTail().getLastIndex());
+      revokeVerification(createNonce());
     }
   }
 

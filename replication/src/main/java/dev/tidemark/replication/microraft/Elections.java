@@ -131,9 +131,14 @@ final class Elections {
     long assignedNonce =
         request.preVote() ? PeerMessage.VERIFIED : context.getGate().getAssignedNonce();
     long processId = processIdsByVoter.getOrDefault(target.id(), 0L);
+    VoteRequest identified = request.withNonces(loggedNonce, assignedNonce, processId);
+    // A voter that was promoted after that index need not have acknowledged it.
+    long unanimousIndex = context.getLog().getUnanimousIndex();
+    boolean hasSameVoters = unanimousIndex >= context.getConsensus().getMembersIndex();
     context
         .getNetwork()
-        .sendMessage(target, request.withNonces(loggedNonce, assignedNonce, processId));
+        .sendMessage(
+            target, hasSameVoters ? identified.withUnanimousIndex(unanimousIndex) : identified);
   }
 
   /**

@@ -222,14 +222,28 @@ final class Leadership {
     }
   }
 
-  void sendUpdates() {
+  void sendUpdates() throws IOException {
     if (resigned) {
       return;
     }
     updateStreams();
+    updateUnanimousIndex();
     long nowNanos = context.getNanos();
     for (FollowerStream stream : streams.values()) {
       stream.sendUpdates(nowNanos);
+    }
+  }
+
+  /** The index must cover the last membership, so that a follower can tell whose it is. */
+  private void updateUnanimousIndex() throws IOException {
+    long index = Math.min(context.getLog().getDurableIndex(), consensus.getCommitIndex());
+    for (FollowerStream stream : streams.values()) {
+      if (consensus.isVoter(stream.getFollower().id())) {
+        index = Math.min(index, stream.getAcknowledgedIndex());
+      }
+    }
+    if (index >= consensus.getMembersIndex()) {
+      context.getLog().recordUnanimousIndex(index);
     }
   }
 

@@ -90,7 +90,7 @@ final class LibraryModels {
 
   static RaftMessage convertMessage(Endpoint sender, PeerMessage message) {
     return switch (message) {
-      case Append(int term, long generation, _, _, _, Batch batch) ->
+      case Append(int term, long generation, _, _, _, Batch batch, _) ->
           FACTORY
               .createAppendEntriesRequestBuilder()
               .setGroupId(GROUP_ID)

@@ -184,6 +184,9 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
         }
         consensus.handleMessage(sender, append);
         gate.onAdmission(append.term(), append.admission());
+        if (append.unanimousIndex() <= consensus.getCommitIndex()) {
+          log.recordUnanimousIndex(append.unanimousIndex());
+        }
       }
       case Manifest manifest -> handleManifest(sender, manifest);
       case AppendReply reply -> {

@@ -117,6 +117,30 @@ class DiskFenceTest {
     cluster.waitUntilCaughtUp();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void machineThatIsRestoredWithItsMarkerIsFencedByAnEntryThatItAcknowledged(int voterCount)
+      throws IOException {
+    startCluster(voterCount);
+    cluster.stop(moved);
+    oldDisk = cluster.takeBackup(moved);
+    oldMarker = Files.readAllBytes(cluster.getMarkerFile(moved));
+    cluster.commit();
+    long laterIndex =
+        cluster.getRunningNodes().stream()
+            .mapToLong(node -> node.getState().position().index())
+            .max()
+            .orElseThrow();
+    moved.start(false);
+    for (Node node : nodes) {
+      waitUntil(
+          "every voter is known to hold an entry after the snapshot",
+          () -> ((MicroRaftLog) node.getLog()).getDurableLog().getUnanimousIndex() >= laterIndex);
+    }
+
+    assertOldDiskLosesNoCommit();
+  }
+
   private void startCluster(int voterCount) {
     cluster = new FaultyCluster(directory, voterCount);
     cluster.commit();

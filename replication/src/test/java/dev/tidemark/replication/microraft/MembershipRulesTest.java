@@ -177,11 +177,12 @@ class MembershipRulesTest {
   void serverThatIsRestoredWithItsMarkerElectsNobody() throws IOException {
     List<Node> nodes = startCluster(3);
     Node restored = nodes.get(1);
+    // The snapshot is taken during this outage, so the last server cannot notice the rollback.
+    cluster.stop(nodes.getLast());
     cluster.stop(restored);
     FaultyCluster.Backup backup = cluster.takeBackup(restored);
     byte[] marker = Files.readAllBytes(cluster.getMarkerFile(restored));
     restored.start(false);
-    cluster.stop(nodes.getLast());
     cluster.commit();
     cluster.getRunningNodes().forEach(cluster::stop);
     cluster.restoreBackup(restored, backup);

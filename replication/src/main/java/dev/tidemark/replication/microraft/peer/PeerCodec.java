@@ -113,7 +113,8 @@ final class PeerCodec {
               long serial,
               boolean degraded,
               Admission admission,
-              Batch batch) -> {
+              Batch batch,
+              long unanimousIndex) -> {
         frame
             .writeByte(APPEND)
             .writeInt(term)
@@ -121,6 +122,7 @@ final class PeerCodec {
             .writeLong(serial)
             .writeBoolean(degraded);
         batch.writeTo(frame.writeLong(admission.nonce()).writeLong(admission.index()));
+        frame.writeLong(unanimousIndex);
       }
       case Manifest(int term, long generation, CommitPoint point) ->
           point.writeTo(frame.writeByte(MANIFEST).writeInt(term).writeLong(generation));
@@ -146,7 +148,7 @@ final class PeerCodec {
         frame.writeBoolean(request.preVote()).writeBoolean(request.sticky());
         frame.writeInt(request.lastTerm()).writeLong(request.lastIndex());
         frame.writeLong(request.loggedNonce()).writeLong(request.assignedNonce());
-        frame.writeLong(request.assigneeProcessId());
+        frame.writeLong(request.assigneeProcessId()).writeLong(request.unanimousIndex());
       }
       case VoteReply(
               int term,
@@ -177,7 +179,8 @@ final class PeerCodec {
               frame.readLong(),
               frame.readBoolean(),
               new Admission(frame.readLong(), frame.readLong()),
-              Batch.readFrom(frame));
+              Batch.readFrom(frame),
+              readOptionalLong(frame));
       case MANIFEST -> new Manifest(term, frame.readLong(), CommitPoint.readFrom(frame));
       case APPEND_REPLY ->
           new AppendReply(
@@ -206,7 +209,8 @@ final class PeerCodec {
               frame.readLong(),
               frame.readLong(),
               frame.readLong(),
-              frame.readLong());
+              frame.readLong(),
+              readOptionalLong(frame));
       case VOTE_REPLY ->
           new VoteReply(
               term,
@@ -218,6 +222,11 @@ final class PeerCodec {
       case TIMEOUT_NOW -> new TimeoutNow(term, frame.readInt(), frame.readLong());
       default -> throw new CorruptedFrameException("Unknown message type " + type);
     };
+  }
+
+  /** Reads a trailing field that release 0.2 omits. */
+  private static long readOptionalLong(ByteBuf frame) {
+    return frame.isReadable() ? frame.readLong() : 0;
   }
 
   private static ByteBuf finishFrame(ByteBuf frame) {

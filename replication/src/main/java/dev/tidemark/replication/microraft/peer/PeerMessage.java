@@ -45,10 +45,28 @@ public sealed interface PeerMessage {
    *
    * @param serial counts the messages to one follower, whose echo of it times the link
    * @param degraded whether the follower is much slower than a majority of the voters
+   * @param unanimousIndex a committed index that every voter has acknowledged; 0 if there is none,
+   *     and from release 0.2
    */
   record Append(
-      int term, long generation, long serial, boolean degraded, Admission admission, Batch batch)
-      implements PeerMessage {}
+      int term,
+      long generation,
+      long serial,
+      boolean degraded,
+      Admission admission,
+      Batch batch,
+      long unanimousIndex)
+      implements PeerMessage {
+    public Append(
+        int term,
+        long generation,
+        long serial,
+        boolean degraded,
+        Admission admission,
+        Batch batch) {
+      this(term, generation, serial, degraded, admission, batch, 0);
+    }
+  }
 
   /** Asks a follower whose next entry is purged to resume at {@code point}. */
   record Manifest(int term, long generation, CommitPoint point) implements PeerMessage {}
@@ -82,6 +100,8 @@ public sealed interface PeerMessage {
    * @param assignedNonce if the election needs every voter, the nonce that a verified one takes;
    *     else 0
    * @param assigneeProcessId the only process that may take it: the one that granted the pre-vote
+   * @param unanimousIndex an index that every voter has once acknowledged; 0 if the candidate knows
+   *     none, and from release 0.2
    */
   record VoteRequest(
       int term,
@@ -91,15 +111,29 @@ public sealed interface PeerMessage {
       long lastIndex,
       long loggedNonce,
       long assignedNonce,
-      long assigneeProcessId)
+      long assigneeProcessId,
+      long unanimousIndex)
       implements PeerMessage {
     public VoteRequest(int term, boolean preVote, boolean sticky, int lastTerm, long lastIndex) {
-      this(term, preVote, sticky, lastTerm, lastIndex, 0, 0, 0);
+      this(term, preVote, sticky, lastTerm, lastIndex, 0, 0, 0, 0);
     }
 
     public VoteRequest withNonces(long logged, long assigned, long processId) {
       return new VoteRequest(
-          term, preVote, sticky, lastTerm, lastIndex, logged, assigned, processId);
+          term, preVote, sticky, lastTerm, lastIndex, logged, assigned, processId, unanimousIndex);
+    }
+
+    public VoteRequest withUnanimousIndex(long index) {
+      return new VoteRequest(
+          term,
+          preVote,
+          sticky,
+          lastTerm,
+          lastIndex,
+          loggedNonce,
+          assignedNonce,
+          assigneeProcessId,
+          index);
     }
   }
 

@@ -30,9 +30,12 @@ import org.slf4j.LoggerFactory;
  * runs without one if it must, but never leaves one behind that counts too few writes. Thread-safe.
  *
  * <pre>
- * version:i64 incarnation:i64 stateWriteCounter:i64 logWriteCounter:i64 membersIndex:i64
+ * version:i64 incarnation:i64 stateWriteCounter:i64 logWriteCounter:i64 index:i64
  * logDirectory:utf8
  * </pre>
+ *
+ * <p>A positive {@code index} is the membership index that release 0.1 wrote, and a negative one
+ * the negated {@linkplain DurableLog#getUnanimousIndex unanimous index}.
  */
 final class DiskMarker implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DiskMarker.class);
@@ -174,6 +177,14 @@ final class DiskMarker implements AutoCloseable {
 
   /** Returns the index of the last committed membership, which only release 0.1 wrote, or 0. */
   long readMembersIndex() throws IOException {
+    return Math.max(0, readIndex());
+  }
+
+  long readUnanimousIndex() throws IOException {
+    return Math.max(0, -readIndex());
+  }
+
+  private long readIndex() throws IOException {
     ByteBuffer content = readOwnMarker();
     return content == null ? 0 : content.getLong(32);
   }
@@ -247,6 +258,10 @@ final class DiskMarker implements AutoCloseable {
 
   synchronized void recordLogWrite(long counter) throws IOException {
     writeCounter(24, counter);
+  }
+
+  synchronized void recordUnanimousIndex(long index) throws IOException {
+    writeCounter(32, -index);
   }
 
   private void writeCounter(int offset, long counter) throws IOException {

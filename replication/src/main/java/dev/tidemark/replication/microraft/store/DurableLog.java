@@ -48,6 +48,7 @@ public final class DurableLog implements AutoCloseable {
   private final LogWriter writer;
   private final LogTail tail = new LogTail();
   private final List<Entry> unsubmittedEntries = new ArrayList<>();
+  private volatile long unanimousIndex;
   private boolean verifiedAtStart;
   private boolean trustedAtStart;
   private volatile boolean markedVerified;
@@ -123,7 +124,9 @@ public final class DurableLog implements AutoCloseable {
     if (trustedAtStart) {
       skipTerms();
     }
-    if (!proven) {
+    if (proven) {
+      recordUnanimousIndex(marker.readUnanimousIndex());
+    } else {
       stateFile.saveDiskStatus(
           diskStatus == DiskStatus.TRUSTED ? DiskStatus.MEMBER : diskStatus,
           environment.random().nextLong());
@@ -232,6 +235,19 @@ public final class DurableLog implements AutoCloseable {
     }
     marker.activate(stateFile.getIncarnation());
     markedVerified = true;
+  }
+
+  /** Records that every voter has acknowledged the committed {@code index}, until a reboot. */
+  public void recordUnanimousIndex(long index) throws IOException {
+    if (index > unanimousIndex) {
+      unanimousIndex = index;
+      marker.recordUnanimousIndex(index);
+    }
+  }
+
+  /** Returns the highest index of {@link #recordUnanimousIndex}, or 0. Thread-safe. */
+  public long getUnanimousIndex() {
+    return unanimousIndex;
   }
 
   public boolean isMarkedVerified() {
