@@ -2,7 +2,7 @@
 
 **Found by** an independent model-written test of the ZODB storage.
 
-## Fixed: the reply timeout never fired under a periodic signal
+## The reply timeout never fired under a periodic signal
 
 **Cause.** The timeout was `SO_RCVTIMEO`, which starts again when Python repeats `recv` after a signal.
 
@@ -10,20 +10,28 @@
 
 **Test.** `test_interruptions.py`: `test_periodic_signal_does_not_extend_the_reply_timeout`.
 
-## Open: two databases deadlock for 10 s after a lost vote
+## Two databases deadlocked for 10 s after a lost vote
 
-`tpc_finish` votes again in the first database while it holds its vote in the second, against the order of
-`sortKey`. A timeout ends the wait, and one transaction gets an error. No fix was built. Releasing the
-second vote would let the first database commit and the second then conflict, and revoking the competitor's
-vote would break its promise in the same way. Repeating all votes in order needs a finish that does not
-vote by itself, which the Java client lacks.
+**Cause.** `tpc_finish` voted again in the first database while it held its vote in the second, against the order of `sortKey`.
 
-**Test.** `test_known_issues.py`: `test_lost_vote_does_not_deadlock_two_databases`.
+**Fix.** While a later vote is held, the storage finishes with `FINISH_IF_HELD`, which never waits for locks, and repeats a lost vote
+itself. If that has no reply for 1 s, it aborts the later votes. It repeats them in order before it finishes anything, so a conflict in
+any of them saves none. The call stack identifies the transaction, since ZODB gives each storage its own metadata object.
 
-## Open for votes of 2 MiB or more: a writer starves behind slow read checks
+**Rejected without a try.** Aborting the later votes at once exposes them to conflicts when nothing is blocked. Revoking the competitor's
+vote moves the failure to a transaction that lost nothing.
 
-The primary refuses a vote that has waited for half of `commit.vote_timeout` when it gets its locks, because
-its client may be gone, and the repeated vote queues last. With the fix of bug 40, a smaller vote is
-repeated while it waits, and keeps its position. Larger ones are exempt, because each repetition is an upload.
+**Cost.** A deadlock lasts 1 s. A repeated vote that is only slow also releases the later ones. The lock of another kind of resource,
+such as a `FileStorage`, cannot be released, and a cycle through it still ends with the timeout.
 
-**Test.** `test_known_issues.py`: `test_writer_that_waits_for_a_slow_reader_keeps_its_position`.
+**Tests.** `test_lock_order.py`, and the tests of `finishIfHeld` in `HeldVoteTest`.
+
+## A writer starved behind slow read checks
+
+**Cause.** The primary refused a vote that had waited for half of `commit.vote_timeout` when it got its locks, because its client
+might be gone, and the repeated vote queued last.
+
+**Fix.** The client renews a waiting vote of any size, and the time counts from the last renewal. See
+[bug 40](bug-40-votes-block-unrelated-commits.md) for the cost.
+
+**Test.** `LockWaitTest.renewedVoteKeepsItsPosition`.

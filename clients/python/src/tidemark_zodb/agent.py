@@ -2,7 +2,7 @@
 
 import struct
 import uuid
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import Final, NamedTuple
 
 from ZODB.POSException import ReadConflictError
@@ -36,7 +36,8 @@ _GREETING = b"TMAG\0\0\0\3"
     _LAST_TID,
     _LOAD_AT,
     _LIST_OIDS,
-) = (bytes([code]) for code in range(13))
+    _FINISH_IF_HELD,
+) = (bytes([code]) for code in range(14))
 _OK, _CONFLICT, _UNAVAILABLE, _SNAPSHOT_TOO_OLD, _OUTCOME_UNKNOWN, _ERROR, _DANGLING = range(7)
 
 _COUNT = struct.Struct(">I")
@@ -133,6 +134,7 @@ class AgentConnection(Transport):
         snapshot: bytes,
         allow_dangling_references: bool,
         reserve_after_conflict: bool,
+        on_slow_reply: Callable[[], None] | None = None,
     ) -> bytes:
         """Vote on ``writes`` and ``checks`` (read TID by OID), and return the commit ID.
 
@@ -158,10 +160,14 @@ class AgentConnection(Transport):
         parts.append(_COUNT.pack(len(checks)))
         parts += (_OID_AND_TID.pack(oid, read_tid) for oid, read_tid in checks.items())
         parts += snapshot, bytes([allow_dangling_references, reserve_after_conflict])
-        return self._call(b"".join(parts))
+        return self._call(b"".join(parts), on_slow_reply)
 
     def finish(self) -> int:
         return self._call_for_tid(_FINISH)
+
+    def finish_if_held(self) -> int:
+        """Like ``finish``, but raise ``UnavailableError`` instead of repeating a lost vote."""
+        return self._call_for_tid(_FINISH_IF_HELD)
 
     def abort(self) -> None:
         self.send_notification(_ABORT)
@@ -183,8 +189,8 @@ class AgentConnection(Transport):
     def _call_for_integer(self, request: bytes) -> int:
         return int.from_bytes(self._call(request), "big")
 
-    def _call(self, request: bytes) -> bytes:
-        status, body = self.send_request(request)
+    def _call(self, request: bytes, on_slow_reply: Callable[[], None] | None = None) -> bytes:
+        status, body = self.send_request(request, True, on_slow_reply)
         if status == _OK:
             return body
         raise _create_error(status, body)

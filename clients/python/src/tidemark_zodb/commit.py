@@ -4,8 +4,10 @@ import contextlib
 import functools
 import os
 import time
+import weakref
 from collections.abc import Iterator
 
+from transaction import Transaction
 from ZODB.Connection import TransactionMetaData
 from ZODB.POSException import ConflictError, POSError, ReadConflictError, StorageTransactionError
 from ZODB.utils import z64
@@ -17,6 +19,7 @@ from tidemark_zodb.agent import (
     VoteConflict,
     Write,
 )
+from tidemark_zodb.callers import find_caller
 from tidemark_zodb.conflicts import Store, WriteBuilder
 from tidemark_zodb.errors import CommitOutcomeUnknownError, FinishFailedError, UnavailableError
 from tidemark_zodb.pool import ConnectionPool
@@ -27,6 +30,11 @@ _MAX_FINISHES = 10
 
 # A vote this large takes long enough to lose again, so its first conflict starts a reservation.
 _LARGE_COMMIT_WRITES = 64
+
+# The commit that each transaction has voted on last, in any database.
+_last_voted_commits: "weakref.WeakKeyDictionary[Transaction, weakref.ref[PendingCommit]]" = (
+    weakref.WeakKeyDictionary()
+)
 
 
 class ImportTransaction(TransactionMetaData):
@@ -50,6 +58,12 @@ class PendingCommit:
         self.stores: dict[bytes, Store] = {}
         self.checks: dict[bytes, bytes] = {}
         self.merged_oids: set[bytes] = set()
+        # What a repeated vote has merged, after tpc_vote returned ``merged_oids``.
+        self.late_merged_oids: set[bytes] = set()
+        self._has_voted = False
+        self._may_merge = True
+        # The same transaction's next vote, in another database.
+        self._next_commit: PendingCommit | None = None
         self._label = ""
         self._writes: dict[bytes, Write] = {}
         self._checked_tids: dict[bytes, int] = {}
@@ -68,7 +82,11 @@ class PendingCommit:
     def add_store(self, oid: bytes, read_serial: bytes, record: bytes) -> None:
         self.stores[oid] = Store(read_serial, record, self._imported_serials.get(oid))
 
-    def vote(self, builder: WriteBuilder, label: str) -> None:
+    def vote(self, builder: WriteBuilder, label: str, may_merge_later: bool) -> None:
+        if self._builder is None:
+            self._record_vote_order()
+        self._has_voted = False
+        self._may_merge = True
         self._builder = builder
         self._label = label
         for oid, store in self.stores.items():
@@ -76,23 +94,23 @@ class PendingCommit:
         self._checked_tids = {
             oid: builder.find_read_tid(oid, serial) for oid, serial in self.checks.items()
         }
-        self._vote_until_granted(builder, may_merge=True)
+        self._vote_until_granted()
+        self._has_voted = True
+        self._may_merge = may_merge_later
 
-    def finish(self, may_merge: bool) -> int:
+    def finish(self) -> int:
         """Return the commit's TID. No error that it raises is transient.
 
-        A vote that was lost with an agent or a primary is repeated. ``merged_oids`` afterwards
-        holds only the objects that this call merged.
+        A vote that was lost with an agent or a primary is repeated.
         """
         if self._builder is None or not self._commit_id:
             raise StorageTransactionError("tpc_finish needs a successful tpc_vote")
-        self.merged_oids = set()
         self._is_finishing = True
         try:
             for _ in range(_MAX_FINISHES):
                 if tid := self._try_finish():
                     return tid
-                self._vote_until_granted(self._builder, may_merge)
+                self._repeat_vote()
             raise UnavailableError(f"The vote was lost {_MAX_FINISHES} times")
         except POSError as error:
             self._is_finishing = False
@@ -105,10 +123,7 @@ class PendingCommit:
 
     def close(self) -> None:
         """Abort an unfinished vote. It is idempotent, so it can be repeated after an exception."""
-        connection = self._connection
-        if connection is not None:
-            connection.abort()
-            self._release_connection()
+        self._abort_vote()
         if (
             self._is_finishing
             and self._commit_id
@@ -121,12 +136,51 @@ class PendingCommit:
                 resolve_commit(self._pool, self._commit_id)
             self._is_finishing = False
 
+    def _record_vote_order(self) -> None:
+        transaction = find_caller(Transaction, "commit")
+        if transaction is not None:
+            reference = _last_voted_commits.get(transaction)
+            previous_commit = reference() if reference else None
+            if previous_commit is not None:
+                previous_commit._next_commit = self
+            _last_voted_commits[transaction] = weakref.ref(self)
+
+    def _list_later_commits(self) -> list["PendingCommit"]:
+        """Return the transaction's later commits that hold a vote, in the order of their votes."""
+        commit = self._next_commit
+        if commit is None:
+            return []
+        return ([commit] if commit._connection else []) + commit._list_later_commits()
+
+    def _repeat_vote(self) -> None:
+        """Vote again without a deadlock.
+
+        The holder of this database's locks may be waiting for one of the transaction's later votes.
+        So those are aborted if this vote waits, and are repeated after it, before any finish.
+        """
+        commits = [self, *self._list_later_commits()]
+        for commit in commits:
+            if commit is self or commit._connection is None:
+                commit._vote_until_granted()
+
+    def _abort_later_votes(self) -> None:
+        for commit in self._list_later_commits():
+            commit._abort_vote()
+
+    def _abort_vote(self) -> None:
+        connection = self._connection
+        if connection is not None:
+            connection.abort()
+            self._release_connection()
+
     def _release_connection(self) -> None:
         connection, self._connection = self._connection, None
         if connection is not None:
             self._pool.return_connection(connection)
 
-    def _vote_until_granted(self, builder: WriteBuilder, may_merge: bool) -> None:
+    def _vote_until_granted(self) -> None:
+        builder, may_merge = self._builder, self._may_merge
+        assert builder is not None
         self._commit_id = b""
         self._release_connection()
         for vote_index in range(_MAX_VOTES):
@@ -160,6 +214,7 @@ class PendingCommit:
             snapshot,
             self._allow_dangling_references,
             may_reserve,
+            self._abort_later_votes if self._list_later_commits() else None,
         )
 
     def _find_conflicting_oids(
@@ -191,7 +246,7 @@ class PendingCommit:
             self._writes[oid] = self._writes[oid]._replace(read_tid=current.start_tid)
         elif may_merge:
             self._writes[oid] = builder.merge_write(oid, store, current)
-            self.merged_oids.add(oid)
+            (self.late_merged_oids if self._has_voted else self.merged_oids).add(oid)
         else:
             raise ConflictError(oid=oid)
 
@@ -199,7 +254,10 @@ class PendingCommit:
         """Return the commit's TID, or 0 if it was not saved and never will be."""
         assert self._connection is not None
         try:
-            tid = self._connection.finish()
+            if self._list_later_commits():
+                tid = self._connection.finish_if_held()
+            else:
+                tid = self._connection.finish()
         except (ConnectionError, UnavailableError):
             may_be_saved = bool(self._writes) and self._connection.is_broken
             self._release_connection()

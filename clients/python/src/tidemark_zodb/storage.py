@@ -283,18 +283,18 @@ class TidemarkStorage:
     def tpc_vote(self, transaction: TransactionMetaData) -> list[bytes]:
         commit = self._get_commit(transaction)
         builder = WriteBuilder(self._pool, self._require_snapshot(), self._wrapping.stored)
-        commit.vote(builder, transaction.description.decode(errors="replace"))
+        label = transaction.description.decode(errors="replace")
+        # Only an invalidation can report a merge after the vote.
+        commit.vote(builder, label, may_merge_later=self._snapshots.was_polled)
         return list(commit.merged_oids)
 
     def tpc_finish(
         self, transaction: TransactionMetaData, func: Callable[[bytes], object] = lambda _: None
     ) -> bytes:
         commit = self._get_commit(transaction)
-        merged_in_vote = commit.merged_oids
-        # Only an invalidation can report a merge after the vote.
-        tid = commit.finish(may_merge=self._snapshots.was_polled)
+        tid = commit.finish()
         if commit.stores:
-            self._snapshots.record_commit(tid, merged_in_vote, commit.merged_oids)
+            self._snapshots.record_commit(tid, commit.merged_oids, commit.late_merged_oids)
         del self._commits[transaction]
         serial = to_serial(tid)
         func(serial)

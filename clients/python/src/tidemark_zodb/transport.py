@@ -6,6 +6,7 @@ import socket
 import struct
 import threading
 import weakref
+from collections.abc import Callable
 
 from tidemark_zodb.errors import UnavailableError
 
@@ -15,6 +16,8 @@ _MAX_ADDRESS_BYTES = 107
 
 # The agent answers within 40 s, so a longer silence means that it is stopped.
 _REPLY_TIMEOUT_SECONDS = 60
+
+_SLOW_REPLY_SECONDS = 1
 
 _open_transports: "weakref.WeakSet[Transport]" = weakref.WeakSet()
 
@@ -56,8 +59,13 @@ class Transport:
         except (ConnectionError, UnavailableError):
             self.close()
 
-    def send_request(self, request: bytes, has_reply: bool = True) -> tuple[int, bytes]:
-        """Return the reply's status and body."""
+    def send_request(
+        self,
+        request: bytes,
+        has_reply: bool = True,
+        on_slow_reply: Callable[[], None] | None = None,
+    ) -> tuple[int, bytes]:
+        """Return the reply's status and body. ``on_slow_reply`` runs after 1 s without a reply."""
         if self.is_broken or self._process_id != os.getpid():
             self.is_broken = True
             raise ConnectionError("The connection was closed, interrupted or inherited by fork")
@@ -66,10 +74,11 @@ class Transport:
         try:
             if request:
                 self._socket.sendall(request)
+            if on_slow_reply is not None and not self._wait_for_reply(_SLOW_REPLY_SECONDS):
+                on_slow_reply()
             reply = self._receive_reply() if has_reply else (0, b"")
         except TimeoutError as error:
-            if error.args != ("timed out",):
-                raise  # From the application's signal handler.
+            _raise_unless_socket_timeout(error)
             message = f"The agent did not answer within {_REPLY_TIMEOUT_SECONDS} s"
             raise UnavailableError(message) from error
         self.is_broken = False
@@ -82,6 +91,18 @@ class Transport:
             previous_socket, self._socket = self._socket, self._socket.dup()
             self._thread_id = thread_id
             previous_socket.close()
+
+    def _wait_for_reply(self, timeout_seconds: float) -> bool:
+        """Return whether the socket became readable within ``timeout_seconds``."""
+        self._socket.settimeout(timeout_seconds)
+        try:
+            self._socket.recv(1, socket.MSG_PEEK)
+        except TimeoutError as error:
+            _raise_unless_socket_timeout(error)
+            return False
+        finally:
+            self._socket.settimeout(_REPLY_TIMEOUT_SECONDS)
+        return True
 
     def _receive_reply(self) -> tuple[int, bytes]:
         first_chunk = self._socket.recv(_RECEIVE_BYTES)
@@ -102,6 +123,11 @@ class Transport:
         if not chunk:
             raise ConnectionError("The agent closed the connection")
         return chunk
+
+
+def _raise_unless_socket_timeout(error: TimeoutError) -> None:
+    if error.args != ("timed out",):
+        raise error  # From the application's signal handler.
 
 
 def _connect_socket(unconnected: socket.socket, socket_path: str) -> None:

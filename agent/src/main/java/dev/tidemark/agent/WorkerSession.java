@@ -13,6 +13,7 @@ import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.TidemarkException;
+import dev.tidemark.client.Transaction;
 import dev.tidemark.client.UnavailableException;
 import dev.tidemark.protocol.ClusterIdentity;
 import dev.tidemark.protocol.CommitId;
@@ -43,7 +44,8 @@ final class WorkerSession implements AutoCloseable {
     RESOLVE,
     LAST_TID,
     LOAD_AT,
-    LIST_OIDS
+    LIST_OIDS,
+    FINISH_IF_HELD
   }
 
   private static final Opcode[] OPCODES = Opcode.values();
@@ -158,7 +160,8 @@ final class WorkerSession implements AutoCloseable {
       case OID_LIMIT -> createReply(client.claimOids(0));
       case LIST_OIDS -> listOids(channel.in.readLong(), SnapshotToken.read(channel.in));
       case VOTE -> createReply(Status.OK, vote.vote(VoteRequest.read(channel)));
-      case FINISH -> createReply(vote.finish());
+      case FINISH -> createReply(vote.finish(Transaction::finish));
+      case FINISH_IF_HELD -> createReply(vote.finish(Transaction::finishIfHeld));
       case ABORT -> {
         vote.close();
         yield null;

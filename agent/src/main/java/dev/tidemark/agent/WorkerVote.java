@@ -6,6 +6,7 @@ import dev.tidemark.client.Reservation;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.protocol.CommitId;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,12 +72,12 @@ final class WorkerVote implements AutoCloseable {
     }
   }
 
-  long finish() {
+  long finish(ToLongFunction<Transaction> finishMethod) {
     if (voted == null) {
       throw new IllegalStateException("FINISH needs a successful VOTE");
     }
     try {
-      return voted.finish();
+      return finishMethod.applyAsLong(voted);
     } finally {
       close();
     }

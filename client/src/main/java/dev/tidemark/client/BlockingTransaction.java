@@ -212,6 +212,11 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
   }
 
   @Override
+  public long finishIfHeld() {
+    return finishVote(snapshot::finishIfHeld);
+  }
+
+  @Override
   public void abort() {
     aborted = true;
     close();

@@ -165,6 +165,14 @@ public interface Transaction extends ReadTransaction {
    */
   long finishWithRetry();
 
+  /**
+   * Like {@link #finish}, but never waits for locks. Use it while holding a later vote in another
+   * database: a repeated vote would take locks out of order, and could deadlock.
+   *
+   * @throws UnavailableException also if the vote is lost; nothing was saved
+   */
+  long finishIfHeld();
+
   /** Discards the writes, releases a vote's locks and ends the transaction. */
   void abort();
 }

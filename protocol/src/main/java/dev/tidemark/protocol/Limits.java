@@ -19,6 +19,9 @@ public final class Limits {
   /** How long renewals keep a granted vote's locks. */
   public static final Duration MAX_VOTE_DURATION = Duration.ofSeconds(60);
 
+  /** The shortest time for which a request waits for locks without a renewal. */
+  public static final Duration MIN_LOCK_WAIT_TIMEOUT = Duration.ofSeconds(2);
+
   /** How long renewals keep a reservation. Those who wait for it give up after 30 s by default. */
   public static final Duration MAX_RESERVATION_DURATION = Duration.ofSeconds(20);
 

@@ -211,7 +211,7 @@ public sealed interface Message {
       boolean finish)
       implements PrimaryRequest, Bulk {}
 
-  /** Restarts a granted vote's timeout. Answered by {@link Voted} or {@link Refused}. */
+  /** Restarts a vote's timeout. Answered by {@link Voted} if it is granted, or {@link Refused}. */
   record RenewVote(CommitId commitId) implements PrimaryRequest {}
 
   /**
@@ -220,7 +220,7 @@ public sealed interface Message {
    */
   record Finish(CommitId commitId) implements PrimaryRequest {}
 
-  /** Releases a granted vote's locks. Answered by {@link Done}. */
+  /** Releases a granted vote's locks, or withdraws a waiting vote. Answered by {@link Done}. */
   record Abort(CommitId commitId) implements PrimaryRequest {}
 
   /**
@@ -271,7 +271,10 @@ public sealed interface Message {
     }
   }
 
-  /** Extends a granted reservation by a period. Answered by {@link Done} or {@link Refused}. */
+  /**
+   * Restarts a reservation's timeout. Answered by {@link Done} if it is granted, or {@link
+   * Refused}.
+   */
   record RenewReservation(long reservationId) implements PrimaryRequest {}
 
   /**

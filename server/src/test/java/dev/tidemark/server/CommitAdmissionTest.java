@@ -235,47 +235,6 @@ class CommitAdmissionTest {
     assertThat(client.call(client.createCommit(createObject(2, 100)))).isInstanceOf(Saved.class);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void waitingVoteKeepsItsPositionOnlyWhileItsClientRepeatsIt(boolean repeated) {
-    checkWaitingVote(repeated, 1);
-  }
-
-  @Test
-  @ExpectedFailure(bug = 40, message = "the reply to a put behind an abandoned vote")
-  void abandonedLargeVoteDelaysNoOtherKey() {
-    checkWaitingVote(false, 2 * MIB);
-  }
-
-  private void checkWaitingVote(boolean repeated, int objectBytes) {
-    createMap(1);
-    Vote held = client.createVote(false, 0, NO_OIDS, createPuts(4096, IntStream.of(1)));
-    client.call(held);
-    Write clear = createWrite(ROOT_OID, 4096, map -> map.reset(MapWrite.Action.CLEAR));
-    Vote waiting = client.createVote(false, 0, NO_OIDS, clear, createObject(2, objectBytes));
-    long waitingId = client.submit(waiting);
-    long unrelatedId = client.submit(client.createCommit(createPuts(4096, IntStream.of(2))));
-
-    for (int step = 0; step < 9; step++) {
-      server.scheduler.runFor(ServerSettings.DEFAULTS.voteTimeout().dividedBy(8));
-      client.call(new Message.RenewVote(held.commitId()));
-      if (repeated && client.getReply(waitingId) != null) {
-        waitingId = client.submit(waiting);
-      }
-    }
-
-    if (repeated) {
-      client.call(new Message.Abort(held.commitId()));
-      assertThat(client.getReply(waitingId)).isInstanceOf(Voted.class);
-      assertThat(client.getReply(unrelatedId)).isNull();
-    } else {
-      assertThat(client.getReply(unrelatedId))
-          .as("the reply to a put behind an abandoned vote")
-          .isNotNull();
-      assertThat(client.getReply(unrelatedId)).isInstanceOf(Saved.class);
-    }
-  }
-
   @Test
   void danglingReferenceMayMoveToAnotherKeyButNotMultiply() {
     long[] targetOids = {2};
@@ -418,7 +377,7 @@ class CommitAdmissionTest {
                 .forEach(key -> map.put(new TreeEntry(key, new byte[34], NO_OIDS))));
   }
 
-  private static Write createWrite(long rootOid, int maxNodeBytes, Consumer<MapChanges> body) {
+  static Write createWrite(long rootOid, int maxNodeBytes, Consumer<MapChanges> body) {
     MapChanges changes = new MapChanges(maxNodeBytes);
     body.accept(changes);
     byte[] data = changes.createWrite(false).encode();
@@ -426,7 +385,7 @@ class CommitAdmissionTest {
         rootOid, Write.BLIND, Envelope.encode(ObjectKind.MAP_WRITE, data, NO_OIDS, true));
   }
 
-  private static Write createObject(long oid, int sizeBytes) {
+  static Write createObject(long oid, int sizeBytes) {
     return new Write(oid, Write.BLIND, Envelope.encode(new byte[sizeBytes], NO_OIDS));
   }
 

@@ -12,6 +12,7 @@ import dev.tidemark.protocol.Message.Done;
 import dev.tidemark.protocol.Message.OidBlock;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.RenewReservation;
+import dev.tidemark.protocol.Message.RenewVote;
 import dev.tidemark.protocol.Message.Reserve;
 import dev.tidemark.protocol.Message.Reserved;
 import dev.tidemark.protocol.Message.Saved;
@@ -40,8 +41,9 @@ class HoldLimitTest {
   @Test
   void reservationEndsOnePeriodAfterItsLastRenewal() {
     holder.call(new Reserve(7, new long[] {1}));
-    long waiter = other.submit(other.createCommit(write(1, Write.BLIND)));
-    renewFor(Duration.ofSeconds(5));
+    Vote waitingVote = other.createCommit(write(1, Write.BLIND));
+    long waiter = other.submit(waitingVote);
+    renewFor(Duration.ofSeconds(5), waitingVote);
     server.scheduler.runFor(PERIOD.minusMillis(1));
     assertThat(other.getReply(waiter)).isNull();
 
@@ -64,8 +66,9 @@ class HoldLimitTest {
   @Test
   void renewalsEndAtTheLimit() {
     holder.call(new Reserve(7, new long[] {1}));
-    long waiter = other.submit(other.createCommit(write(1, Write.BLIND)));
-    renewFor(Limits.MAX_RESERVATION_DURATION.minus(RENEWAL_INTERVAL));
+    Vote waitingVote = other.createCommit(write(1, Write.BLIND));
+    long waiter = other.submit(waitingVote);
+    renewFor(Limits.MAX_RESERVATION_DURATION.minus(RENEWAL_INTERVAL), waitingVote);
     assertThat(other.getReply(waiter)).isNull();
 
     server.scheduler.runFor(RENEWAL_INTERVAL.plusMillis(1));
@@ -115,9 +118,12 @@ class HoldLimitTest {
     assertThat(other.commit(write(block.firstOid(), Write.CREATE))).isPositive();
   }
 
-  private void renewFor(Duration duration) {
+  private void renewFor(Duration duration, Vote... waitingVotes) {
     for (long count = duration.dividedBy(RENEWAL_INTERVAL); count > 0; count--) {
       server.scheduler.runFor(RENEWAL_INTERVAL);
+      for (Vote vote : waitingVotes) {
+        other.call(new RenewVote(vote.commitId()));
+      }
       assertThat(holder.call(new RenewReservation(7))).isInstanceOf(Done.class);
     }
   }

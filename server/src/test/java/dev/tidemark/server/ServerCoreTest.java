@@ -155,9 +155,11 @@ class ServerCoreTest {
   void renewalsKeepAVoteUntilItsMaximumDuration() {
     Vote vote = first.createVote(false, 0, NO_CHECKS, write(1, Write.BLIND));
     first.call(vote);
-    long blocked = second.submit(second.createCommit(write(1, Write.BLIND)));
+    Vote waitingVote = second.createCommit(write(1, Write.BLIND));
+    long blocked = second.submit(waitingVote);
     for (long seconds = 1; seconds < Limits.MAX_VOTE_DURATION.toSeconds(); seconds++) {
       runFor(Duration.ofSeconds(1));
+      second.call(new RenewVote(waitingVote.commitId()));
       assertThat(first.call(new RenewVote(vote.commitId()))).isInstanceOf(Voted.class);
     }
     assertThat(second.getReply(blocked)).isNull();
@@ -173,8 +175,10 @@ class ServerCoreTest {
     first.call(vote);
     runFor(Duration.ofSeconds(1));
     assertThat(first.call(vote)).isEqualTo(new Voted(2000));
-    long blocked = second.submit(second.createCommit(write(1, Write.BLIND)));
+    Vote waitingVote = second.createCommit(write(1, Write.BLIND));
+    long blocked = second.submit(waitingVote);
     runFor(ServerSettings.DEFAULTS.voteTimeout().minusMillis(1));
+    second.call(new RenewVote(waitingVote.commitId()));
     assertThat(second.getReply(blocked)).isNull();
 
     runFor(Duration.ofMillis(1));

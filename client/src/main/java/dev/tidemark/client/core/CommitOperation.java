@@ -10,6 +10,7 @@ import dev.tidemark.protocol.Message.Fetched;
 import dev.tidemark.protocol.Message.Finish;
 import dev.tidemark.protocol.Message.OutcomeUnknown;
 import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.Message.RenewVote;
 import dev.tidemark.protocol.Message.Saved;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
@@ -30,6 +31,13 @@ final class CommitOperation extends Operation<Long> implements Link.ReplyHandler
 
   private static final int INSTALLS_PER_SLICE = 16;
 
+  /** Whether a commit votes again after the primary has lost or refused its vote. */
+  enum Repetition {
+    NEVER,
+    SAME_ID,
+    ANY_ID
+  }
+
   /** A finish that is on the wire and unanswered. */
   private record Attempt(
       Link link, long requestId, CommitId commitId, long sendNanos, PendingFills.Fill[] fills) {}
@@ -37,7 +45,7 @@ final class CommitOperation extends Operation<Long> implements Link.ReplyHandler
   private final CommitRequest request;
   private final UploadPermit uploadPermit;
   private final boolean twoPhase;
-  private final boolean newIdAllowed;
+  private final Repetition repetition;
   private final long lastVoteNanos;
   private @Nullable Attempt attempt;
 
@@ -52,14 +60,14 @@ final class CommitOperation extends Operation<Long> implements Link.ReplyHandler
 
   /** Finishes the vote {@code votedId}, or votes and finishes in one message if it is null. */
   CommitOperation(
-      Session session, CommitRequest request, @Nullable CommitId votedId, boolean newIdAllowed) {
+      Session session, CommitRequest request, @Nullable CommitId votedId, Repetition repetition) {
     super(session, session.options.unavailableTimeout());
     this.request = request;
     this.uploadPermit = new UploadPermit(this, request);
     this.votedId = votedId;
     this.twoPhase = votedId != null;
     this.voteNeeded = votedId == null;
-    this.newIdAllowed = newIdAllowed;
+    this.repetition = repetition;
     this.lastVoteNanos = deadlineNanos;
   }
 
@@ -83,6 +91,9 @@ final class CommitOperation extends Operation<Long> implements Link.ReplyHandler
     PendingFills.Fill[] fills = registerFills(link);
     long requestId =
         link.sendRequest(voteNeeded ? request.toVote(commitId, true) : new Finish(commitId), this);
+    if (voteNeeded) {
+      link.lockWaits.addRequest(requestId, new RenewVote(commitId), result);
+    }
     attempt = new Attempt(link, requestId, commitId, session.getNanos(), fills);
     // An answer that is this late is not coming; the other half is left for the outcome query.
     deadlineNanos = attempt.sendNanos() + session.options.commitTimeout().toNanos() / 2;
@@ -174,7 +185,13 @@ final class CommitOperation extends Operation<Long> implements Link.ReplyHandler
       votedId = null;
     }
     voteNeeded |= votedId == null || refused.code() == ErrorCode.VOTE_EXPIRED;
-    if ((votedId != null || newIdAllowed) && session.getNanos() - lastVoteNanos < 0) {
+    boolean retryAllowed =
+        switch (repetition) {
+          case NEVER -> !voteNeeded;
+          case SAME_ID -> votedId != null;
+          case ANY_ID -> true;
+        };
+    if (retryAllowed && session.getNanos() - lastVoteNanos < 0) {
       handleRefusal(refused);
     } else {
       fail(Refusals.toException(refused));

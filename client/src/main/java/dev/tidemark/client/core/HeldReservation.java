@@ -103,7 +103,10 @@ public final class HeldReservation {
     void start(Link servingLink) {
       link = servingLink;
       id = id != 0 ? id : session.random.nextLong(1, Long.MAX_VALUE);
-      servingLink.sendRequest(requestFactory.apply(id), this);
+      long requestId = servingLink.sendRequest(requestFactory.apply(id), this);
+      if (ofLocks) {
+        servingLink.lockWaits.addRequest(requestId, new RenewReservation(id), result);
+      }
     }
 
     @Override

@@ -9,6 +9,7 @@ import dev.tidemark.protocol.Message.Abort;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.RenewVote;
 import dev.tidemark.protocol.Message.Voted;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,7 @@ final class HeldVote implements Link.ReplyHandler {
 
   private Link link;
   private long renewalIntervalNanos;
-  private boolean repeating;
+  private @Nullable VoteOperation pendingRepetition;
   private Runnable afterRepetition = () -> {};
 
   private HeldVote(Session session, CommitRequest request, VoteOperation.Grant grant) {
@@ -58,12 +59,16 @@ final class HeldVote implements Link.ReplyHandler {
           link.removeGrantedVote(commitId);
           action.run();
         };
-    if (!repeating) {
+    if (!isRepeating()) {
       afterRepetition.run();
     }
   }
 
-  /** Releases the locks. Without a connection they expire. */
+  boolean isRepeating() {
+    return pendingRepetition != null;
+  }
+
+  /** Releases the locks, or withdraws a repetition. Without a connection they expire. */
   void abort() {
     stopRenewing(
         () -> {
@@ -72,6 +77,9 @@ final class HeldVote implements Link.ReplyHandler {
             servingLink.sendAndForget(new Abort(commitId));
           }
         });
+    if (pendingRepetition != null) {
+      pendingRepetition.fail(new CancellationException());
+    }
   }
 
   @Override
@@ -127,12 +135,12 @@ final class HeldVote implements Link.ReplyHandler {
     if (active == null) {
       return;
     }
-    repeating = true;
     VoteOperation repetition = new VoteOperation(session, active, commitId);
+    pendingRepetition = repetition;
     var _ =
         repetition.result.whenComplete(
             (grant, failure) -> {
-              repeating = false;
+              pendingRepetition = null;
               if (grant != null) {
                 acceptGrant(grant);
               }

@@ -25,6 +25,7 @@ final class Link {
   final String address;
   final long openNanos;
   final PendingFills fills = new PendingFills();
+  final LockWaits lockWaits;
 
   /** For the first request of each read that has a waiting caller. */
   final ReadWindow foregroundReads = new ReadWindow(this, 640);
@@ -43,6 +44,7 @@ final class Link {
   Link(String address, Session session, Connector connector) {
     this.address = address;
     this.openNanos = session.getNanos();
+    this.lockWaits = new LockWaits(session, this);
     this.connection =
         connector.connect(
             address,
@@ -101,6 +103,10 @@ final class Link {
 
   boolean hasRequestInFlight() {
     return !requests.isEmpty();
+  }
+
+  boolean isRequestInFlight(long requestId) {
+    return requests.containsKey(requestId);
   }
 
   long getReceivedBytes() {

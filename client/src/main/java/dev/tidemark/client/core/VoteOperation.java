@@ -6,6 +6,7 @@ import dev.tidemark.protocol.Message.Abort;
 import dev.tidemark.protocol.Message.Conflict;
 import dev.tidemark.protocol.Message.Fetched;
 import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.Message.RenewVote;
 import dev.tidemark.protocol.Message.Voted;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +40,8 @@ final class VoteOperation extends Operation<VoteOperation.Grant> implements Link
     link = servingLink;
     commitId = commitId == null ? request.createCommitId(this) : commitId;
     if (commitId != null) {
-      servingLink.sendRequest(request.toVote(commitId, false), this);
+      long requestId = servingLink.sendRequest(request.toVote(commitId, false), this);
+      servingLink.lockWaits.addRequest(requestId, new RenewVote(commitId), result);
     }
   }
 

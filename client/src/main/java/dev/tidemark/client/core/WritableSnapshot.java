@@ -3,7 +3,9 @@ package dev.tidemark.client.core;
 import dev.tidemark.client.ConflictException;
 import dev.tidemark.client.MapHandle;
 import dev.tidemark.client.ObjectVersion;
+import dev.tidemark.client.UnavailableException;
 import dev.tidemark.client.cache.PinnedVersion;
+import dev.tidemark.client.core.CommitOperation.Repetition;
 import dev.tidemark.protocol.AddedReferences;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Compression;
@@ -194,7 +196,7 @@ public final class WritableSnapshot extends Snapshot {
     return closeAfter(
         request.isEmpty()
             ? confirmServing()
-            : session.submit(new CommitOperation(session, request, null, true)));
+            : session.submit(new CommitOperation(session, request, null, Repetition.ANY_ID)));
   }
 
   /** Votes. A failure ends the transaction. */
@@ -211,12 +213,17 @@ public final class WritableSnapshot extends Snapshot {
 
   /** Finishes a successful vote under its commit ID, and ends the transaction. */
   public CompletableFuture<Long> finish() {
-    return finishVote(false);
+    return finishVote(Repetition.SAME_ID);
   }
 
   /** Like {@link #finish}, but votes again under a new ID if the vote's ID is fenced. */
   public CompletableFuture<Long> finishWithRetry() {
-    return finishVote(true);
+    return finishVote(Repetition.ANY_ID);
+  }
+
+  /** Like {@link #finish}, but fails if the vote is lost, and so never waits for locks. */
+  public CompletableFuture<Long> finishIfHeld() {
+    return finishVote(Repetition.NEVER);
   }
 
   /** Also releases the locks of an unfinished vote. */
@@ -274,7 +281,7 @@ public final class WritableSnapshot extends Snapshot {
     return voted;
   }
 
-  private CompletableFuture<Long> finishVote(boolean newIdAllowed) {
+  private CompletableFuture<Long> finishVote(Repetition repetition) {
     checkOpen();
     if (votedRequest == null) {
       throw new IllegalStateException("finish() needs an earlier vote()");
@@ -285,8 +292,16 @@ public final class WritableSnapshot extends Snapshot {
       return closeAfter(confirmServing());
     }
     CommitOperation operation =
-        new CommitOperation(session, granted.request(), granted.held().commitId, newIdAllowed);
-    session.execute(() -> granted.held().stopRenewing(() -> session.startOperation(operation)));
+        new CommitOperation(session, granted.request(), granted.held().commitId, repetition);
+    session.execute(
+        () -> {
+          if (repetition == Repetition.NEVER && granted.held().isRepeating()) {
+            granted.held().abort();
+            operation.fail(new UnavailableException("The vote was lost; nothing was saved"));
+          } else {
+            granted.held().stopRenewing(() -> session.startOperation(operation));
+          }
+        });
     return closeAfter(operation.result);
   }
 

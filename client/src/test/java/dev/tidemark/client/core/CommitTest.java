@@ -19,6 +19,9 @@ import dev.tidemark.protocol.Message.Conflict;
 import dev.tidemark.protocol.Message.OutcomeUnknown;
 import dev.tidemark.protocol.Message.QueryOutcome;
 import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.Message.RenewReservation;
+import dev.tidemark.protocol.Message.RenewVote;
+import dev.tidemark.protocol.Message.Reserve;
 import dev.tidemark.protocol.Message.Saved;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Message.Voted;
@@ -28,6 +31,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Own commits, their outcomes and cache faults (I6, P3, P4, P7). */
 class CommitTest extends ScriptedSession {
@@ -247,8 +252,40 @@ class CommitTest extends ScriptedSession {
     server.expect(Vote.class);
     idle(COMMIT_TIMEOUT.dividedBy(2).plusSeconds(1));
 
-    server.expect(QueryOutcome.class);
+    server.expectAfter(RenewVote.class, QueryOutcome.class);
     server.expectNothing();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void voteIsRenewedUntilItIsAnswered(boolean finish) {
+    WritableSnapshot transaction = writeX();
+    var _ = finish ? transaction.commit() : transaction.vote();
+    Request<Vote> vote = server.expect(Vote.class);
+    for (int count = 0; count < 20; count++) {
+      idle(Duration.ofMillis(250));
+      Request<RenewVote> renewal = server.expect(RenewVote.class);
+      assertThat(renewal.message().commitId()).isEqualTo(vote.message().commitId());
+      server.reply(renewal, new Refused(ErrorCode.VOTE_EXPIRED, "waiting"));
+      server.expectNothing();
+    }
+
+    server.reply(vote, new Refused(ErrorCode.INVALID_REQUEST, "invalid"));
+    idle(Duration.ofSeconds(1));
+    server.expectNothing();
+  }
+
+  @Test
+  void reservationIsRenewedWhileItWaits() {
+    HeldReservation reservation =
+        new HeldReservation(begin().session, id -> new Reserve(id, new long[] {X}), true);
+    var _ = begin().session.submit(reservation.getAcquisition());
+    long reservationId = server.expect(Reserve.class).message().reservationId();
+
+    idle(Duration.ofMillis(250));
+
+    assertThat(server.expect(RenewReservation.class).message().reservationId())
+        .isEqualTo(reservationId);
   }
 
   @Test

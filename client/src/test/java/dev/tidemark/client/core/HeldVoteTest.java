@@ -129,6 +129,40 @@ class HeldVoteTest extends ScriptedSession {
     acknowledgeCommit(repeated, finish);
   }
 
+  @Test
+  void finishIfHeldDoesNotRepeatALostVote() {
+    CompletableFuture<Long> finish = transaction.finishIfHeld();
+    server.reply(server.expect(Finish.class), EXPIRED);
+
+    assertThat(getFailure(finish)).isInstanceOf(UnavailableException.class);
+    idle(Duration.ofSeconds(1));
+    server.expectNothing();
+  }
+
+  @Test
+  void finishIfHeldIsSentAgainAfterATransientRefusal() {
+    CompletableFuture<Long> finish = transaction.finishIfHeld();
+    server.reply(server.expect(Finish.class), new Refused(ErrorCode.UNAVAILABLE, "no primary"));
+    scheduler.advance(Duration.ofMillis(10));
+
+    acknowledgeCommit(server.expect(Finish.class), finish);
+  }
+
+  @Test
+  void finishIfHeldWithdrawsAWaitingRepetition() {
+    server.reply(expectRenewal(), EXPIRED);
+    Request<Vote> repeated = server.expect(Vote.class);
+    CompletableFuture<Long> finish = transaction.finishIfHeld();
+
+    assertThat(getFailure(finish)).isInstanceOf(UnavailableException.class);
+    assertThat(server.expect(Abort.class).message().commitId()).isEqualTo(votedId);
+    idle(Duration.ofSeconds(1));
+    server.expectNothing();
+    // The abort may overtake the upload of a large vote.
+    server.reply(repeated, VOTED);
+    assertThat(server.expect(Abort.class).message().commitId()).isEqualTo(votedId);
+  }
+
   private void interruptFinish() {
     server.expect(Finish.class);
     reconnect();

@@ -41,6 +41,15 @@ final class ScriptedConnection implements Connection {
     return new Request<>(request.id(), type.cast(request.message()));
   }
 
+  /** Like {@link #expect}, but first discards the leading messages of {@code skippedType}. */
+  <M extends Message> Request<M> expectAfter(Class<? extends Message> skippedType, Class<M> type) {
+    scheduler.runDueTasks();
+    while (!received.isEmpty() && skippedType.isInstance(received.element().message())) {
+      received.remove();
+    }
+    return expect(type);
+  }
+
   void expectNothing() {
     scheduler.runDueTasks();
     assertThat(received).as("messages from the client").isEmpty();

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * commit scheduler owns it.
  *
  * <p>A grant lasts one period, so a client that is gone delays others by no more. A live one renews
- * it, up to {@link Limits#MAX_RESERVATION_DURATION}.
+ * it, up to {@link Limits#MAX_RESERVATION_DURATION}. A reservation that waits in the {@link
+ * LockTable} delays others too, and also lasts only while it is renewed.
  */
 final class Reservations {
   /**
@@ -51,6 +52,7 @@ final class Reservations {
   record Consumed(LockTable.Request locks, RecentKeys.@Nullable Pin keyPin) {}
 
   private final class Reservation {
+    final long sequence = ++reservationCount;
     final Reserve request;
     final LockSet lockSet;
 
@@ -77,6 +79,10 @@ final class Reservations {
       LockTable.Request acquired = new LockTable.Request(lockSet, true, this::grantLocks, () -> {});
       locks = acquired;
       lockTable.acquire(acquired);
+      if (reply != null) {
+        expiryNanos = scheduler.getNanos() + getWaitTimeoutNanos();
+        scheduleWaitExpiry(request.reservationId(), sequence, getWaitTimeoutNanos());
+      }
     }
 
     private void grantLocks() {
@@ -100,6 +106,10 @@ final class Reservations {
       return periodNanos + GRACE_NANOS_PER_LOCK * lockSet.countLocks();
     }
 
+    long getWaitTimeoutNanos() {
+      return Math.max(getTimeoutNanos(), Limits.MIN_LOCK_WAIT_TIMEOUT.toNanos());
+    }
+
     void answer(PrimaryReply answer) {
       Consumer<PrimaryReply> pending = reply;
       reply = null;
@@ -119,6 +129,7 @@ final class Reservations {
   private final long periodNanos;
   private final LongSupplier lastTid;
   private final LongUnaryOperator currentTids;
+  private long reservationCount;
 
   Reservations(
       LockTable lockTable,
@@ -156,14 +167,21 @@ final class Reservations {
     }
   }
 
-  /** Extends a granted reservation by a period. */
+  /**
+   * Restarts the timeout of a granted or waiting reservation. Only a granted one gets {@link Done}.
+   */
   void renew(long reservationId, Consumer<PrimaryReply> reply) {
     Reservation reservation = reservations.get(reservationId);
-    if (reservation == null || reservation.reply != null) {
+    if (reservation == null) {
       reply.accept(ENDED);
       return;
     }
     long nowNanos = scheduler.getNanos();
+    if (reservation.reply != null) {
+      reservation.expiryNanos = nowNanos + reservation.getWaitTimeoutNanos();
+      reply.accept(ENDED);
+      return;
+    }
     reservation.expiryNanos =
         nowNanos + Math.min(reservation.getTimeoutNanos(), reservation.maxExpiryNanos - nowNanos);
     reply.accept(new Done(0));
@@ -200,6 +218,24 @@ final class Reservations {
   /** The timer holds only the ID, so that an ended reservation's memory is freed at once. */
   private void scheduleExpiry(long reservationId, long delayNanos) {
     scheduler.schedule(delayNanos, () -> expireIfDue(reservationId));
+  }
+
+  /** {@code sequence} distinguishes the reservation from a later one with the same ID. */
+  private void scheduleWaitExpiry(long reservationId, long sequence, long delayNanos) {
+    scheduler.schedule(
+        delayNanos,
+        () -> {
+          Reservation waiter = reservations.get(reservationId);
+          if (waiter == null || waiter.sequence != sequence || waiter.reply == null) {
+            return;
+          }
+          long remainingNanos = waiter.expiryNanos - scheduler.getNanos();
+          if (remainingNanos > 0) {
+            scheduleWaitExpiry(reservationId, sequence, remainingNanos);
+          } else {
+            release(reservationId);
+          }
+        });
   }
 
   private void expireIfDue(long reservationId) {

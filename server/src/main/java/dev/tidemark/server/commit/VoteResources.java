@@ -150,11 +150,6 @@ final class VoteResources {
       return null;
     }
 
-    /** Returns whether {@link #startWait} counts it: a small vote without a reservation. */
-    boolean isWaiting() {
-      return waiting;
-    }
-
     void endWait() {
       waitingBytes -= waiting ? getHeldBytes() : 0;
       waiting = false;

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * waiting for locks -&gt; validated -&gt; granted -&gt; finishing -&gt; applied
- *                        |             |
- *                        rejected      aborted or expired
+ * |                      |             |
+ * withdrawn              rejected      aborted or expired
  * </pre>
  *
  * <p>A finishing commit keeps its locks until it is applied. A validation therefore always finds
@@ -41,6 +41,7 @@ final class Votes {
   private final CommitContext context;
   private final Proposer proposer;
   private final VoteResources resources;
+  private final long waitTimeoutNanos;
   private long voteCount;
 
   Votes(
@@ -52,6 +53,9 @@ final class Votes {
     this.resources = new VoteResources(context, diskBudget, oidBudget, memory);
     this.context = context;
     this.proposer = proposer;
+    this.waitTimeoutNanos =
+        Math.max(
+            context.settings().voteTimeout().toNanos(), Limits.MIN_LOCK_WAIT_TIMEOUT.toNanos());
     this.conflictIndex = new ConflictIndex(context);
     this.lockTable = conflictIndex.getLockTable();
     this.handovers = new MapHandovers(context, conflictIndex, this::vote);
@@ -86,7 +90,7 @@ final class Votes {
       // The client repeats a vote whose reply it lost, or that still waits.
       if (vote.finish()) {
         finish(vote.commitId(), reply);
-      } else if (!earlier.resumeWait(reply)) {
+      } else {
         renew(vote.commitId(), reply);
       }
       return;
@@ -127,6 +131,9 @@ final class Votes {
 
   void renew(CommitId commitId, Consumer<PrimaryReply> reply) {
     PendingCommit commit = commits.get(commitId);
+    if (commit != null) {
+      commit.lastRenewalNanos = context.scheduler().getNanos();
+    }
     reply.accept(
         commit != null && commit.stage == Stage.GRANTED
             ? commit.restartTimeout()
@@ -145,11 +152,13 @@ final class Votes {
     }
   }
 
-  /** Releases a granted vote. A commit in any other stage is left to end by itself. */
+  /** Ends a granted or waiting vote. One that is being validated or finished ends by itself. */
   void abort(CommitId commitId) {
     PendingCommit commit = commits.get(commitId);
     if (commit != null && commit.leaveGranted()) {
       commit.release();
+    } else if (commit != null && commit.blocked) {
+      commit.withdraw();
     }
   }
 
@@ -178,14 +187,10 @@ final class Votes {
     final VoteResources.Charge charge;
     final LockTable.Request locks;
     final RecentKeys.@Nullable Pin keyPin;
-    long arrivalNanos = context.scheduler().getNanos();
+    long lastRenewalNanos = context.scheduler().getNanos();
     Consumer<PrimaryReply> reply;
     Stage stage = Stage.WAITING;
     boolean blocked;
-
-    /** Whether its request has been answered, and its client has yet to repeat it. */
-    boolean awaitsRepetition;
-
     long expiryNanos;
     long maxExpiryNanos;
 
@@ -215,7 +220,7 @@ final class Votes {
     }
 
     private void onGranted() {
-      long waitedNanos = context.scheduler().getNanos() - arrivalNanos;
+      long waitedNanos = getNanosSinceRenewal();
       blocked = false;
       charge.endWait();
       CommitCost bound = charge.findAdmissibleBound();
@@ -256,43 +261,19 @@ final class Votes {
       Refused refusal = charge.startWait();
       if (refusal != null) {
         end(refusal);
-      } else if (!blocked && !vote.finish() && charge.isWaiting()) {
-        scheduleClientCheck();
+      } else if (!blocked) {
+        scheduleWaitExpiry(vote.commitId(), sequence, waitTimeoutNanos);
       }
       blocked = refusal == null;
     }
 
-    /**
-     * A waiting vote delays later ones, so its client must show that it is alive. It gets a
-     * transient refusal, and keeps its position if it repeats the vote before the next check.
-     */
-    private void scheduleClientCheck() {
-      context
-          .scheduler()
-          .schedule(
-              context.settings().voteTimeout().toNanos() / 2,
-              createClientCheck(vote.commitId(), sequence));
+    /** Ends a vote that waits for locks. It was never proposed, so its client may repeat it. */
+    void withdraw() {
+      end(new Refused(ErrorCode.VOTE_EXPIRED, "The vote was withdrawn while it waited for locks"));
     }
 
-    void checkClient() {
-      if (awaitsRepetition) {
-        release();
-        return;
-      }
-      awaitsRepetition = true;
-      reply.accept(new Refused(ErrorCode.VOTE_EXPIRED, "The vote is waiting for its locks"));
-      reply = _ -> {};
-      scheduleClientCheck();
-    }
-
-    boolean resumeWait(Consumer<PrimaryReply> newReply) {
-      if (stage != Stage.WAITING || !awaitsRepetition) {
-        return false;
-      }
-      awaitsRepetition = false;
-      arrivalNanos = context.scheduler().getNanos();
-      reply = newReply;
-      return true;
+    long getNanosSinceRenewal() {
+      return context.scheduler().getNanos() - lastRenewalNanos;
     }
 
     private void reject(PrimaryReply rejection) {
@@ -322,11 +303,11 @@ final class Votes {
       }
       // Otherwise each queued vote of a client that has gone would hold the locks for a full
       // timeout in turn. A client that still waits votes again.
-      if (waitedNanos > context.settings().voteTimeout().toNanos() / 2) {
+      if (waitedNanos > waitTimeoutNanos / 2) {
         end(
             new Refused(
                 ErrorCode.VOTE_EXPIRED,
-                "The vote waited %s ms for its locks"
+                "The vote waited %s ms for its locks without a renewal"
                     .formatted(TimeUnit.NANOSECONDS.toMillis(waitedNanos))));
         return;
       }
@@ -417,13 +398,22 @@ final class Votes {
   }
 
   /** {@code sequence} tells the vote from a later one with the same ID. */
-  private Runnable createClientCheck(CommitId commitId, long sequence) {
-    return () -> {
-      PendingCommit commit = commits.get(commitId);
-      if (commit != null && commit.sequence == sequence && commit.blocked) {
-        commit.checkClient();
-      }
-    };
+  private void scheduleWaitExpiry(CommitId commitId, long sequence, long delayNanos) {
+    context.scheduler().schedule(delayNanos, () -> expireWaitIfDue(commitId, sequence));
+  }
+
+  /** A waiting vote delays later ones, so it lasts only while its client renews it. */
+  private void expireWaitIfDue(CommitId commitId, long sequence) {
+    PendingCommit commit = commits.get(commitId);
+    if (commit == null || commit.sequence != sequence || !commit.blocked) {
+      return;
+    }
+    long remainingNanos = waitTimeoutNanos - commit.getNanosSinceRenewal();
+    if (remainingNanos > 0) {
+      scheduleWaitExpiry(commitId, sequence, remainingNanos);
+    } else {
+      commit.withdraw();
+    }
   }
 
   private void expireIfDue(CommitId commitId) {
