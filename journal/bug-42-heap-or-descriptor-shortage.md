@@ -1,9 +1,15 @@
-# Bug 42: a passing shortage of heap or descriptors broke a client (partly fixed)
+# Bug 42: a passing shortage of heap or descriptors broke a client
 
 - **Found by** independent model-written tests of the client and of platforms.
-- **Symptom.** After the application's `OutOfMemoryError`, calls blocked without a timeout. After a first `connect()` without descriptors, every later one threw `NoClassDefFoundError`.
-- **Cause.** Each tick schedules the next, so one lost timer ended pings and deadlines. The log calls that report an error could throw too, before the session was stopped or out of the event loop. The JDK keeps an empty native lookup if it cannot open its library.
-- **Fix.** A call that finds the tick overdue schedules one. A session stops before it logs, and the event loop survives its log call. The first `connect()` makes sure of 16 free descriptors before the lookup.
-- **Still open.** An `OutOfMemoryError` inside the session stops the client, which must then be replaced: it can interrupt any update of the cache, the timers or an operation, and no recovery was attempted. A lost reconnection timer is not replaced, and a call that already waits needs another call to restore its timeout. Other threads can take the 16 descriptors before the lookup.
-- **Cost.** One clock reading for each batch of calls.
-- **Tests.** `HeapShortageTest`, whose `clientOutlastsAnOutOfMemoryErrorInItsSession` is an expected failure, and `DescriptorShortageTest`.
+- **Symptom.** After the application's `OutOfMemoryError`, calls blocked without a timeout, or the client stopped. After a first `connect()` without descriptors, every later one threw `NoClassDefFoundError`.
+- **Cause.** The error can interrupt any update of the cache, the timers or an operation. Each tick schedules the next, so one lost timer ended pings and deadlines. The log calls that report an error could throw too. The JDK keeps an empty native lookup if it cannot open its library.
+- **Fix.**
+  - The session notes the error without allocating, ends its lease, and restarts: it discards the connection, the timers and the cache, and fails the open calls. A commit records its ID before it is sent, and is resolved after the restart.
+  - A restart can fail too. The next call or a watchdog repeats it. The event loop repeats a timer that it could not deliver.
+  - A `CompletableFuture` stage that fails without heap never completes. So a caller that has waited through such an error applies its own timeout.
+  - The first `connect()` makes sure of 16 free descriptors before the lookup.
+- **Failed first.** The caller's timeout used a `CountDownLatch`. After an `OutOfMemoryError` the JDK's timed `await` waits without a limit, and one of four runs under load hung there.
+- **Measured.** Six threads incremented counters while their JVM exhausted its 64 MiB heap 12 times. In four runs every thread resumed, and no count was wrong. Two calls waited for their 40 s timeout, and twice a thread waited for 58 s, probably behind a vote that it had failed to close.
+- **Limits.** The JVM never repeats a class initialization that ran out of heap; if the client needs that class, it stops. Other threads can take the 16 descriptors before the lookup.
+- **Cost.** The cache is discarded, also when the error left it intact. One more timer a second for each client.
+- **Tests.** `HeapShortageTest`, `TimerRetryTest`, `FailedDeliveryTest` and `DescriptorShortageTest`.

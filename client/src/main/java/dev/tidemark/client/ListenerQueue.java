@@ -5,7 +5,7 @@ import dev.tidemark.protocol.Message.Invalidations;
 import dev.tidemark.protocol.transport.DaemonThreads;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +18,7 @@ final class ListenerQueue implements SessionObserver {
   private static final Logger LOG = LoggerFactory.getLogger(ListenerQueue.class);
   private static final int MAX_QUEUED_BYTES = 16 << 20;
   private static final int BATCH_OVERHEAD_BYTES = 64;
+  private static final long HEAP_RETRY_DELAY_NANOS = 100_000_000;
 
   private sealed interface Event {}
 
@@ -96,26 +97,40 @@ final class ListenerQueue implements SessionObserver {
     return event;
   }
 
+  /** Outlasts an {@link OutOfMemoryError}, which would otherwise end the deliveries unnoticed. */
   private void deliverEvents() {
-    for (Event event = take(); event != null; event = take()) {
-      switch (event) {
-        case Batch batch -> deliverBatch(batch.invalidations());
-        case Gap gap -> callListener(() -> listener.onGap(gap.previousTid(), gap.lastTid()));
-        case Reset reset ->
-            callListener(() -> listener.onReset(reset.cacheGeneration(), reset.lastTid()));
+    // Resolves the class, which needs heap, before the retry needs it without any.
+    LockSupport.parkNanos(0);
+    boolean failed = false;
+    for (Event event = take(); event != null; event = failed && !isClosed() ? event : take()) {
+      try {
+        deliverEvent(event, failed);
+        failed = false;
+      } catch (OutOfMemoryError _) {
+        failed = true;
+        LockSupport.parkNanos(HEAP_RETRY_DELAY_NANOS);
       }
     }
   }
 
-  private void deliverBatch(Invalidations batch) {
-    List<Change> changes;
-    try {
-      changes = ChangeReader.decode(batch);
-    } catch (OutOfMemoryError _) {
-      callListener(() -> listener.onGap(batch.previousTid(), batch.lastTid()));
-      return;
+  private synchronized boolean isClosed() {
+    return closed;
+  }
+
+  /** A batch whose delivery has {@code failed} is reported as a gap. */
+  private void deliverEvent(Event event, boolean failed) {
+    switch (event) {
+      case Batch(Invalidations batch) when failed ->
+          callListener(() -> listener.onGap(batch.previousTid(), batch.lastTid()));
+      case Batch batch -> deliverBatch(batch.invalidations());
+      case Gap gap -> callListener(() -> listener.onGap(gap.previousTid(), gap.lastTid()));
+      case Reset reset ->
+          callListener(() -> listener.onReset(reset.cacheGeneration(), reset.lastTid()));
     }
-    changes.forEach(change -> callListener(() -> listener.onCommit(change)));
+  }
+
+  private void deliverBatch(Invalidations batch) {
+    ChangeReader.decode(batch).forEach(change -> callListener(() -> listener.onCommit(change)));
     callListener(() -> listener.onWatermark(batch.lastTid()));
   }
 

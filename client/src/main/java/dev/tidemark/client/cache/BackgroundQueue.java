@@ -77,15 +77,21 @@ final class BackgroundQueue {
 
   private void scheduleTasks() {
     if (!tasks.isEmpty() && scheduled.compareAndSet(false, true)) {
-      executor.execute(
-          () -> {
-            try {
-              runPendingTasks();
-            } finally {
-              scheduled.set(false);
-              scheduleTasks();
-            }
-          });
+      try {
+        executor.execute(this::runScheduledTasks);
+      } catch (OutOfMemoryError e) {
+        scheduled.set(false);
+        throw e;
+      }
+    }
+  }
+
+  private void runScheduledTasks() {
+    try {
+      runPendingTasks();
+    } finally {
+      scheduled.set(false);
+      scheduleTasks();
     }
   }
 }

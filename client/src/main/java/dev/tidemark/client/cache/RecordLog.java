@@ -145,8 +145,8 @@ final class RecordLog implements AutoCloseable {
   LogState requestFlush() {
     long endAddress = headAddress;
     if (file != null && endAddress > flushRequestedAddress) {
-      flushRequestedAddress = endAddress;
       background.submit(() -> flush(file, endAddress));
+      flushRequestedAddress = endAddress;
     }
     return new LogState(
         tailAddress, endAddress, initialState.saltAddresses(), initialState.salts());

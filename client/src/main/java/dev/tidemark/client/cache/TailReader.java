@@ -59,22 +59,30 @@ final class TailReader {
         && Math.max(readAddress, tailAddress)
             < Math.min(endAddress, tailAddress + readAheadBytes / 2)
         && reading.compareAndSet(false, true)) {
-      background.submit(() -> readBatches(tailAddress, endAddress));
+      try {
+        background.submit(() -> readBatches(tailAddress, endAddress));
+      } catch (OutOfMemoryError e) {
+        reading.set(false);
+        throw e;
+      }
     }
   }
 
   private void readBatches(long tailAddress, long endAddress) {
     long address = Math.max(readAddress, tailAddress);
-    while (address < endAddress) {
-      MemorySegment bytes = readBatch(address);
-      if (bytes.byteSize() == 0) {
-        break;
+    try {
+      while (address < endAddress) {
+        MemorySegment bytes = readBatch(address);
+        if (bytes.byteSize() == 0) {
+          break;
+        }
+        batches.add(new Batch(address, bytes));
+        address += bytes.byteSize();
+        readAddress = address;
       }
-      batches.add(new Batch(address, bytes));
-      address += bytes.byteSize();
-      readAddress = address;
+    } finally {
+      reading.set(false);
     }
-    reading.set(false);
   }
 
   /** Returns the whole records that start at {@code address}, as far as they are in the file. */

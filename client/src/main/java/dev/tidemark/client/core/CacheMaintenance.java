@@ -70,13 +70,13 @@ final class CacheMaintenance {
 
   private void sendAudit(Audit audit, Generation generation) {
     Call<AuditResult> call = new Call<>(session, audit, AuditResult.class, generation);
-    var _ =
-        call.result.thenAccept(
-            result -> {
-              if (result.mismatchedOids().length > 0) {
-                session.reportCacheFault(generation, result.mismatchedOids()[0]);
-              }
-            });
+    session.runWhenComplete(
+        call.result,
+        (result, _) -> {
+          if (result != null && result.mismatchedOids().length > 0) {
+            session.reportCacheFault(generation, result.mismatchedOids()[0]);
+          }
+        });
     var _ = session.submit(call);
   }
 

@@ -1,5 +1,6 @@
 package dev.tidemark.client.core;
 
+import dev.tidemark.client.CommitOutcomeUnknownException;
 import dev.tidemark.client.ConflictException;
 import dev.tidemark.client.UnavailableException;
 import dev.tidemark.protocol.CommitId;
@@ -39,8 +40,7 @@ final class CommitOperation extends Operation<Long> implements Link.ReplyHandler
   }
 
   /** A finish that is on the wire and unanswered. */
-  private record Attempt(
-      Link link, long requestId, CommitId commitId, long sendNanos, PendingFills.Fill[] fills) {}
+  private record Attempt(Link link, long requestId, PendingFills.Fill[] fills) {}
 
   private final CommitRequest request;
   private final UploadPermit uploadPermit;
@@ -54,6 +54,11 @@ final class CommitOperation extends Operation<Long> implements Link.ReplyHandler
 
   /** Whether the next attempt must include the vote, because the primary holds none. */
   private boolean voteNeeded;
+
+  /** From just before a finish is sent, until it is known not to be saved. */
+  private @Nullable CommitId unresolvedId;
+
+  private long sendNanos;
 
   /** Set once the commit is acknowledged; from then on nothing can fail the operation. */
   private long savedTid;
@@ -89,14 +94,16 @@ final class CommitOperation extends Operation<Long> implements Link.ReplyHandler
       return;
     }
     PendingFills.Fill[] fills = registerFills(link);
+    unresolvedId = commitId;
+    sendNanos = session.getNanos();
     long requestId =
         link.sendRequest(voteNeeded ? request.toVote(commitId, true) : new Finish(commitId), this);
     if (voteNeeded) {
       link.lockWaits.addRequest(requestId, new RenewVote(commitId), result);
     }
-    attempt = new Attempt(link, requestId, commitId, session.getNanos(), fills);
+    attempt = new Attempt(link, requestId, fills);
     // An answer that is this late is not coming; the other half is left for the outcome query.
-    deadlineNanos = attempt.sendNanos() + session.options.commitTimeout().toNanos() / 2;
+    deadlineNanos = sendNanos + session.options.commitTimeout().toNanos() / 2;
   }
 
   @Override
@@ -116,6 +123,7 @@ final class CommitOperation extends Operation<Long> implements Link.ReplyHandler
         return false;
       }
       case Conflict conflict -> {
+        unresolvedId = null;
         endAttempt();
         failWithConflict(request.reportConflict(session, conflict));
       }
@@ -140,8 +148,20 @@ final class CommitOperation extends Operation<Long> implements Link.ReplyHandler
   void onSessionStopped(RuntimeException cause) {
     if (savedTid != 0) {
       completeSaved(savedTid);
+    } else if (unresolvedId != null) {
+      fail(new CommitOutcomeUnknownException(unresolvedId, String.valueOf(cause.getMessage())));
     } else {
       super.onSessionStopped(cause);
+    }
+  }
+
+  @Override
+  void onSessionRestarted(RuntimeException cause) {
+    uploadPermit.release();
+    if (savedTid == 0 && unresolvedId != null) {
+      startOutcomeQuery();
+    } else {
+      onSessionStopped(cause);
     }
   }
 
@@ -150,22 +170,27 @@ final class CommitOperation extends Operation<Long> implements Link.ReplyHandler
     if (savedTid != 0 || uploadPermit.failIfWaiting()) {
       return;
     }
-    if (attempt == null) {
-      super.onDeadline();
-    } else {
+    if (attempt != null) {
       attempt.link().forgetRequest(attempt.requestId());
       queryOutcome();
+    } else if (unresolvedId == null) {
+      super.onDeadline();
     }
   }
 
   private void queryOutcome() {
-    Attempt lost = endAttempt();
+    endAttempt();
+    startOutcomeQuery();
+  }
+
+  private void startOutcomeQuery() {
+    attempt = null;
+    OutcomeQuery query = new OutcomeQuery(session, Objects.requireNonNull(unresolvedId));
+    query.deadlineNanos = sendNanos + session.options.commitTimeout().toNanos();
+    session.runWhenComplete(query.result, this::acceptOutcome);
+    session.startOperation(query);
     // The query now owns the deadline and the answer to a stopped session.
     session.operations.remove(this);
-    OutcomeQuery query = new OutcomeQuery(session, lost.commitId());
-    query.deadlineNanos = lost.sendNanos() + session.options.commitTimeout().toNanos();
-    var _ = query.result.whenComplete(this::acceptOutcome);
-    session.startOperation(query);
   }
 
   private void acceptOutcome(@Nullable OptionalLong tid, @Nullable Throwable failure) {
@@ -180,6 +205,7 @@ final class CommitOperation extends Operation<Long> implements Link.ReplyHandler
   }
 
   private void handleNotSaved(Refused refused) {
+    unresolvedId = null;
     deadlineNanos = lastVoteNanos;
     if (refused.code() == ErrorCode.NOT_SAVED) {
       votedId = null;
@@ -247,13 +273,12 @@ final class CommitOperation extends Operation<Long> implements Link.ReplyHandler
     }
   }
 
-  private Attempt endAttempt() {
+  private void endAttempt() {
     Attempt ended = Objects.requireNonNull(attempt);
     attempt = null;
     uploadPermit.release();
     for (PendingFills.Fill fill : ended.fills()) {
       ended.link().fills.unregister(fill);
     }
-    return ended;
   }
 }

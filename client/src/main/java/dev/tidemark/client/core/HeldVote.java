@@ -137,18 +137,18 @@ final class HeldVote implements Link.ReplyHandler {
     }
     VoteOperation repetition = new VoteOperation(session, active, commitId);
     pendingRepetition = repetition;
-    var _ =
-        repetition.result.whenComplete(
-            (grant, failure) -> {
-              pendingRepetition = null;
-              if (grant != null) {
-                acceptGrant(grant);
-              }
-              if (grant != null || failure instanceof UnavailableException) {
-                scheduleRenewal();
-              }
-              afterRepetition.run();
-            });
+    session.runWhenComplete(
+        repetition.result,
+        (grant, failure) -> {
+          pendingRepetition = null;
+          if (grant != null) {
+            acceptGrant(grant);
+          }
+          if (grant != null || failure instanceof UnavailableException) {
+            scheduleRenewal();
+          }
+          afterRepetition.run();
+        });
     session.startOperation(repetition);
   }
 }

@@ -62,7 +62,7 @@ final class Link {
 
               @Override
               public void onClosed(String reason) {
-                session.runGuarded(() -> session.disconnect(Link.this, reason));
+                session.onLinkClosed(Link.this, reason);
               }
             });
   }
@@ -144,6 +144,11 @@ final class Link {
       flushNeeded = false;
       connection.flush();
     }
+  }
+
+  /** Closes the connection without a call to any request's handler. */
+  void closeConnection() {
+    connection.close();
   }
 
   void close() {

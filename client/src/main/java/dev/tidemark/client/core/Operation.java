@@ -26,7 +26,7 @@ abstract class Operation<T> {
 
   Operation(Session session, Duration timeout) {
     this.session = session;
-    this.result = new ReplyFuture<>(session.scheduler);
+    this.result = new ReplyFuture<>(session);
     this.deadlineNanos = session.getNanos() + timeout.toNanos();
   }
 
@@ -49,6 +49,20 @@ abstract class Operation<T> {
     fail(cause);
   }
 
+  /**
+   * Called after an {@link OutOfMemoryError}, which may have left the operation in any state. Its
+   * link and its timers are gone.
+   */
+  void onSessionRestarted(RuntimeException cause) {
+    fail(cause);
+  }
+
+  /** Like {@link #restart}, but also after the loss of the retry timer. */
+  final void restartWithoutTimer() {
+    retryScheduled = false;
+    restart();
+  }
+
   final String describeObstacle() {
     return lastRefusal == null
         ? session.describeState()
@@ -56,13 +70,13 @@ abstract class Operation<T> {
   }
 
   final void complete(T value) {
-    session.operations.remove(this);
     result.complete(value);
+    session.operations.remove(this);
   }
 
   final void fail(RuntimeException cause) {
-    session.operations.remove(this);
     result.completeExceptionally(cause);
+    session.operations.remove(this);
   }
 
   /** Fails the operation if {@code generation} has ended, and returns whether it did. */

@@ -91,6 +91,10 @@ final class Operations {
         .forEach(Operation::onDeadline);
   }
 
+  void notifyRestart(Supplier<RuntimeException> cause) {
+    List.copyOf(unfinished).forEach(operation -> operation.onSessionRestarted(cause.get()));
+  }
+
   void stopAll(Supplier<RuntimeException> cause) {
     List.copyOf(unfinished).forEach(operation -> operation.onSessionStopped(cause.get()));
   }

@@ -52,6 +52,11 @@ final class OutcomeQuery extends Operation<OptionalLong> implements Link.ReplyHa
     failUnknown(String.valueOf(cause.getMessage()));
   }
 
+  @Override
+  void onSessionRestarted(RuntimeException cause) {
+    restartWithoutTimer();
+  }
+
   private void failUnknown(String reason) {
     fail(new CommitOutcomeUnknownException(commitId, reason));
   }

@@ -37,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +82,7 @@ final class Session {
   final SnapshotPins pins = new SnapshotPins();
   final OidPool oidPool = new OidPool();
   final Operations operations = new Operations(this::getServingLink);
+  final HeapErrors heapErrors = new HeapErrors();
   final Watermark watermark;
   final Heartbeat heartbeat;
 
@@ -108,6 +110,9 @@ final class Session {
   private long tickSequence;
   private @Nullable Throwable fatalError;
   private long lastCommitSequence;
+
+  /** A restart increments it, and so cancels every earlier timer. */
+  private long restartCount;
 
   /** Per server, so that one that is silent does not prolong the wait for the next. */
   private final Map<String, Integer> timeoutFactors = new HashMap<>();
@@ -175,7 +180,12 @@ final class Session {
     if (detached) {
       drainInbox();
     } else if (drainScheduled.compareAndSet(false, true)) {
-      scheduler.execute(this::drainInbox);
+      try {
+        scheduler.execute(this::drainInbox);
+      } catch (OutOfMemoryError e) {
+        drainScheduled.set(false);
+        throw e;
+      }
     }
   }
 
@@ -194,18 +204,19 @@ final class Session {
     }
     if (!(state instanceof Stopped)
         && getNanos() - lastTickNanos > MAX_MISSED_TICKS * heartbeat.getTickNanos()) {
-      // An OutOfMemoryError in the event loop loses the timer that it was running.
+      // An error in the event loop may have lost the timer that it was running.
       scheduleTick();
     }
     flush();
   }
 
-  /** Runs {@code task} after a delay, unless the session has stopped by then. */
+  /** Runs {@code task} after a delay, unless the session has stopped or restarted by then. */
   void schedule(long delayNanos, Runnable task) {
+    long expectedRestartCount = restartCount;
     scheduler.schedule(
         delayNanos,
         () -> {
-          if (!(state instanceof Stopped)) {
+          if (!(state instanceof Stopped) && !hasFailed() && restartCount == expectedRestartCount) {
             runGuarded(task);
             flush();
           }
@@ -214,17 +225,41 @@ final class Session {
 
   /**
    * Runs {@code task}. An unexpected exception leaves the cache suspect, so it stops the session.
+   * After an {@link OutOfMemoryError}, the next {@link #flush} restarts the session instead.
    */
   void runGuarded(Runnable task) {
     try {
       task.run();
     } catch (RuntimeException | Error e) {
-      stopAfterError(e);
+      handleError(e);
     }
   }
 
+  /** Runs {@code action} as {@link #runGuarded} does; a plain stage would swallow its failure. */
+  <T> void runWhenComplete(
+      CompletableFuture<T> future, BiConsumer<@Nullable T, @Nullable Throwable> action) {
+    var _ =
+        future.whenComplete(
+            (value, failure) -> {
+              try {
+                action.accept(value, failure);
+              } catch (RuntimeException | Error e) {
+                handleError(e);
+              }
+            });
+  }
+
   void start() {
+    scheduler.startWatchdog(
+        () -> {
+          drainInbox();
+          return !(state instanceof Stopped);
+        });
     connect();
+    startTimers();
+  }
+
+  private void startTimers() {
     tick();
     maintenance.start();
     rebalancer.start();
@@ -233,7 +268,9 @@ final class Session {
   void close() {
     if (!(state instanceof Stopped)) {
       stop(() -> new IllegalStateException("The client is closed"));
-      maintenance.checkpoint();
+      if (!hasFailed()) {
+        maintenance.checkpoint();
+      }
     }
   }
 
@@ -250,15 +287,33 @@ final class Session {
     if (fatalError != null && !(state instanceof Stopped)) {
       stopAfterError(fatalError);
     }
-    runGuarded(operations::startQueuedLockRequests);
+    try {
+      if (!hasFailed()) {
+        sendQueuedMessages();
+      }
+    } catch (RuntimeException | Error e) {
+      handleError(e);
+    }
+    try {
+      if (heapErrors.isRestartNeeded() && fatalError == null && !(state instanceof Stopped)) {
+        restart();
+      }
+    } catch (RuntimeException | Error e) {
+      // After another OutOfMemoryError, the next call or the watchdog repeats the restart.
+      handleError(e);
+    }
+  }
+
+  private void sendQueuedMessages() {
+    operations.startQueuedLockRequests();
     if (state instanceof Serving(Link link)) {
-      runGuarded(link::sendQueuedReads);
+      link.sendQueuedReads();
     }
     if (state instanceof Serving(Link link)) {
       String address = rebalancer.takeTarget(link);
       if (address != null) {
         servers.selectFirst(address);
-        runGuarded(() -> disconnect(link, "moving to " + address));
+        disconnect(link, "moving to " + address);
       }
     }
     if (state instanceof Linked linked) {
@@ -270,7 +325,11 @@ final class Session {
   }
 
   boolean isCurrent(Link link) {
-    return state instanceof Linked linked && linked.link() == link;
+    return state instanceof Linked linked && linked.link() == link && !hasFailed();
+  }
+
+  private boolean hasFailed() {
+    return fatalError != null || heapErrors.isRestartNeeded();
   }
 
   boolean hasPongAfter(long pingNanos) {
@@ -314,7 +373,7 @@ final class Session {
   }
 
   void onMessage(Link link, long requestId, Message message) {
-    if (!isCurrent(link) || fatalError != null) {
+    if (!isCurrent(link)) {
       return;
     }
     try {
@@ -337,7 +396,16 @@ final class Session {
       LOG.warn("Protocol violation by {}: {}", link.address, e.getMessage());
       runGuarded(() -> disconnect(link, "protocol violation: " + e.getMessage()));
     } catch (RuntimeException | Error e) {
-      stopAfterError(e);
+      handleError(e);
+    }
+  }
+
+  void onLinkClosed(Link link, String reason) {
+    try {
+      disconnect(link, reason);
+    } catch (RuntimeException | Error e) {
+      handleError(e);
+      flush();
     }
   }
 
@@ -360,8 +428,7 @@ final class Session {
 
   private void connect() {
     if (servers.isRoundComplete() && binding.startRound()) {
-      ClusterSurvey survey =
-          new ClusterSurvey(options.servers(), scheduler, this::connectAfterSurvey);
+      ClusterSurvey survey = new ClusterSurvey(options.servers(), scheduler, this::onSurveyEnded);
       state = new Surveying(survey);
       survey.start(connector, options.unavailableTimeout());
     } else {
@@ -369,11 +436,17 @@ final class Session {
     }
   }
 
+  private void onSurveyEnded(ClusterTally tally) {
+    if (!hasFailed()) {
+      runGuarded(() -> connectAfterSurvey(tally));
+    }
+    flush();
+  }
+
   private void connectAfterSurvey(ClusterTally tally) {
     state = new Disconnected();
     if (binding.acceptSurvey(tally, watermark.getDatabaseId())) {
-      runGuarded(this::openLink);
-      flush();
+      openLink();
     } else {
       schedule(servers.computeDelayNanos(), this::connect);
     }
@@ -479,6 +552,10 @@ final class Session {
       disconnect(linked.link(), "the machine was suspended, or its clock was set forward");
     }
     wallOffsetNanos = offsetNanos;
+    if (state instanceof Surveying(ClusterSurvey survey) && survey.hasEnded()) {
+      // An OutOfMemoryError has lost the survey's result.
+      connect();
+    }
     if (state instanceof Linked linked) {
       heartbeat.recordTraffic(linked.link().getReceivedBytes(), linked.link().getSentBytes());
       int timeoutFactor = timeoutFactors.getOrDefault(linked.link().address, 1);
@@ -534,6 +611,52 @@ final class Session {
     return state instanceof Serving serving && findLeasedGeneration() != null
         ? serving.link()
         : null;
+  }
+
+  private void handleError(Throwable error) {
+    lease = null;
+    if (!heapErrors.tryRecord(error)) {
+      stopAfterError(error);
+    }
+  }
+
+  /**
+   * Discards all that an {@link OutOfMemoryError} may have left half updated: the connection, the
+   * timers, the cache and the operations. It can be repeated after a failure at any step.
+   */
+  private void restart() {
+    int errorCount = heapErrors.getErrorCount();
+    restartCount++;
+    lease = null;
+    if (state instanceof Linked linked) {
+      linked.link().closeConnection();
+    } else if (state instanceof Surveying(ClusterSurvey survey)) {
+      survey.cancel();
+    }
+    state = new Disconnected();
+    disconnectNanos = getNanos();
+    lastFailure = "an OutOfMemoryError in the client";
+    rebalancer.stop();
+    oidPool.clear();
+    var _ = oidPool.endRefill();
+    String message = "The client discarded its cache after an OutOfMemoryError; nothing was saved";
+    watermark.reset(
+        watermark.getGeneration().findCluster(),
+        watermark.getPosition(),
+        () -> new UnavailableException(message));
+    operations.notifyRestart(() -> new UnavailableException(message));
+    prefetchedOidCount = 0;
+    schedule(servers.computeDelayNanos(), this::connect);
+    startTimers();
+    heapErrors.recordRestart(errorCount);
+    try {
+      LOG.error(
+          "Client {} discards its cache, and reconnects",
+          options.name(),
+          heapErrors.getLastError());
+    } catch (OutOfMemoryError | LinkageError _) {
+      // The restart is complete, and needs no repetition.
+    }
   }
 
   private void stopAfterError(Throwable error) {

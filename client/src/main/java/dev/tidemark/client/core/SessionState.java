@@ -10,6 +10,7 @@ import java.util.function.Supplier;
  * Disconnected --Hello--&gt; Verifying --Welcome--&gt; CatchingUp --Pong--&gt; Serving
  * Disconnected --the cluster is in doubt--&gt; Surveying --&gt; Verifying or Disconnected
  * a state with a link --closed, silent, or protocol violation--&gt; Disconnected
+ * any state --OutOfMemoryError--&gt; Disconnected, with an empty cache
  * any state --close(), diverged history, or broken invariant--&gt; Stopped
  * </pre>
  */

@@ -35,20 +35,18 @@ final class UploadPermit {
             id -> Reserve.createUpload(id, costBytes, request.reservationId() != 0),
             false);
     reservation = requested;
-    var _ = operation.result.whenComplete((_, _) -> release());
-    var _ =
-        requested
-            .getGrant()
-            .whenComplete(
-                (_, failure) -> {
-                  if (failure instanceof RuntimeException cause) {
-                    if (requested.equals(reservation)) {
-                      operation.fail(cause);
-                    }
-                  } else {
-                    operation.restart();
-                  }
-                });
+    operation.session.runWhenComplete(operation.result, (_, _) -> release());
+    operation.session.runWhenComplete(
+        requested.getGrant(),
+        (_, failure) -> {
+          if (failure instanceof RuntimeException cause) {
+            if (requested.equals(reservation)) {
+              operation.fail(cause);
+            }
+          } else {
+            operation.restart();
+          }
+        });
     operation.session.startOperation(requested.getAcquisition());
     return false;
   }

@@ -105,11 +105,12 @@ final class Watermark {
 
   /**
    * Discards the cache and continues at {@code position}. The generation ends first, so a lookup
-   * that finds an entry of the new history also finds that its transaction has failed.
+   * that finds an entry of the new history also finds that its transaction has failed. {@code
+   * cluster} and {@code position} may be null only before the first welcome.
    */
   void reset(
-      ClusterIdentity cluster,
-      HistoryPosition position,
+      @Nullable ClusterIdentity cluster,
+      @Nullable HistoryPosition position,
       Supplier<TidemarkException> transactionFailure) {
     if (databaseId != null) {
       counters.cacheResets.increment();
@@ -117,9 +118,13 @@ final class Watermark {
     generation.end(transactionFailure);
     cache.clear();
     recent.clear();
-    moveTo(position);
+    if (position != null) {
+      moveTo(position);
+    }
     Generation next = new Generation(generation.getNumber() + 1);
-    next.bindCluster(cluster);
+    if (cluster != null) {
+      next.bindCluster(cluster);
+    }
     generation = next;
     observer.onReset(generation.getNumber(), tid);
   }

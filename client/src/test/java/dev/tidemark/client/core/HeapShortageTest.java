@@ -1,11 +1,22 @@
 package dev.tidemark.client.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.testing.ExpectedFailure;
+import dev.tidemark.client.TidemarkException;
+import dev.tidemark.client.UnavailableException;
+import dev.tidemark.client.core.ScriptedConnection.Request;
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.Message.Load;
+import dev.tidemark.protocol.Message.QueryOutcome;
+import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.Message.Saved;
+import dev.tidemark.protocol.Message.Verdict;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The application exhausts the heap for a moment. */
 class HeapShortageTest extends ScriptedSession {
@@ -27,17 +38,97 @@ class HeapShortageTest extends ScriptedSession {
   }
 
   @Test
-  @ExpectedFailure(bug = 42, message = "The client stopped after an internal error")
   void clientOutlastsAnOutOfMemoryErrorInItsSession() {
-    onWatermarkPublished =
-        () -> {
-          throw new OutOfMemoryError("injected");
-        };
+    cacheVersion(Y, 5);
+    WritableSnapshot earlier = begin();
+    CompletableFuture<?> unanswered = earlier.load(X);
+    server.expect(Load.class);
+
+    failDuringInvalidation();
+
+    assertThat(getFailure(unanswered)).isInstanceOf(UnavailableException.class);
+    assertThat(getStatistics().serving()).isFalse();
+    assertThat(observedEvents).containsExactly("reset to 20");
+    acceptNextConnection();
+    assertThatThrownBy(() -> earlier.load(Y).join()).hasMessageContaining("OutOfMemoryError");
+    expectMiss(begin(), Y, 5);
+    idle(LEASE.multipliedBy(2));
+    assertThat(getStatistics().serving()).isTrue();
+    assertThat(connections).hasSize(2);
+  }
+
+  @Test
+  void watchdogRepeatsAFailedRestart() {
+    onCacheReset = HeapShortageTest::throwError;
+    failDuringInvalidation();
+    scheduler.advance(LEASE);
+    assertThat(connections).hasSize(1);
+
+    onCacheReset = () -> {};
+    scheduler.runWatchdog();
+
+    acceptNextConnection();
+    expectMiss(begin(), X, 20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitThatFailedWhileItWasSentIsResolved(boolean saved) {
+    WritableSnapshot transaction = begin();
+    transaction.write(X, WritableSnapshot.AS_READ, encodeVersion(X, 20));
+    server.afterSend = HeapShortageTest::throwError;
+    CompletableFuture<Long> commit = transaction.commit();
+    scheduler.runDueTasks();
+    assertThat(connections.getFirst().isClosed()).isTrue();
+    assertThat(commit).isNotDone();
+
+    acceptNextConnection();
+    Request<QueryOutcome> query = server.expect(QueryOutcome.class);
+    invalidate(20, X);
+    server.reply(query, saved ? new Saved(20) : new Refused(ErrorCode.NOT_SAVED, "fenced"));
+    scheduler.advance(Duration.ofMillis(10));
+
+    if (saved) {
+      assertThat(getResult(commit)).isEqualTo(20);
+    } else {
+      assertThat(getFailure(commit)).isInstanceOf(UnavailableException.class);
+    }
+    server.expectNothing();
+  }
+
+  @Test
+  void lostResultFailsOnlyAfterAnOutOfMemoryError() {
+    ReplyFuture<?> lost = new ReplyFuture<>(begin().session);
+    Duration timeout = UNAVAILABLE_TIMEOUT.plus(COMMIT_TIMEOUT);
+    lost.failIfAbandoned();
+    idle(timeout);
+    lost.failIfAbandoned();
+    assertThat(lost).isNotDone();
+
+    failDuringInvalidation();
+    lost.failIfAbandoned();
+    scheduler.pause(timeout.minusNanos(1));
+    lost.failIfAbandoned();
+    assertThat(lost).isNotDone();
+    scheduler.pause(Duration.ofNanos(1));
+    lost.failIfAbandoned();
+
+    assertThat(lost.exceptionNow()).isExactlyInstanceOf(TidemarkException.class);
+  }
+
+  private static void throwError() {
+    throw new OutOfMemoryError("injected");
+  }
+
+  private void failDuringInvalidation() {
+    onWatermarkPublished = HeapShortageTest::throwError;
     invalidate(20, X);
     onWatermarkPublished = () -> {};
-    CompletableFuture<SnapshotPoint> begin = core.chooseSnapshot();
-    scheduler.runDueTasks();
+    assertThat(connections.getFirst().isClosed()).isTrue();
+  }
 
-    assertThat(begin).isNotCompletedExceptionally();
+  private void acceptNextConnection() {
+    welcome(Verdict.RESUME, expectNextHello().position().tid());
+    server.answerLastPing();
   }
 }

@@ -4,6 +4,7 @@ import dev.tidemark.protocol.transport.Scheduler;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.PriorityQueue;
+import java.util.function.BooleanSupplier;
 
 /** A scheduler that runs only when the test steps it, on a clock that the test moves. */
 final class ManualScheduler implements Scheduler {
@@ -13,6 +14,7 @@ final class ManualScheduler implements Scheduler {
       new PriorityQueue<>(Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::order));
   private long nowNanos = 1_000_000_000;
   private long taskCount;
+  private BooleanSupplier watchdog = () -> false;
   private long wallOffsetNanos;
 
   @Override
@@ -33,6 +35,15 @@ final class ManualScheduler implements Scheduler {
   @Override
   public long getWallOffsetNanos() {
     return wallOffsetNanos;
+  }
+
+  @Override
+  public void startWatchdog(BooleanSupplier task) {
+    watchdog = task;
+  }
+
+  void runWatchdog() {
+    var _ = watchdog.getAsBoolean();
   }
 
   /** Moves only the wall clock, as a suspend of the machine does. */

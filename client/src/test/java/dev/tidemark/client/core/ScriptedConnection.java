@@ -26,6 +26,9 @@ final class ScriptedConnection implements Connection {
   private Ping lastPing;
   private boolean closed;
 
+  /** Runs after each message has been queued. */
+  Runnable afterSend = () -> {};
+
   ScriptedConnection(String address, ManualScheduler scheduler, ConnectionHandler handler) {
     this.address = address;
     this.scheduler = scheduler;
@@ -106,6 +109,7 @@ final class ScriptedConnection implements Connection {
   public void send(long requestId, Message message) {
     if (!closed) {
       unflushed.add(new Request<>(requestId, message));
+      afterSend.run();
     }
   }
 

@@ -60,6 +60,7 @@ abstract class ScriptedSession {
   final List<ScriptedConnection> connections = new ArrayList<>();
   final List<String> observedEvents = new ArrayList<>();
   Runnable onWatermarkPublished = () -> {};
+  Runnable onCacheReset = () -> {};
   ObjectCache cache;
   ClientCore core;
 
@@ -110,6 +111,7 @@ abstract class ScriptedSession {
 
           @Override
           public void onReset(long cacheGeneration, long lastTid) {
+            onCacheReset.run();
             observedEvents.add("reset to " + lastTid);
           }
         };
@@ -149,9 +151,13 @@ abstract class ScriptedSession {
 
   /** Breaks the connection, and returns the next one's hello. */
   Hello breakConnection() {
-    ScriptedConnection broken = server;
-    broken.close();
-    while (server.equals(broken)) {
+    server.close();
+    return expectNextHello();
+  }
+
+  /** Advances until the client has replaced its closed connection, and returns the hello. */
+  Hello expectNextHello() {
+    for (int millis = 0; server.isClosed() && millis < 60_000; millis++) {
       scheduler.advance(Duration.ofMillis(1));
     }
     return server.expect(Hello.class).message();

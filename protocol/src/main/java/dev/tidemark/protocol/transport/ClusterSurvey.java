@@ -45,6 +45,10 @@ public final class ClusterSurvey {
     scheduler.schedule(Math.min(timeout.toNanos(), MAX_DURATION_NANOS), this::reportResult);
   }
 
+  public boolean hasEnded() {
+    return ended;
+  }
+
   public void cancel() {
     ended = true;
     connections.forEach(Connection::close);

@@ -1,21 +1,32 @@
 package dev.tidemark.protocol.transport;
 
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Blocks an application's thread until a future is done. On a worker of the common pool, {@link
  * CompletableFuture#join} would instead run the application's other stages inside the waiting call.
  */
 public final class CompletionWaiter implements ForkJoinPool.ManagedBlocker {
-  private final CountDownLatch completion = new CountDownLatch(1);
+  private static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final CompletableFuture<?> future;
 
   private boolean spareWorkerRequested;
 
+  /** A future whose completion an {@link OutOfMemoryError} may have prevented. */
+  public interface Abandonable {
+    /** Fails the future if nothing else will complete it. Its waiter calls this every second. */
+    void failIfAbandoned();
+  }
+
   private CompletionWaiter(CompletableFuture<?> future) {
-    var _ = future.whenComplete((_, _) -> completion.countDown());
+    this.future = future;
+    Thread waiter = Thread.currentThread();
+    var _ = future.whenComplete((_, _) -> LockSupport.unpark(waiter));
   }
 
   public static void waitUntilDone(CompletableFuture<?> future) throws InterruptedException {
@@ -55,19 +66,26 @@ public final class CompletionWaiter implements ForkJoinPool.ManagedBlocker {
         // The pool cannot start a spare worker, so this one blocks without a replacement.
       }
     }
-    if (!isReleasable()) {
-      completion.await();
-    }
+    block();
   }
 
+  /** It parks, because the JDK's latches ignore their timeout after an {@link OutOfMemoryError}. */
   @Override
   public boolean block() throws InterruptedException {
-    completion.await();
+    while (!isReleasable()) {
+      if (Thread.interrupted()) {
+        throw new InterruptedException();
+      }
+      LockSupport.parkNanos(this, CHECK_INTERVAL_NANOS);
+      if (!isReleasable() && future instanceof Abandonable abandonable) {
+        abandonable.failIfAbandoned();
+      }
+    }
     return true;
   }
 
   @Override
   public boolean isReleasable() {
-    return completion.getCount() == 0;
+    return future.isDone();
   }
 }

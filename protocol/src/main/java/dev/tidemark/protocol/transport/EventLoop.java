@@ -5,6 +5,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,6 +16,7 @@ import org.slf4j.LoggerFactory;
 final class EventLoop implements Executor {
   private static final Logger LOGGER = LoggerFactory.getLogger(EventLoop.class);
   private static final int MAX_TASKS_PER_ITERATION = 256;
+  private static final long HEAP_RETRY_DELAY_NANOS = 100_000_000;
 
   private final Poller poller;
   private final Thread thread;
@@ -24,6 +26,7 @@ final class EventLoop implements Executor {
 
   // Confined to the thread.
   private final TimerQueue timers = new TimerQueue();
+  private final Executor timerRunner = this::runWithRetry;
 
   /** Starts the thread, which closes {@code poller} when it ends. */
   EventLoop(String threadName, Poller poller) throws IOException {
@@ -55,13 +58,17 @@ final class EventLoop implements Executor {
     }
   }
 
-  /** Runs {@code task} after {@code delayNanos}, and not before the sockets have been polled. */
+  /**
+   * Runs {@code task} after {@code delayNanos}, and not before the sockets have been polled. It is
+   * repeated while it throws {@link OutOfMemoryError}, so it must be idempotent.
+   */
   void schedule(long delayNanos, Runnable task) {
     long deadlineNanos = timers.computeDeadlineNanos(delayNanos);
     if (isCurrentThread()) {
       timers.add(deadlineNanos, task);
     } else {
-      execute(() -> timers.add(deadlineNanos, task));
+      Runnable addition = () -> timers.add(deadlineNanos, task);
+      execute(() -> runWithRetry(addition));
     }
   }
 
@@ -76,6 +83,8 @@ final class EventLoop implements Executor {
   }
 
   private void runUntilClosed() {
+    // Resolves the class, which needs heap, before runWithRetry needs it without any.
+    LockSupport.parkNanos(0);
     try (poller) {
       while (!closed) {
         try {
@@ -107,6 +116,20 @@ final class EventLoop implements Executor {
     for (int count = 0; count < MAX_TASKS_PER_ITERATION && !tasks.isEmpty(); count++) {
       tasks.remove().run();
     }
-    timers.runDueTimers(endSequence, Runnable::run);
+    timers.runDueTimers(endSequence, timerRunner);
+  }
+
+  /**
+   * Allocates nothing. The thread holds no lock here, so an application can still free its heap.
+   */
+  private void runWithRetry(Runnable task) {
+    while (!closed) {
+      try {
+        task.run();
+        return;
+      } catch (OutOfMemoryError _) {
+        LockSupport.parkNanos(HEAP_RETRY_DELAY_NANOS);
+      }
+    }
   }
 }

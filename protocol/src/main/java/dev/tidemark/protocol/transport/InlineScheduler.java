@@ -5,6 +5,7 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +19,8 @@ public final class InlineScheduler implements Scheduler {
 
   /** Bounds the work that one caller does for others. */
   private static final int MAX_TASKS_PER_CALL = 16;
+
+  private static final long WATCHDOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final EventLoop loop;
   private final SerialExecutor lock;
@@ -63,12 +66,12 @@ public final class InlineScheduler implements Scheduler {
 
   @Override
   public void schedule(long delayNanos, Runnable task) {
-    loop.schedule(
-        delayNanos,
-        () -> {
-          replyPoller.revokeIfStalled();
-          execute(task);
-        });
+    loop.schedule(delayNanos, new Timer(task));
+  }
+
+  @Override
+  public void startWatchdog(BooleanSupplier task) {
+    loop.schedule(WATCHDOG_INTERVAL_NANOS, new Watchdog(task));
   }
 
   @Override
@@ -97,7 +100,51 @@ public final class InlineScheduler implements Scheduler {
     try {
       task.run();
     } catch (RuntimeException | Error failure) {
-      LOGGER.error("A scheduler task failed", failure);
+      try {
+        LOGGER.error("A scheduler task failed", failure);
+      } catch (OutOfMemoryError _) {
+        // The task's failure was probably the same shortage.
+      }
+    }
+  }
+
+  /** The event loop may repeat it after an {@link OutOfMemoryError}, but its task runs once. */
+  private final class Timer implements Runnable {
+    private final Runnable task;
+    private boolean started;
+
+    Timer(Runnable task) {
+      this.task = task;
+    }
+
+    @Override
+    public void run() {
+      replyPoller.revokeIfStalled();
+      execute(
+          () -> {
+            if (!started) {
+              started = true;
+              task.run();
+            }
+          });
+    }
+  }
+
+  /** The event loop schedules its next run, so that a failure of its task cannot end it. */
+  private final class Watchdog implements Runnable {
+    private final BooleanSupplier task;
+    private volatile boolean ended;
+
+    Watchdog(BooleanSupplier task) {
+      this.task = task;
+    }
+
+    @Override
+    public void run() {
+      if (!ended) {
+        execute(() -> ended = ended || !task.getAsBoolean());
+        loop.schedule(WATCHDOG_INTERVAL_NANOS, this);
+      }
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.tidemark.protocol.transport;
 
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 
 /**
  * One logical thread with a monotonic clock: an event loop or a lock in production, a seeded queue
@@ -35,6 +36,13 @@ public interface Scheduler extends Executor {
 
   /** Runs {@code task} after {@code delayNanos}. The task checks whether it is still needed. */
   void schedule(long delayNanos, Runnable task);
+
+  /**
+   * Runs {@code task} every second until it returns false, also after it has thrown. It repairs
+   * what an {@link OutOfMemoryError} has interrupted, so a scheduler that cannot outlast one
+   * ignores it.
+   */
+  default void startWatchdog(BooleanSupplier task) {}
 
   /**
    * Runs the next part of a long job after the input that is waiting, so that single loads do not
