@@ -1,13 +1,24 @@
-# Bug 73: one mistaken map handle does permanent damage (open)
+# Bug 73: one mistaken map handle does permanent damage (partly open)
 
 **Found by** an independent model-written test of commits.
 
-**Symptom.** After a write with a larger `maxNodeBytes`, an imported map refuses its own handle. So does one whose first write after
+**Symptom.** After a write with a larger `maxNodeBytes`, an imported map refused its own handle. So did one whose first write after
 the import had the wrong `uncached` flag.
 
-**Cause.** No root stores its node size, and an export omits the root's kind.
+**Cause.** No root stores its node size, and an export omitted the root's kind. The handover took both from the first vote.
 
-**Not attempted.** A fix needs both in the root and in the export, while logs of 0.2 must replay to identical nodes. Verifying a
-handover against the largest node size would drop `TreeChecker`'s guarantee that `TreeUpdate` cannot fail in apply.
+**Fix.** The handover verifies against the largest node size. That admits nothing new: a map that the servers own already takes writes
+with any size. An export appends the kind to the root's reference list (`ExportedRoots`), and the handover uses it, so the mistaken
+vote is refused as before the export. The same mistake could store a key that the map's own handle silently failed to remove; that
+removal now throws.
 
-**Test.** Expected failure: `CommitAdmissionTest.handleWithAnotherNodeSizeIsRefused`.
+**Cost.** An exported root has one or two more references. `ObjectVersion` has a `kind`. Removing a key that is too long for the handle
+loads its path.
+
+**Open.** The write with the wrong size is still saved. A size in the root's data is unreadable for clients of 0.2, whose `NodeCodec`
+accepts one shape. One in its envelope makes servers of 0.2 and 0.3 compute different roots from one log during a rolling upgrade.
+Existing maps and earlier exports have neither the size nor, in an export, the kind, and equal bytes can come from either handle.
+
+**Tests.** `MapHandoverTest.nodesOfALargerHandleAreTakenOver` and `removalOfAStoredKeyAboveTheHandlesLimitIsNotIgnored`;
+`UncachedMapOperationsTest.importedMapKeepsItsKindAfterAWriteThroughAWrongHandle`. Expected failure:
+`CommitAdmissionTest.handleWithAnotherNodeSizeIsRefused`.

@@ -5,6 +5,7 @@ import dev.tidemark.client.core.ClientCore;
 import dev.tidemark.client.core.Snapshot;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.tree.MapQuery;
 import java.lang.foreign.Arena;
@@ -261,7 +262,8 @@ class BlockingReadTransaction implements ReadTransaction {
         snapshot.getVisibleEndTid(version),
         envelope == null ? null : Envelope.getData(envelope),
         envelope == null ? NO_OIDS : Envelope.getReferencedOids(envelope),
-        envelope == null || Envelope.hasCompleteReferences(envelope));
+        envelope == null || Envelope.hasCompleteReferences(envelope),
+        envelope == null ? ObjectKind.PLAIN : Envelope.getKind(envelope));
   }
 
   private <T> T requireExisting(long oid, @Nullable T envelope) {

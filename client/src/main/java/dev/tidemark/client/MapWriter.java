@@ -6,6 +6,7 @@ import dev.tidemark.tree.KeyIntersection;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.MapChanges;
 import dev.tidemark.tree.MapWrite.Action;
+import dev.tidemark.tree.NodeLimits;
 import dev.tidemark.tree.TreeChecker;
 import dev.tidemark.tree.TreeEntry;
 import dev.tidemark.tree.TreeNode;
@@ -78,8 +79,17 @@ public final class MapWriter extends MapReader {
     prepareWrite().put(entry.createCopy());
   }
 
-  /** Counts as a write of {@code key} even if it is absent. */
+  /**
+   * Counts as a write of {@code key} even if it is absent.
+   *
+   * @throws IllegalArgumentException if the map has {@code key}, but it is too long for this handle
+   */
   public void remove(byte[] key) {
+    if (!NodeLimits.isStorableKey(key, handle.maxNodeBytes()) && findEntry(key) != null) {
+      throw new IllegalArgumentException(
+          "Map %s has a key of %s bytes, above an eighth of this handle's maxNodeBytes=%s. Remove it through a handle with the maxNodeBytes that wrote it"
+              .formatted(handle.rootOid(), key.length, handle.maxNodeBytes()));
+    }
     prepareWrite().remove(key.clone());
   }
 

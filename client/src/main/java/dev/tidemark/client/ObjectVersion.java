@@ -1,5 +1,6 @@
 package dev.tidemark.client;
 
+import dev.tidemark.protocol.ObjectKind;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param data the object's bytes, or null if it does not exist
  * @param referencesComplete whether {@code referencedOids} lists every reference; otherwise it is
  *     empty, and the writer did not state them
+ * @param kind {@link ObjectKind#PLAIN}, unless it is a node of a map that the servers own
  */
 public record ObjectVersion(
     long oid,
@@ -19,11 +21,23 @@ public record ObjectVersion(
     long endTid,
     byte @Nullable [] data,
     long[] referencedOids,
-    boolean referencesComplete) {
+    boolean referencesComplete,
+    ObjectKind kind) {
   public static final long OPEN = Long.MAX_VALUE;
 
   /** The {@code startTid} of a transaction's own buffered write. */
   public static final long UNCOMMITTED = -1;
+
+  /** Creates a version of a plain object. */
+  public ObjectVersion(
+      long oid,
+      long startTid,
+      long endTid,
+      byte @Nullable [] data,
+      long[] referencedOids,
+      boolean referencesComplete) {
+    this(oid, startTid, endTid, data, referencedOids, referencesComplete, ObjectKind.PLAIN);
+  }
 
   public boolean exists() {
     return data != null;

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.client.ConflictException;
 import dev.tidemark.client.MapHandle;
+import dev.tidemark.client.MapWriter;
+import dev.tidemark.client.NodeCache;
 import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
+import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.tree.MapChanges;
 import dev.tidemark.tree.NodeCodec;
 import dev.tidemark.tree.NodeStore;
@@ -82,6 +85,45 @@ class MapHandoverTest {
   }
 
   @Test
+  void nodesOfALargerHandleAreTakenOver() {
+    addAsPlainWrites(IntStream.range(0, 200), 4096);
+    assertThat(loadNode(rootOid).getSizeBytes()).isGreaterThan(NODE_BYTES);
+
+    database.run(tx -> set.add(tx, 200));
+
+    assertThat(database.read(set::checkStructure).entryCount()).isEqualTo(201);
+  }
+
+  @Test
+  void removalOfAStoredKeyAboveTheHandlesLimitIsNotIgnored() {
+    MapHandle handle = client.run(tx -> tx.createMap(4096));
+    byte[] key = new byte[100];
+    try (Transaction tx = client.begin()) {
+      tx.openMap(handle, NodeCache.NONE).put(TreeEntry.ofKey(key));
+      tx.commit();
+    }
+    try (Transaction tx = client.begin()) {
+      MapWriter map = tx.openMap(new MapHandle(handle.rootOid(), NODE_BYTES), NodeCache.NONE);
+      map.remove(new byte[101]);
+      assertThatThrownBy(() -> map.remove(key))
+          .isInstanceOf(IllegalArgumentException.class)
+          .hasMessageContaining("maxNodeBytes");
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = 73, message = "has uncached=true, but its handle has uncached=false")
+  void rootWithoutAnExportedKindSurvivesAWrongHandle() {
+    try (Transaction tx = client.begin()) {
+      tx.openMap(new MapHandle(rootOid, NODE_BYTES, true), NodeCache.NONE).remove(new byte[1]);
+      tx.commit();
+    } catch (RefusedException _) {
+      // A refusal of the wrong handle is correct too.
+    }
+    assertThat(database.<Boolean>run(tx -> set.add(tx, 1))).isTrue();
+  }
+
+  @Test
   void copyOfARootCannotShareTheNodesOfAnotherMap() {
     addAsPlainWrites(IntStream.range(0, 50));
     long copyOid = client.run(tx -> tx.create(tx.load(rootOid)));
@@ -102,7 +144,11 @@ class MapHandoverTest {
   }
 
   private void addAsPlainWrites(IntStream keys) {
-    MapChanges changes = new MapChanges(NODE_BYTES);
+    addAsPlainWrites(keys, NODE_BYTES);
+  }
+
+  private void addAsPlainWrites(IntStream keys, int maxNodeBytes) {
+    MapChanges changes = new MapChanges(maxNodeBytes);
     keys.forEach(key -> changes.put(TreeEntry.ofKey(KEYS.encode(key).data())));
     try (Transaction tx = client.begin()) {
       TreeUpdate.applyWrite(new PlainNodes(tx), rootOid, changes.createWrite(false));

@@ -2,6 +2,7 @@ package dev.tidemark.operations;
 
 import static dev.tidemark.operations.CommandOutcome.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.client.MapHandle;
 import dev.tidemark.client.MapReader;
@@ -36,6 +37,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Invalidations omit the nodes of an uncached map, and no copy of the data may depend on them. */
 class UncachedMapOperationsTest {
@@ -93,6 +96,27 @@ class UncachedMapOperationsTest {
   void importedMapIsReadAndThenHandedOver() {
     runExport();
     importAndCheckExport();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void importedMapKeepsItsKindAfterAWriteThroughAWrongHandle(boolean uncached) {
+    keys.clear();
+    handle = client.run(tx -> uncached ? tx.createUncachedMap(256) : tx.createMap(256));
+    toggleKeys(client, 300);
+    runExport();
+    MapHandle wrongHandle = new MapHandle(handle.rootOid(), 256, !uncached);
+
+    try (EmbeddedServer copy = EmbeddedServer.start();
+        TidemarkClient copyClient = copy.createClientBuilder().connect()) {
+      runCommand(new ImportCommand(), "--servers", copy.getAddress(), "--input", getExport())
+          .assertSuccess();
+      try (Transaction tx = copyClient.beginLatest()) {
+        tx.openMap(wrongHandle, NodeCache.NONE).remove(new byte[1]);
+        assertThatThrownBy(tx::commit).hasMessageContaining("has uncached=" + uncached + ", but");
+      }
+      checkCopy(copy, List.copyOf(keys));
+    }
   }
 
   @Test

@@ -78,6 +78,7 @@ class TreeUpdateTest {
       int maxNodeBytes = commit % 2 == 0 ? 4096 : 256;
       nodes.applyWrite(runRandomOperations(random, maxNodeBytes, 20, commit).createWrite(false));
       assertReadsMatchModel(random, new MapChanges(maxNodeBytes));
+      nodes.assertValid(4096);
     }
   }
 

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.protocol.ObjectKind;
+import dev.tidemark.tree.ExportedRoots;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +50,10 @@ public record ArchivedObject(
 
   public static ArchivedObject from(ObjectVersion version) {
     return new ArchivedObject(
-        version.oid(), version.data(), version.referencedOids(), version.referencesComplete());
+        version.oid(),
+        version.data(),
+        ExportedRoots.appendKind(version.oid(), version.kind(), version.referencedOids()),
+        version.referencesComplete());
   }
 
   @JsonIgnore

@@ -1,12 +1,15 @@
 package dev.tidemark.server.commit;
 
+import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.tree.ExportedRoots;
 import dev.tidemark.tree.MalformedTreeException;
 import dev.tidemark.tree.NodeEnvelopes;
+import dev.tidemark.tree.NodeLimits;
 import dev.tidemark.tree.TreeChecker;
 import dev.tidemark.tree.TreeNode;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -33,8 +36,9 @@ final class MapHandover {
 
   private final ObjectStore store;
   private final long rootOid;
-  private final int maxNodeBytes;
-  private final boolean uncached;
+
+  /** That of the first vote, unless the root states the kind with which it was exported. */
+  private boolean uncached;
 
   /** The OID and TID of each plain node, children before parents. */
   private final LongArrayList plainVersions = new LongArrayList();
@@ -42,11 +46,10 @@ final class MapHandover {
   private int nextIndex;
   private long newestTid;
 
-  MapHandover(ObjectStore store, long rootOid, int maxNodeBytes, boolean uncached) {
+  MapHandover(ObjectStore store, long rootOid, boolean uncached) {
     this.uncached = uncached;
     this.store = store;
     this.rootOid = rootOid;
-    this.maxNodeBytes = maxNodeBytes;
   }
 
   /**
@@ -58,11 +61,18 @@ final class MapHandover {
     if (root == null || Envelope.getKind(root) != ObjectKind.PLAIN) {
       return;
     }
+    ObjectKind exportedKind =
+        ExportedRoots.readKind(
+            rootOid,
+            NodeEnvelopes.decodeNode(rootOid, root),
+            Envelope.getReferencedOids(Compression.expand(root)));
+    uncached = exportedKind.isRoot() ? exportedKind.isUncached() : uncached;
     Long2LongOpenHashMap plainTids = new Long2LongOpenHashMap();
+    // No map stores its limit, so a write through another handle may have left larger nodes.
     TreeChecker.checkTree(
         oid -> loadNode(oid, plainTids),
         rootOid,
-        maxNodeBytes,
+        NodeLimits.MAX_NODE_BYTES,
         (oid, _) -> {
           if (plainTids.containsKey(oid)) {
             plainVersions.add(oid);

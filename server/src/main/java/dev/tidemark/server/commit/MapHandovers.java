@@ -60,10 +60,7 @@ final class MapHandovers {
           continue;
         }
         waitersByRoot.put(rootOid, new ArrayList<>());
-        prepareCommit(
-            rootOid,
-            new MapHandover(store, rootOid, map.write().maxNodeBytes(), map.uncached()),
-            true);
+        prepareCommit(rootOid, new MapHandover(store, rootOid, map.uncached()), true);
       }
       Objects.requireNonNull(waitersByRoot.get(rootOid)).add(waiter);
       return true;
