@@ -63,7 +63,8 @@ final class StateRestorer {
             lastCommitTid,
             manifest.position().tid(),
             manifest.nextOid(),
-            Instant.EPOCH.plus(manifest.updateTimeMicros(), ChronoUnit.MICROS)));
+            Instant.EPOCH.plus(manifest.updateTimeMicros(), ChronoUnit.MICROS),
+            RestoreCounter.acquireIndex(archive)));
   }
 
   private StateDirectory getBase() {

@@ -91,6 +91,24 @@ class RestoreTest {
   }
 
   @Test
+  void secondRestoreStartsAboveTheAllocationsOfTheFirst() {
+    createBackup();
+    runRestore().assertSuccess();
+    long lastOid = 0;
+    try (EmbeddedServer server = EmbeddedServer.start(restored, Map.of());
+        TidemarkClient client = server.createClientBuilder().connect()) {
+      for (int blockCount = 0; blockCount < 200; blockCount++) {
+        lastOid = client.allocateOids(1_000_000) + 999_999;
+      }
+    }
+    runRestore("--force").assertSuccess();
+    try (EmbeddedServer server = EmbeddedServer.start(restored, Map.of());
+        TidemarkClient client = server.createClientBuilder().connect()) {
+      assertThat(client.allocateOids(1)).isGreaterThan(lastOid);
+    }
+  }
+
+  @Test
   @ExpectedFailure(bug = 54, message = "the second restore's first OID")
   void twoRestoresIssueDifferentOids() {
     createBackup();
@@ -113,7 +131,6 @@ class RestoreTest {
   }
 
   @Test
-  @ExpectedFailure(bug = 54, message = "Expecting code to raise a throwable")
   void ancestorTidThatEqualsAnOwnTidIsRefused(@TempDir Path original) throws IOException {
     TidemarkClientBuilder ancestorBuilder;
     try (EmbeddedServer server = EmbeddedServer.start(original, Map.of())) {

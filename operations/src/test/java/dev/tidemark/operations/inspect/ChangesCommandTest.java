@@ -34,7 +34,7 @@ class ChangesCommandTest {
                 .execute("--servers=" + server.getAddress(), "--since=" + since, "--format=json");
 
         assertThat(exitCode).isZero();
-        assertThat(laterTid).isEqualTo(earlierTid + 1);
+        assertThat(laterTid).isEqualTo(earlierTid + 8);
         ChangesCommand.Commit listed =
             Json.decode(
                 output.toString().getBytes(StandardCharsets.UTF_8), ChangesCommand.Commit.class);

@@ -10,6 +10,8 @@ import dev.tidemark.replication.ReplicatedLog;
 import dev.tidemark.server.state.Command;
 import dev.tidemark.server.state.Entry;
 import dev.tidemark.server.state.EntryCodec;
+import dev.tidemark.server.state.ReplicatedState;
+import dev.tidemark.server.state.TidResidue;
 import dev.tidemark.server.state.WritesEncoder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -52,6 +54,7 @@ final class Proposer {
   private final Scheduler scheduler;
   private final ClusterClock clock;
   private final int maxInlineBytes;
+  private final TidResidue residue;
   private final Queue<Queued> queue = new ArrayDeque<>();
   private final Queue<LargeCommit> largeCommits = new ArrayDeque<>();
   private final Queue<SentEntry> entriesInFlight = new ArrayDeque<>();
@@ -69,6 +72,9 @@ final class Proposer {
     this.clock = context.clock();
     this.scheduler = context.scheduler();
     this.maxInlineBytes = context.settings().maxInlineCommitBytes();
+    ReplicatedState state = context.state().get();
+    this.residue = state.getTidResidue();
+    this.lastAssignedTid = state.getLastTid();
   }
 
   void proposeEpoch(UUID epochId, long restoredTid, Completion completion) {
@@ -135,7 +141,7 @@ final class Proposer {
   }
 
   private long assignTid() {
-    lastAssignedTid = Math.max(lastAssignedTid + 1, entryTime.micros());
+    lastAssignedTid = residue.alignTid(Math.max(lastAssignedTid + 1, entryTime.micros()));
     return lastAssignedTid;
   }
 

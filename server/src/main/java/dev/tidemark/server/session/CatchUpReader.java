@@ -76,7 +76,8 @@ public final class CatchUpReader {
 
   /** Returns the lowest TID of this history from {@code minimumTid} on, as far as it is known. */
   long findTid(long minimumTid) {
-    long tid = state.get().skipAbandonedTids(minimumTid);
+    ReplicatedState current = state.get();
+    long tid = current.skipForeignResidues(current.skipAbandonedTids(minimumTid));
     long lastTid = tail.getLastTid();
     if (tid <= 0 || tid >= lastTid) {
       return tid;

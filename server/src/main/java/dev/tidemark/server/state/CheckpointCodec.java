@@ -24,11 +24,12 @@ import java.util.zip.CRC32C;
  * count:4 (ageMillis:8 tid:8) ...                           timeline
  * clusterId:16
  * count:4 (clusterId:16 lastSharedTid:8 successorStartTid:8 skippedOids:16) ...   ancestors
- * (memberId:4 heapBytes:8) ...                              up to the end
+ * (memberId:4 heapBytes:8) ...                              up to the last field
+ * lastUnalignedTid:8
  * </pre>
  *
  * Version 1 ends after the timeline. Only it has the {@code restored} flag. Servers of version 0.2
- * ignore the heap sizes.
+ * ignore and omit what follows the ancestors.
  */
 public final class CheckpointCodec {
   private static final int VERSION = 2;
@@ -42,7 +43,7 @@ public final class CheckpointCodec {
     ByteBuffer out =
         ByteBuffer.allocate(
             FIXED_BYTES
-                + 20
+                + 28
                 + 48 * state.identity.ancestors().size()
                 + 32 * state.epochs.size()
                 + 24 * state.fences.size()
@@ -65,6 +66,7 @@ public final class CheckpointCodec {
     samples.forEach(sample -> out.putLong(sample.ageMillis()).putLong(sample.tid()));
     putIdentity(out, state.identity);
     state.heapBytesByMemberId.forEach((id, heapBytes) -> out.putInt(id).putLong(heapBytes));
+    out.putLong(state.lastUnalignedTid);
     return out.putInt(0, computeChecksum(out.array())).array();
   }
 
@@ -101,9 +103,10 @@ public final class CheckpointCodec {
       state.identity = getIdentity(in, state.getDatabaseId());
     }
     state.heapBytesByMemberId = new TreeMap<>();
-    while (in.hasRemaining()) {
+    while (in.remaining() > Long.BYTES) {
       state.heapBytesByMemberId.put(in.getInt(), in.getLong());
     }
+    state.lastUnalignedTid = in.hasRemaining() ? in.getLong() : state.lastTid;
     return state;
   }
 

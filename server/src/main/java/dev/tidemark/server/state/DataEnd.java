@@ -17,9 +17,15 @@ import java.util.concurrent.TimeUnit;
  * @param nextOid the lowest OID that the old cluster is not known to have issued
  * @param time the wall-clock time at which {@code highestKnownTid} and {@code nextOid} were read.
  *     An earlier time only widens the margins.
+ * @param restoreIndex the number of clusters that are known to have been made from this data before
  */
 public record DataEnd(
-    long lastSharedTid, long lastCommitTid, long highestKnownTid, long nextOid, Instant time) {
+    long lastSharedTid,
+    long lastCommitTid,
+    long highestKnownTid,
+    long nextOid,
+    Instant time,
+    int restoreIndex) {
   private static final long MIN_TID_MARGIN = TimeUnit.SECONDS.toMicros(1);
   private static final long MAX_TID_MARGIN = TimeUnit.HOURS.toMicros(1);
   private static final long MIN_OID_MARGIN = 1L << 30;
@@ -27,15 +33,24 @@ public record DataEnd(
   /** The age at which the OID margin reaches half of its limit. */
   private static final long HALF_MARGIN_AGE_MICROS = TimeUnit.DAYS.toMicros(30);
 
+  /** The offsets of repeated restores wrap around, so that no number of them exhausts the OIDs. */
+  private static final int RESTORE_OFFSET_COUNT = 64;
+
+  /** Describes data from which no other cluster is known to have been made. */
+  public DataEnd(
+      long lastSharedTid, long lastCommitTid, long highestKnownTid, long nextOid, Instant time) {
+    this(lastSharedTid, lastCommitTid, highestKnownTid, nextOid, time, 0);
+  }
+
   /** Describes the files of a stopped server, which has applied everything in {@code state}. */
   public static DataEnd createFromState(ReplicatedState state, Instant time) {
     return new DataEnd(state.lastTid, state.lastCommitTid, state.lastTid, state.nextOid, time);
   }
 
   /**
-   * Returns the new cluster's first TID. A cluster issues at most one TID per microsecond. TIDs
-   * that are ahead of the clock are consecutive, so an old cluster that still commits would soon
-   * reach a small margin; the margin therefore grows with that lead.
+   * Returns the lower bound of the new cluster's first TID. TIDs advance no faster than the clock
+   * below 125,000 commits a second. Those that are ahead of the clock are dense, so an old cluster
+   * that still commits would soon reach a small margin; the margin therefore grows with that lead.
    */
   long computeStartTid(Instant now) {
     long endTid = Math.max(lastCommitTid, highestKnownTid);
@@ -46,13 +61,18 @@ public record DataEnd(
   /**
    * Returns the new cluster's first OID. The margin grows by about 200,000 OIDs per second at first
    * and approaches half of the unissued OIDs, so no age and no number of restores exhausts them.
+   * Each earlier restore adds the minimum margin, which covers a burst of its allocations.
    */
   long computeFirstOid(Instant now) {
     long maxMargin = Math.max(0, Limits.MAX_OID - nextOid) / 2;
     long minMargin = Math.min(MIN_OID_MARGIN, maxMargin / 2);
     double ageMicros = (double) computeAgeMicros(now);
     double share = ageMicros / (ageMicros + HALF_MARGIN_AGE_MICROS);
-    return nextOid + minMargin + (long) (share * (maxMargin - minMargin));
+    long restoreOffset =
+        restoreIndex
+            % RESTORE_OFFSET_COUNT
+            * Math.min(MIN_OID_MARGIN, maxMargin / 4 / RESTORE_OFFSET_COUNT);
+    return nextOid + minMargin + restoreOffset + (long) (share * (maxMargin - minMargin));
   }
 
   private long computeAgeMicros(Instant now) {

@@ -41,6 +41,9 @@ public final class ReplicatedState {
   /** Commit IDs with a lower {@code baseTid} cannot commit, so they need no fence. */
   long commitFloorTid;
 
+  /** Every higher TID has this cluster's {@link TidResidue}. Primaries of 0.2 issue any TID. */
+  long lastUnalignedTid;
+
   List<Epoch> epochs = List.of();
   Set<CommitId> fences = Set.of();
   Timeline timeline = Timeline.EMPTY;
@@ -62,7 +65,9 @@ public final class ReplicatedState {
    * @param clusterId random; also the ID of the new cluster's first epoch
    */
   public ReplicatedState createSuccessor(DataEnd end, UUID clusterId, Instant now) {
-    long startTid = end.computeStartTid(now);
+    long startTid =
+        TidResidue.chooseForSuccessor(identity, end.restoreIndex())
+            .alignTid(end.computeStartTid(now));
     ReplicatedState successor = copy();
     successor.nextOid = end.computeFirstOid(now);
     List<Ancestor> ancestors = new ArrayList<>(identity.ancestors());
@@ -80,6 +85,7 @@ public final class ReplicatedState {
     successor.nextSequence = 0;
     successor.lastCommitTid = end.lastCommitTid();
     successor.lastTid = startTid;
+    successor.lastUnalignedTid = startTid;
     successor.horizonTid = startTid;
     successor.commitFloorTid = startTid;
     successor.fences = Set.of();
@@ -98,6 +104,7 @@ public final class ReplicatedState {
     copy.nextOid = nextOid;
     copy.horizonTid = horizonTid;
     copy.commitFloorTid = commitFloorTid;
+    copy.lastUnalignedTid = lastUnalignedTid;
     copy.epochs = epochs;
     copy.fences = fences;
     copy.timeline = timeline;
@@ -156,6 +163,15 @@ public final class ReplicatedState {
       }
     }
     return tid;
+  }
+
+  /** Returns the lowest TID from {@code tid} on that this history can have, by its residue. */
+  public long skipForeignResidues(long tid) {
+    return lastUnalignedTid < tid && tid <= lastTid ? getTidResidue().alignTid(tid) : tid;
+  }
+
+  public TidResidue getTidResidue() {
+    return TidResidue.fromRestoredTid(getRestoredTid());
   }
 
   public OidGaps getOidGaps() {

@@ -230,6 +230,9 @@ public final class StateMachine {
       changeLog.append(tid, commitId, invalidation, record);
     }
     next.lastTid = tid;
+    if (next.getTidResidue().alignTid(tid) != tid) {
+      next.lastUnalignedTid = tid;
+    }
     unpublishedChanges.add(new Change(tid, invalidation));
   }
 

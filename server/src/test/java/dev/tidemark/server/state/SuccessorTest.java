@@ -9,7 +9,9 @@ import dev.tidemark.protocol.Tids;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Map;
 import java.util.UUID;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 
@@ -26,7 +28,8 @@ class SuccessorTest {
     ReplicatedState first = restoreAfter(Duration.ofDays(1), aheadTid);
     ReplicatedState second = restoreAfter(Duration.ofDays(1).plusSeconds(10), aheadTid);
 
-    assertThat(first.getLastTid() - aheadTid).isEqualTo(Duration.ofHours(25).toNanos() / 1000);
+    assertThat(first.getLastTid() - aheadTid)
+        .isEqualTo(Duration.ofHours(25).toNanos() / 1000 + first.getTidResidue().value());
     assertThat(second.getLastTid() - first.getLastTid()).isEqualTo(10_000_000);
     assertThat(first.getNextOid() - NEXT_OID).isGreaterThan(86_400L * 200_000);
     assertThat(second.getNextOid() - first.getNextOid()).isGreaterThan(10 * 190_000);
@@ -36,6 +39,42 @@ class SuccessorTest {
   void oldBackupLeavesHalfOfTheOids() {
     assertThat(restoreAfter(Duration.ofDays(36_500), BACKUP_TID).getNextOid())
         .isBetween(Limits.MAX_OID / 3, Limits.MAX_OID / 2);
+  }
+
+  @Test
+  void repeatedRestoresLeaveOidsForClaims() {
+    for (int restoreIndex = 0; restoreIndex < 2000; restoreIndex++) {
+      DataEnd end = new DataEnd(1, 1, 1, NEXT_OID, BACKUP_TIME, restoreIndex);
+      assertThat(end.computeFirstOid(BACKUP_TIME.plus(Duration.ofDays(36_500))))
+          .isLessThan(Limits.MAX_CLAIMED_OID);
+    }
+  }
+
+  @Test
+  void residueDiffersFromParentGrandparentAndPreviousRestore() {
+    ReplicatedState parent = ReplicatedState.createEmpty(DATABASE_ID);
+    ReplicatedState grandparent = parent;
+    for (int generation = 0; generation < 10; generation++) {
+      ReplicatedState previous = createRestoredState(parent, generation);
+      ReplicatedState successor = createRestoredState(parent, generation + 1);
+      assertThat(successor.getTidResidue())
+          .isNotIn(parent.getTidResidue(), grandparent.getTidResidue(), previous.getTidResidue());
+      grandparent = parent;
+      parent = successor;
+    }
+  }
+
+  @Test
+  void foreignResiduesAreSkippedOnlyAfterTheLastUnalignedTid() {
+    ReplicatedState state = ReplicatedState.createEmpty(DATABASE_ID);
+    state.lastUnalignedTid = 21;
+    state.lastTid = 80;
+    state.heapBytesByMemberId = Map.of(1, 2L);
+    ReplicatedState decoded = CheckpointCodec.decode(CheckpointCodec.encode(state));
+
+    assertThat(decoded.getHeapBytesByMemberId()).isEqualTo(state.heapBytesByMemberId);
+    assertThat(LongStream.of(21, 22, 24, 26, 81).map(decoded::skipForeignResidues))
+        .containsExactly(21L, 24L, 24L, 32L, 81L);
   }
 
   @Test
@@ -73,6 +112,14 @@ class SuccessorTest {
     assertThat(restored.findClusterId()).isEqualTo(epochId);
     assertThat(restored.getRestoredTid()).isEqualTo(20);
     assertThat(restored.getOidGaps().ranges()).isEmpty();
+  }
+
+  private static ReplicatedState createRestoredState(ReplicatedState parent, int restoreIndex) {
+    long lastTid = parent.getLastTid();
+    return parent.createSuccessor(
+        new DataEnd(lastTid, lastTid, lastTid, parent.getNextOid(), BACKUP_TIME, restoreIndex),
+        UUID.randomUUID(),
+        BACKUP_TIME);
   }
 
   private static ReplicatedState restoreAfter(Duration age, long lastTid) {
