@@ -13,11 +13,15 @@ A client also drops its OID block when the import marker changes, which protects
 export does not list. Refusing every target that has issued OIDs would also refuse the repetition of an
 import that stopped just after its claim.
 
-One case remains: an unlisted reference, whose target's OID an application got from `allocateOids` before
-the import and creates after it. An export has no record of that deletion.
+That left an unlisted reference, whose target's OID an application got from `allocateOids` before the import
+and created after it. An export has no record of that deletion, so `tidemark import` now also deletes every OID
+that the target had issued and the export lacks. Its own claim must not count: it creates the marker first, which
+suspends allocations, stores the target's next OID in it, and claims afterwards.
 
-**Cost.** One tombstone for each such OID, and one comparison for each invalidation in a client.
+**Cost.** One tombstone for each such OID, and one comparison for each invalidation in a client. A target that needs
+more than 2^24 such tombstones is refused.
 
 **Tests.** `TransferTest.clientDropsTheOidBlockThatItTookBeforeTheImport` and
-`danglingReferenceNeverResolvesToAnOidAllocatedBeforeTheImport`; `test_transfer.py`:
+`danglingReferenceNeverResolvesToAnOidAllocatedBeforeTheImport`, `unlistedReferenceNeverResolvesToAnOidAllocatedBeforeTheImport`,
+`resumedImportDeletesOnlyTheOidsAllocatedBeforeItsFirstRun`; `test_transfer.py`:
 `test_oid_of_a_deleted_object_is_not_issued_again`, `test_dangling_references_stay_dangling_and_writable`.

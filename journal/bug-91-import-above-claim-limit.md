@@ -6,10 +6,11 @@
 
 **Cause.** The import claimed up to the source's next OID, and a claim cannot enter the last quarter.
 
-**Fix.** It claims up to the limit and allocates the rest, as the source did. `tidemark-zodb import` still
-refuses such OIDs, before it stores anything.
+**Fix.** Servers accept such a claim while the import marker exists, and both imports create the marker first.
+The first fix allocated the rest instead, which the budget of unused OIDs (bug 30) throttles to days beyond 2^28.
+`tidemark-zodb import` refuses only the last 2^30 OIDs, which no client can have.
 
-**Cost.** Two requests for each million OIDs above the limit. Beyond 2^28 of them the primary's budget of
-unused OIDs (bug 30) throttles the allocations, so such an import can take days before its first commit.
+**Cost.** One more commit in a ZODB import with such OIDs.
 
-**Test.** `TransferTest.importsOidsAboveTheLimitOfClaims`.
+**Tests.** `TransferTest.importsOidsAboveTheLimitOfClaims` and `markerSuspendsAllocationsAndPermitsClaimsAboveTheLimit`;
+`test_transfer.py`: `test_imports_oids_above_the_limit_of_claims`.

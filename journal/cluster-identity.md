@@ -48,7 +48,7 @@ because both then take their TIDs from the same clock.
 | Option | Outcome |
 |---|---|
 | Put the epoch into the TID that users store | Changes the public API and ZODB's 8-byte TIDs. |
-| Give each cluster a residue class of TIDs | Exact, but 8 classes cap a cluster at 125,000 commits a second, and existing clusters use every class. |
+| Give each cluster a residue class of TIDs | Exact, but 8 classes cap a cluster at 125,000 commits a second, and existing clusters use every class. [Bug 54](bug-54-restored-oids-and-tids.md) added it. |
 | Start far ahead of the clock | Any fixed lead is overtaken, and TIDs stop resembling times. |
 | Accept only TIDs in the change log (chosen) | Misses a TID only if both clusters ran at once and committed within a microsecond of each other. |
 

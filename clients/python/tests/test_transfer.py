@@ -12,7 +12,6 @@ import pytest
 import ZODB
 from BTrees.Length import Length
 from BTrees.OOBTree import OOBTree
-from expected_failures import expected_failure
 from helpers import open_connection, open_database
 from persistent.mapping import PersistentMapping
 from persistent.wref import WeakRef
@@ -151,7 +150,6 @@ def test_oid_of_a_deleted_object_is_not_issued_again(deployment, tmp_path):
     assert import_file_storage(path, storage) == 0
 
 
-@expected_failure(bug=91, message="Unsupported: The OID 0xc000000000 is above")
 def test_imports_oids_above_the_limit_of_claims(deployment, tmp_path):
     path = str(tmp_path / "Data.fs")
     with closing(ZODB.DB(path)) as source, source.transaction() as connection:

@@ -25,6 +25,9 @@ _MARKER_OID = MAX_OID
 
 _EMPTY_RECORD = pickle.dumps(object, 3) + pickle.dumps(None, 3)
 
+# Servers keep the last 2**30 OIDs for the nodes of maps.
+_MAX_IMPORTED_OID = p64(2**40 - 2**30 - 1)
+
 _BATCH_BYTES = 8 << 20
 _BATCH_OBJECTS = 4096
 
@@ -46,7 +49,7 @@ def import_file_storage(
     only inspected; the record is copied as it is.
     """
     with contextlib.closing(FileStorage(path, read_only=True)) as source:
-        digest, record_count, absent_oids = _inspect_source(source, untransform)
+        digest, record_count, absent_oids, highest_oid = _inspect_source(source, untransform)
         try:
             marker, marker_serial = load_current(storage, _MARKER_OID)
         except POSKeyError:
@@ -61,9 +64,14 @@ def import_file_storage(
             )
         index = u64(marker[len(digest) :])
         # The marker takes the database out of service, so all that can be refused is refused first.
-        if marker_serial != z64 or storage.get_oid_limit() > 1:
+        oid_limit = p64(storage.get_oid_limit())
+        if marker_serial != z64 or oid_limit > p64(1):
             writes = itertools.islice(_read_writes(source, absent_oids), index, None)
-            _check_oids_are_writable(storage, writes, marker_serial)
+            issued_writes = (record for record in writes if record.oid < oid_limit)
+            _check_oids_are_writable(storage, issued_writes, marker_serial)
+        if marker_serial == z64 and highest_oid > MAX_CLAIMED_OID:
+            # Servers accept a claim of such an OID only while the marker exists.
+            marker_serial = _commit_batch(storage, [], z64, marker)
         written_count = 0
         for batch in _split_batches(
             itertools.islice(_read_writes(source, absent_oids), index, None)
@@ -77,18 +85,21 @@ def import_file_storage(
 
 def _inspect_source(
     source: FileStorage, untransform: Callable[[bytes], bytes]
-) -> tuple[bytes, int, list[bytes]]:
+) -> tuple[bytes, int, list[bytes], bytes]:
     """Refuse what cannot be stored before anything is.
 
-    Return a digest, the record count, and the OIDs that are deleted or the targets of dangling
-    references.
+    Return a digest, the record count, the OIDs that are deleted or the targets of dangling
+    references, and the highest OID that the file has used.
     """
     if _find_record(source, z64) is None:
         raise StorageError(f"{source.getName()} has no root object")
     digest = hashlib.sha256()
     record_count = dangling_count = 0
     absent_oids = set()
+    highest_oid = z64
     for oid in _iterate_oids(source):
+        if highest_oid < oid <= _MAX_IMPORTED_OID:
+            highest_oid = oid
         if (record := _find_record(source, oid)) is None:
             absent_oids.add(oid)
             continue
@@ -102,8 +113,8 @@ def _inspect_source(
             )
         if is_blob_record(pickles):
             raise Unsupported(f"Object {oid_repr(oid)} is a blob; Tidemark stores no blobs")
-        if oid > MAX_CLAIMED_OID:
-            raise Unsupported(f"The OID {oid_repr(oid)} is above {oid_repr(MAX_CLAIMED_OID)}")
+        if oid > _MAX_IMPORTED_OID:
+            raise Unsupported(f"The OID {oid_repr(oid)} is above {oid_repr(_MAX_IMPORTED_OID)}")
         if len(data) > MAX_OBJECT_BYTES - 12:  # The header for its serial has 12 bytes.
             raise Unsupported(f"Object {oid_repr(oid)} has {len(data)} bytes; the limit is 64 MiB")
         digest.update(oid + serial + p64(len(data)) + data)
@@ -120,8 +131,9 @@ def _inspect_source(
             source.getName(),
             dangling_count,
         )
-    claimable_oids = sorted(oid for oid in absent_oids if oid <= MAX_CLAIMED_OID)
-    return f"Data.fs {digest.hexdigest()} ".encode(), record_count, claimable_oids
+    max_absent_oid = max(highest_oid, MAX_CLAIMED_OID)
+    claimable_oids = sorted(oid for oid in absent_oids if oid <= max_absent_oid)
+    return f"Data.fs {digest.hexdigest()} ".encode(), record_count, claimable_oids, highest_oid
 
 
 def _find_record(storage: FileStorage | TidemarkStorage, oid: bytes) -> _Record | None:

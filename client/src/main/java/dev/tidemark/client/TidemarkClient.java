@@ -132,7 +132,7 @@ public interface TidemarkClient extends AutoCloseable {
   /**
    * Returns whether the TID of an earlier commit or snapshot belongs to this history. It does not
    * if a restore or the rollback of a standalone server's disk has discarded it. A TID from before
-   * the retained change log counts as contained.
+   * the retained change log counts as contained, unless this cluster cannot have issued its value.
    */
   boolean containsTid(long tid);
 

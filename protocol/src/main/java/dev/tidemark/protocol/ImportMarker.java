@@ -2,8 +2,9 @@ package dev.tidemark.protocol;
 
 /**
  * The object that exists while an import is unfinished. Servers then refuse every load of another
- * object, and every vote that neither writes nor read-checks the marker. As an object it is
- * replicated and backed up like the imported data. It can be stored again after its deletion.
+ * object, every allocation of OIDs, and every vote that neither writes nor read-checks the marker.
+ * As an object it is replicated and backed up like the imported data. It can be stored again after
+ * its deletion.
  */
 public final class ImportMarker {
   /** Needs no allocation. A database that has issued this OID treats it as an ordinary object. */

@@ -13,12 +13,22 @@ import dev.tidemark.server.command.ExitCode;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.roaringbitmap.longlong.Roaring64Bitmap;
 
 /** Takes a database out of service for an import with the {@link ImportMarker}, and back. */
 final class ImportTarget {
+  /**
+   * A marker that names its export.
+   *
+   * @param allocatedEndOid applications may hold lower OIDs from before the import
+   */
+  record Marker(long tid, long allocatedEndOid) {}
+
   private static final byte[] UNCONFIRMED = "unconfirmed".getBytes(StandardCharsets.UTF_8);
 
   private final TidemarkClient client;
@@ -34,20 +44,6 @@ final class ImportTarget {
     return oids;
   }
 
-  void issueOidsBelow(long nextOid) {
-    if (nextOid >= Limits.END_CLIENT_OID) {
-      throw new CommandException(
-          ExitCode.USAGE,
-          "The export's nextOid is %s; it must be below %s"
-              .formatted(nextOid, Limits.END_CLIENT_OID));
-    }
-    client.claimOids(Math.min(nextOid - 1, Limits.MAX_CLAIMED_OID));
-    // The source can have passed the limit of claims only by allocations.
-    for (long missingCount; (missingCount = nextOid - client.claimOids(0)) > 0; ) {
-      client.allocateOids((int) Math.min(missingCount, Limits.MAX_COMMIT_OBJECTS));
-    }
-  }
-
   void deleteUnconfirmedMarker() {
     try (Transaction transaction = client.beginLatest()) {
       ObjectVersion marker = transaction.loadVersion(ImportMarker.OID);
@@ -57,8 +53,8 @@ final class ImportTarget {
     }
   }
 
-  /** Returns the marker's TID, or refuses a database that was written after {@code listedTid}. */
-  long createMarker(long readTid, long listedTid, byte[] source) {
+  /** Creates the marker, or refuses a database that was written after {@code listedTid}. */
+  Marker createMarker(long readTid, long listedTid, String source) {
     long unconfirmedTid = storeMarker(readTid, UNCONFIRMED);
     Change first;
     try (Stream<Change> changes = client.changesSince(listedTid)) {
@@ -68,7 +64,24 @@ final class ImportTarget {
       beginMarkerDeletion(unconfirmedTid).commit();
       throw createOtherDataError(first.oids()[0]);
     }
-    return storeMarker(unconfirmedTid, source);
+    // The marker has stopped all allocations, and the import has not claimed anything yet.
+    long allocatedEndOid = client.claimOids(0);
+    byte[] data = (source + " " + allocatedEndOid).getBytes(StandardCharsets.UTF_8);
+    return new Marker(storeMarker(unconfirmedTid, data), allocatedEndOid);
+  }
+
+  /** Decodes the marker of an earlier run, and refuses it unless it names {@code source}. */
+  static Marker decodeMarker(ObjectVersion stored, String source) {
+    String text = new String(Objects.requireNonNull(stored.data()), StandardCharsets.UTF_8);
+    // Release 0.2 stored only the source.
+    Matcher matcher = Pattern.compile(Pattern.quote(source) + "(?: (\\d{1,13}))?").matcher(text);
+    if (!matcher.matches()) {
+      throw new CommandException(
+          ExitCode.IN_USE,
+          "The database holds an unfinished import of other data; import needs a new database");
+    }
+    return new Marker(
+        stored.startTid(), matcher.group(1) == null ? 0 : Long.parseLong(matcher.group(1)));
   }
 
   /** Deletes the marker, provided that the database has exactly {@code exportedOids}. */

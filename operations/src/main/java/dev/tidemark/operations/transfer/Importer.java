@@ -10,14 +10,15 @@ import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.operations.archive.Archive;
 import dev.tidemark.operations.archive.ArchivedObject;
+import dev.tidemark.operations.transfer.ImportTarget.Marker;
 import dev.tidemark.protocol.ImportMarker;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.OidGaps;
+import dev.tidemark.protocol.OidRange;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.Json;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
@@ -39,6 +40,9 @@ final class Importer {
    * @param missingTargetCount how many OIDs the export refers to but has no object for
    */
   record Result(long createdCount, long missingTargetCount) {}
+
+  /** Bounds the tombstones for the OIDs that the target has issued and the export lacks. */
+  private static final long MAX_UNUSED_OID_COUNT = 1 << 24;
 
   private final TidemarkClient client;
   private final ExportManifest manifest;
@@ -64,51 +68,51 @@ final class Importer {
       throw new CommandException(
           ExitCode.USAGE, "The export is incomplete; run 'tidemark export' again to finish it");
     }
+    if (manifest.nextOid() >= Limits.END_CLIENT_OID) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "The export's nextOid is %s; it must be below %s"
+              .formatted(manifest.nextOid(), Limits.END_CLIENT_OID));
+    }
     // The marker takes the database out of service, so all that can be refused is refused first.
     reader.forEachBatch("Checking", this::inspectObjects);
     referencedOids.andNot(exportedOids);
-    byte[] source =
-        ("export " + UUID.nameUUIDFromBytes(Json.encode(manifest)))
-            .getBytes(StandardCharsets.UTF_8);
+    String source = "export " + UUID.nameUUIDFromBytes(Json.encode(manifest));
     target.deleteUnconfirmedMarker();
-    ObjectVersion marker;
+    ObjectVersion storedMarker;
     long listedTid;
     Roaring64Bitmap deletedOids;
     try (Transaction transaction = client.beginLatest()) {
       listedTid = transaction.getSnapshotTid();
-      marker = transaction.loadVersion(ImportMarker.OID);
+      storedMarker = transaction.loadVersion(ImportMarker.OID);
       deletedOids = target.listOids(0);
       presentOids.or(target.listOids(listedTid));
       deletedOids.andNot(presentOids);
     }
-    boolean resumed = marker.exists();
-    if (resumed && !Arrays.equals(marker.data(), source)) {
-      throw new CommandException(
-          ExitCode.IN_USE,
-          "The database holds an unfinished import of other data; import needs a new database");
-    }
-    long markerTid = resumed ? marker.startTid() : 0;
+    boolean resumed = storedMarker.exists();
+    Marker marker = resumed ? ImportTarget.decodeMarker(storedMarker, source) : null;
     try {
       checkOidsAreWritable(deletedOids);
-      if (resumed || presentOids.isEmpty() || !compareWithPresentObjects()) {
-        target.issueOidsBelow(manifest.nextOid());
-        if (!resumed) {
-          markerTid = target.createMarker(marker.startTid(), listedTid, source);
-        }
-        writeObjects(markerTid, deletedOids, resumed);
+      if (marker == null && (presentOids.isEmpty() || !compareWithPresentObjects())) {
+        checkAllocatedOidCount();
+        marker = target.createMarker(storedMarker.startTid(), listedTid, source);
+      }
+      if (marker != null) {
+        client.claimOids(manifest.nextOid() - 1);
+        writeObjects(marker, deletedOids, resumed);
       }
     } catch (CommandException | RefusedException refusal) {
       try {
-        if (markerTid != 0) {
-          target.cancelImportIfEmpty(markerTid);
+        if (marker != null) {
+          target.cancelImportIfEmpty(marker.tid());
         }
       } catch (TidemarkException failure) {
         refusal.addSuppressed(failure);
       }
       throw refusal;
     }
-    if (markerTid != 0) {
-      target.completeImport(markerTid, exportedOids);
+    if (marker != null) {
+      target.completeImport(marker.tid(), exportedOids);
     }
     return new Result(createdCount.sum(), referencedOids.getLongCardinality());
   }
@@ -147,12 +151,33 @@ final class Importer {
         });
   }
 
-  private void writeObjects(long markerTid, Roaring64Bitmap deletedOids, boolean resumed) {
+  private void checkAllocatedOidCount() {
+    long allocatedCount =
+        listAllocatedRanges(client.claimOids(0)).stream().mapToLong(OidRange::countOids).sum();
+    if (allocatedCount - exportedOids.getLongCardinality() > MAX_UNUSED_OID_COUNT) {
+      throw new CommandException(
+          ExitCode.IN_USE,
+          "The database has already issued %s OIDs of the export's range; import needs a new database"
+              .formatted(allocatedCount));
+    }
+  }
+
+  /** Returns the OIDs below {@code allocatedEndOid} that the source has issued too. */
+  private List<OidRange> listAllocatedRanges(long allocatedEndOid) {
+    return client.getOidGaps().listIssuedRanges(0, Math.min(allocatedEndOid, manifest.nextOid()));
+  }
+
+  private void writeObjects(Marker marker, Roaring64Bitmap deletedOids, boolean resumed) {
+    long markerTid = marker.tid();
     reader.forEachBatch("Importing", batch -> createObjects(batch, markerTid, resumed));
     // An application may hold one of these OIDs from before the import. A deletion is permanent, so
-    // the references stay dangling.
+    // the references stay dangling, also those that the export does not list.
+    Roaring64Bitmap absentOids = referencedOids.clone();
+    listAllocatedRanges(marker.allocatedEndOid())
+        .forEach(range -> absentOids.addRange(range.firstOid(), range.endOidExclusive()));
+    absentOids.andNot(exportedOids);
     OidGaps gaps = client.getOidGaps();
-    referencedOids.stream()
+    absentOids.stream()
         .filter(oid -> oid != TidemarkClient.ROOT_OID && oid < manifest.nextOid())
         .filter(oid -> !deletedOids.contains(oid) && !gaps.containsOid(oid))
         .boxed()

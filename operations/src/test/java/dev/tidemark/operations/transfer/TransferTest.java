@@ -22,7 +22,6 @@ import dev.tidemark.protocol.ImportMarker;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.Json;
-import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.testkit.EmbeddedServer;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -165,6 +164,7 @@ class TransferTest {
   void commitJustBeforeTheMarkerIsNeverTakenForAnImportedObject() throws IOException {
     long oid = createObjects(1);
     runExport().assertSuccess();
+    reader.claimOids(oid);
     try (Archive archive = Archive.openForReading(getExport())) {
       TidemarkClient racing =
           interceptBegin(1, () -> reader.begin().create(oid, new byte[] {9}).commit());
@@ -261,7 +261,6 @@ class TransferTest {
   }
 
   @Test
-  @ExpectedFailure(bug = 15, message = "Expecting code to raise a throwable")
   void unlistedReferenceNeverResolvesToAnOidAllocatedBeforeTheImport() {
     long deletedOid = createObjects(1);
     byte[] encodedReference = Long.toString(deletedOid).getBytes(StandardCharsets.UTF_8);
@@ -274,6 +273,56 @@ class TransferTest {
 
     assertThatThrownBy(() -> reader.beginLatest().create(deletedOid, DATA).commit())
         .isInstanceOf(ConflictException.class);
+  }
+
+  @Test
+  void resumedImportDeletesOnlyTheOidsAllocatedBeforeItsFirstRun() throws IOException {
+    long deletedOid = createObjects(1);
+    writer.run(transaction -> transaction.delete(deletedOid));
+    writer.claimOids(1L << 36);
+    createObjects(1);
+    runExport().assertSuccess();
+    assertThat(reader.allocateOids(1)).isEqualTo(deletedOid);
+    // The first two calls store the marker, and the third follows the claim.
+    try (Archive archive = Archive.openForReading(getExport())) {
+      assertThatThrownBy(new Importer(createFailingClient(3), archive, 1)::importObjects)
+          .hasMessageContaining("interrupted");
+    }
+    assertThat(reader.claimOids(0)).isGreaterThan(1L << 36);
+
+    runImport().assertSuccess();
+
+    assertThatThrownBy(() -> reader.beginLatest().create(deletedOid, DATA).commit())
+        .isInstanceOf(ConflictException.class);
+  }
+
+  @Test
+  void databaseThatHasIssuedManyOfTheExportsOidsIsRefusedAndStaysInService() {
+    writer.claimOids(1L << 36);
+    createObjects(1);
+    runExport().assertSuccess();
+    reader.claimOids(1L << 35);
+
+    runImport().assertFailure(ExitCode.IN_USE, "has already issued");
+
+    assertThat(reader.beginLatest().store(TidemarkClient.ROOT_OID, DATA).commit()).isPositive();
+  }
+
+  @Test
+  void markerSuspendsAllocationsAndPermitsClaimsAboveTheLimit() throws IOException {
+    runExport().assertSuccess();
+    long highOid = Limits.MAX_CLAIMED_OID + (1L << 36);
+    assertThatThrownBy(() -> reader.claimOids(highOid)).isInstanceOf(RefusedException.class);
+    try (TidemarkClient application =
+        target.createClientBuilder().unavailableTimeout(Duration.ofSeconds(5)).connect()) {
+      storeMarker();
+
+      reader.claimOids(highOid);
+
+      assertThatThrownBy(() -> application.allocateOids(1))
+          .isInstanceOf(UnavailableException.class);
+    }
+    assertThat(reader.claimOids(0)).isGreaterThan(highOid);
   }
 
   @Test

@@ -25,6 +25,7 @@ import dev.tidemark.replication.Member;
 import dev.tidemark.server.ServerEnvironment;
 import dev.tidemark.server.state.Command;
 import dev.tidemark.server.state.Entry;
+import dev.tidemark.server.state.ImportGuard;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.server.state.Timeline;
 import dev.tidemark.storage.DamagedRecordException;
@@ -166,7 +167,11 @@ final class CommitCoordinator implements PrimaryEndpoint {
   }
 
   private void allocateOids(AllocateOids allocation, Consumer<PrimaryReply> reply) {
-    Refused refusal = oidBudget.acquireOids(allocation.count());
+    Refused refusal =
+        ImportGuard.findRefusal(allocation, context.environment().store(), context.state().get());
+    if (refusal == null) {
+      refusal = oidBudget.acquireOids(allocation.count());
+    }
     if (refusal != null) {
       reply.accept(refusal);
       return;

@@ -28,9 +28,9 @@ final class RequestChecks {
           when count < 0
               || count > Limits.MAX_COMMIT_OBJECTS
               || minimumOid < 0
-              || minimumOid > Limits.MAX_CLAIMED_OID ->
-          "Cannot allocate %s OIDs from OID %s. The limit is %s at once, and a claim may reach OID %s, so that others can still create objects"
-              .formatted(count, minimumOid, Limits.MAX_COMMIT_OBJECTS, Limits.MAX_CLAIMED_OID);
+              || minimumOid >= Limits.END_CLIENT_OID ->
+          "Cannot allocate %s OIDs from OID %s. The limit is %s at once, and OIDs end at %s"
+              .formatted(count, minimumOid, Limits.MAX_COMMIT_OBJECTS, Limits.END_CLIENT_OID - 1);
       default -> null;
     };
   }

@@ -2,6 +2,8 @@ package dev.tidemark.server.state;
 
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.ImportMarker;
+import dev.tidemark.protocol.Limits;
+import dev.tidemark.protocol.Message.AllocateOids;
 import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.Vote;
@@ -50,6 +52,23 @@ public final class ImportGuard {
     boolean namesMarker =
         writesMarker || Arrays.binarySearch(vote.checkedOids(), ImportMarker.OID) >= 0;
     return namesMarker ? null : findSnapshotRefusal(vote.snapshotTid(), store, state);
+  }
+
+  /**
+   * Returns the refusal of {@code allocation}, or null. Only an import claims above {@link
+   * Limits#MAX_CLAIMED_OID}, and no application gets an OID that the import is about to claim.
+   */
+  public static @Nullable Refused findRefusal(
+      AllocateOids allocation, ObjectStore store, ReplicatedState state) {
+    if (store.getCurrentTid(ImportMarker.OID) > 0 && isMarker(ImportMarker.OID, state)) {
+      return allocation.count() > 0 && allocation.minimumOid() == 0 ? UNFINISHED : null;
+    }
+    return allocation.minimumOid() <= Math.max(Limits.MAX_CLAIMED_OID, state.getNextOid())
+        ? null
+        : new Refused(
+            ErrorCode.INVALID_REQUEST,
+            "Cannot claim OID %s. A claim may reach OID %s, so that others can still create objects"
+                .formatted(allocation.minimumOid(), Limits.MAX_CLAIMED_OID));
   }
 
   /** Returns the refusal of any other read at {@code snapshotTid}, or null. */
