@@ -27,7 +27,7 @@ public final class Cluster implements AutoCloseable {
    * The refusals that every server would repeat. Any other concerns only the server that gave it.
    */
   private static final Set<ErrorCode> CLUSTER_WIDE_CODES =
-      Set.of(ErrorCode.INVALID_REQUEST, ErrorCode.PERMISSION_DENIED, ErrorCode.SNAPSHOT_TOO_OLD);
+      Set.of(ErrorCode.INVALID_REQUEST, ErrorCode.PERMISSION_DENIED);
 
   private final ConnectionOptions options;
   private final TidemarkClient client;
@@ -81,7 +81,8 @@ public final class Cluster implements AutoCloseable {
 
   /**
    * Runs {@code call} on one server after another until it succeeds, starting with the server of
-   * the last success. If all fail, the result is transient if any of their failures is.
+   * the last success. If all fail, the result is transient if any of their failures is, unless one
+   * reports history that has expired: a server that returns would discard it too.
    */
   public <T> T callAnyServer(Function<ControlClient, T> call) {
     List<String> addresses = options.getServers();
@@ -98,11 +99,18 @@ public final class Cluster implements AutoCloseable {
         if (CLUSTER_WIDE_CODES.contains(failure.getCode())) {
           throw failure;
         }
-        code = code != null && isTransient(code) ? code : failure.getCode();
+        code = code == null ? failure.getCode() : selectCode(code, failure.getCode());
         reasons.add(String.valueOf(failure.getMessage()));
       }
     }
     throw new ControlException(Objects.requireNonNull(code), String.join("; ", reasons));
+  }
+
+  private static ErrorCode selectCode(ErrorCode earlier, ErrorCode later) {
+    if (earlier == ErrorCode.SNAPSHOT_TOO_OLD || later == ErrorCode.SNAPSHOT_TOO_OLD) {
+      return ErrorCode.SNAPSHOT_TOO_OLD;
+    }
+    return isTransient(earlier) ? earlier : later;
   }
 
   /** Returns whether a call that failed with {@code code} may succeed later. */

@@ -191,6 +191,12 @@ public final class ServerCore {
     return stateMachine.getState();
   }
 
+  /** Returns whether the commits after {@code tid} are older than any server must retain. */
+  public boolean isBeyondChangeRetention(long tid) {
+    return tid
+        < getState().getTimeline().getTidBefore(commitContext.settings().exactChangeRetention());
+  }
+
   public ServerCounters getCounters() {
     return counters;
   }

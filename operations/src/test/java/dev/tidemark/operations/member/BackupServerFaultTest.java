@@ -1,9 +1,12 @@
 package dev.tidemark.operations.member;
 
+import static dev.tidemark.server.command.ExitCode.FAILURE;
 import static dev.tidemark.server.command.ExitCode.SUCCESS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.client.Change;
+import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.operations.Cluster;
@@ -17,6 +20,7 @@ import dev.tidemark.server.command.Commands;
 import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.node.ServerStatus;
 import dev.tidemark.testkit.LocalCluster;
+import dev.tidemark.testkit.LocalClusterBuilder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +29,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Random;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -74,6 +79,45 @@ class BackupServerFaultTest {
           "a server with space is the primary", () -> cluster.findPrimary().orElse(0) != 0);
       createObject(cluster, 12 << 20);
       runBackup(cluster);
+    }
+  }
+
+  @Test
+  void backupBeyondTheChangeRetentionFailsAlthoughAServerIsDown() {
+    LocalClusterBuilder builder = TestCluster.configure(directory);
+    for (String key :
+        List.of("history.retention", "history.pin_grace", "changes.exact_retention")) {
+      builder.setting(key, "1s");
+    }
+    try (LocalCluster cluster = builder.create().start()) {
+      runBackup(cluster);
+      long tid = createObject(cluster, 100);
+      for (int index = 1; index < 3; index++) {
+        try (TidemarkClient client = CheckedLoad.connect(cluster.getClientAddress(index))) {
+          TestCluster.waitUntil("the changes expire", () -> haveChangesExpired(client, tid - 1));
+        }
+      }
+      cluster.stopServer(0);
+
+      assertThat(
+              TestCluster.runCommand(
+                  new BackupCommand(),
+                  FAILURE,
+                  "--servers",
+                  cluster.getServers(),
+                  "--timeout=1m",
+                  "--output",
+                  backup))
+          .contains("start a backup in a new directory");
+    }
+  }
+
+  private static boolean haveChangesExpired(TidemarkClient client, long afterTid) {
+    client.run((Transaction transaction) -> transaction.create(new byte[1]));
+    try (Stream<Change> changes = client.changesSince(afterTid)) {
+      return changes.findFirst().isEmpty();
+    } catch (SnapshotTooOldException _) {
+      return true;
     }
   }
 

@@ -79,8 +79,9 @@ public final class CommitPages {
   /**
    * Reads one page from {@code server}.
    *
-   * @throws ControlException with {@code SNAPSHOT_TOO_OLD} if the versions are reclaimed, or with
-   *     {@code CHANGES_EXPIRED} if the change log is
+   * @throws ControlException with {@code SNAPSHOT_TOO_OLD} if the versions or the changes have
+   *     expired in the whole cluster, or with {@code CHANGES_EXPIRED} if this server lacks changes
+   *     that another may have
    */
   public static Page fetchPage(ControlClient server, Request request) {
     ByteBuffer page = ByteBuffer.wrap(server.runCommand(COMMAND, Json.encode(request)));
@@ -120,7 +121,9 @@ public final class CommitPages {
         .getChangeLog()
         .visitCommits(request.firstTid() - 1, request.lastTid(), collector)) {
       throw new ControlException(
-          ErrorCode.CHANGES_EXPIRED,
+          replica.getCore().isBeyondChangeRetention(request.firstTid() - 1)
+              ? ErrorCode.SNAPSHOT_TOO_OLD
+              : ErrorCode.CHANGES_EXPIRED,
           "The changes from TID " + request.firstTid() + " on are not retained");
     }
     PageBuilder page = new PageBuilder(replica.getStore(), request);
