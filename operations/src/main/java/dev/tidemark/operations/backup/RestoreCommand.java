@@ -1,8 +1,6 @@
 package dev.tidemark.operations.backup;
 
 import dev.tidemark.operations.archive.Archive;
-import dev.tidemark.protocol.Tids;
-import dev.tidemark.protocol.io.DurableFiles;
 import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
@@ -11,14 +9,14 @@ import dev.tidemark.server.config.PrivateFiles;
 import dev.tidemark.server.node.ClusterDirectory;
 import dev.tidemark.server.node.DirectoryLock;
 import dev.tidemark.server.node.NewClusterOptions;
+import dev.tidemark.server.node.StagedCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,8 +29,6 @@ import picocli.CommandLine.Option;
 @Command(name = "restore", description = "Create a cluster directory from a backup.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 public final class RestoreCommand implements Callable<Integer> {
-  private static final String REPLACED_PREFIX = "replaced-";
-
   record Result(long restoredTid) {}
 
   @Mixin private OutputOptions output;
@@ -74,16 +70,25 @@ public final class RestoreCommand implements Callable<Integer> {
               ? manifest.position().tid()
               : new RestoreTarget(archive, manifest).findTid(target.strip());
       StateRestorer restorer = new StateRestorer(archive, manifest, targetTid);
-      List<Path> presentEntries = listPresentEntries();
+      ClusterDirectory layout = new ClusterDirectory(directory);
+      StagedCluster staged =
+          new StagedCluster(layout, layout.getRestoreStagingDirectory(), cluster);
+      List<Path> presentEntries = listPresentEntries(layout, staged);
       PrivateFiles.createDirectory(directory);
-      try (DirectoryLock lock = DirectoryLock.acquire(directory)) {
-        Path staging = new ClusterDirectory(directory).getRestoreStagingDirectory();
-        buildCluster(new ClusterDirectory(staging), restorer, manifest, presentEntries.isEmpty());
-        moveEntries(
-            presentEntries, directory.resolve(REPLACED_PREFIX + Tids.fromInstant(Instant.now())));
-        moveEntries(listEntries(staging), directory);
-        Files.delete(staging);
-        DurableFiles.syncDirectory(directory);
+      try (DirectoryLock _ = DirectoryLock.acquire(directory)) {
+        // After a failure, earlier contents are unchanged and must stay usable.
+        staged.beginStaging(/* keepMarker= */ presentEntries.isEmpty());
+        try {
+          restorer.restoreInto(staged.getState());
+          if (cluster.hasServers()) {
+            staged.createServers(manifest.position().databaseId());
+          }
+          staged.installEntries(presentEntries);
+        } catch (IOException | RuntimeException failure) {
+          staged.discardStaging(failure);
+          throw failure;
+        }
+        staged.completeStaging();
       }
       output.printResult(
           new Result(targetTid),
@@ -94,68 +99,31 @@ public final class RestoreCommand implements Callable<Integer> {
     return ExitCode.SUCCESS.getCode();
   }
 
-  /**
-   * Fills {@code staging}. After a failure it stays as an empty marker, unless the directory has
-   * earlier contents, which are then unchanged and usable.
-   */
-  private void buildCluster(
-      ClusterDirectory staging, StateRestorer restorer, BackupManifest manifest, boolean empty)
-      throws IOException {
-    boolean keepMarker = empty || Files.exists(staging.path());
-    PrivateFiles.createDirectory(staging.path());
-    deleteEntries(staging.path());
-    try {
-      restorer.restoreInto(staging.getRestoredState());
-      if (cluster.hasServers()) {
-        cluster.initialize(staging, manifest.position().databaseId());
-      }
-    } catch (IOException | RuntimeException failure) {
-      deleteEntries(staging.path());
-      if (!keepMarker) {
-        Files.delete(staging.path());
-      }
-      throw failure;
-    }
-  }
-
-  private static void deleteEntries(Path parent) throws IOException {
-    for (Path entry : listEntries(parent)) {
-      FileTrees.deleteTree(entry);
-    }
-  }
-
   /** Returns what must make way for the new cluster, and refuses if it must not be moved. */
-  private List<Path> listPresentEntries() throws IOException {
+  private List<Path> listPresentEntries(ClusterDirectory layout, StagedCluster staged)
+      throws IOException {
     List<Path> entries =
-        new ArrayList<>(Files.exists(directory) ? listEntries(directory) : List.of());
-    Path stagingName = new ClusterDirectory(directory).getRestoreStagingDirectory().getFileName();
-    // An interrupted restore may have installed entries, or was told to move those that it found.
-    boolean interrupted = entries.stream().anyMatch(entry -> entry.endsWith(stagingName));
+        new ArrayList<>(Files.exists(directory) ? FileTrees.listEntries(layout.path()) : List.of());
+    boolean interrupted = entries.remove(layout.getRestoreStagingDirectory());
     entries.removeIf(
-        entry -> entry.endsWith(stagingName) || entry.endsWith(Archive.LOST_AND_FOUND));
-    if (!entries.isEmpty() && !force && !interrupted) {
+        entry -> entry.endsWith(Archive.LOST_AND_FOUND) || staged.containsExternalData(entry));
+    boolean replacedEarlier =
+        entries.removeIf(
+            entry -> entry.getFileName().toString().startsWith(StagedCluster.REPLACED_PREFIX));
+    if (!force
+        && ((replacedEarlier && !interrupted)
+            || !staged.listInterruptedEntries().containsAll(entries))) {
       throw new CommandException(
           ExitCode.IN_USE, directory + " is not empty; --force moves its contents aside");
     }
     for (Path entry : entries) {
-      if (Files.isDirectory(entry.resolve("data"))) {
-        DirectoryLock.acquire(entry.resolve("data")).close();
+      Path data =
+          Objects.requireNonNullElse(
+              ClusterDirectory.findDataDirectory(entry), entry.resolve("data"));
+      if (Files.isDirectory(data)) {
+        DirectoryLock.acquire(data).close();
       }
     }
-    entries.removeIf(entry -> entry.getFileName().toString().startsWith(REPLACED_PREFIX));
     return entries;
-  }
-
-  private static List<Path> listEntries(Path parent) throws IOException {
-    try (Stream<Path> entries = Files.list(parent)) {
-      return entries.toList();
-    }
-  }
-
-  private static void moveEntries(List<Path> entries, Path parent) throws IOException {
-    for (Path entry : entries) {
-      DurableFiles.createDirectories(parent);
-      DurableFiles.moveAtomically(entry, parent.resolve(entry.getFileName()));
-    }
   }
 }

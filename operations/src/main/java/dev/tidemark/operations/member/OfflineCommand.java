@@ -6,6 +6,7 @@ import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.OutputOptions;
+import dev.tidemark.server.config.PrivateFiles;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.node.DataDirectory;
@@ -48,7 +49,12 @@ abstract class OfflineCommand implements Callable<Integer> {
     ServerConfig config = ServerConfig.read(getConfigFile(), Map.of());
     try (DataDirectory directory = DataDirectory.openForRecovery(config)) {
       checkPeers(config, config.getMembers());
-      String message = execute(config, directory);
+      String message;
+      try {
+        message = execute(config, directory);
+      } finally {
+        PrivateFiles.adoptFilesOfRoot(directory.getPath());
+      }
       output.printResult(new Result(message), () -> message);
       return ExitCode.SUCCESS.getCode();
     }

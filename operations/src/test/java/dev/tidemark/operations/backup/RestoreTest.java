@@ -14,6 +14,7 @@ import dev.tidemark.protocol.transport.ConnectionHandler;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.node.ClusterDirectory;
+import dev.tidemark.server.node.DirectoryLock;
 import dev.tidemark.server.node.TidemarkServer;
 import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.testkit.EmbeddedServer;
@@ -50,6 +51,44 @@ class RestoreTest {
     runRestore().assertSuccess();
     Files.createDirectory(new ClusterDirectory(restored).getRestoreStagingDirectory());
     runRestore().assertSuccess();
+  }
+
+  @Test
+  void markerDoesNotReplaceForeignFilesOrAClusterThatHasStarted() throws IOException {
+    createBackup();
+    Path marker = new ClusterDirectory(restored).getRestoreStagingDirectory();
+    Files.createDirectory(marker);
+    Path file = Files.createFile(restored.resolve("notes"));
+    runRestore().assertFailure(ExitCode.IN_USE, "--force");
+
+    Files.delete(file);
+    runRestore().assertSuccess();
+    EmbeddedServer.start(restored, Map.of()).close();
+    Files.createDirectory(marker);
+    runRestore().assertFailure(ExitCode.IN_USE, "--force");
+    runRestore("--force").assertSuccess();
+  }
+
+  @Test
+  void dataDirectoryInTheTargetIsNotMovedAside() throws IOException {
+    createBackup();
+    Path volume = Files.createDirectory(restored.resolve("volume"));
+
+    runRestore("--force", "--servers=127.0.0.1:7400", "--set=data_directory=" + volume)
+        .assertSuccess();
+
+    assertThat(volume.resolve("state")).isNotEmptyDirectory();
+  }
+
+  @Test
+  void forceRefusesARunningServerWithAnExternalDataDirectory(@TempDir Path volume)
+      throws IOException {
+    createBackup();
+    runRestore("--servers=127.0.0.1:7400", "--set=data_directory=" + volume).assertSuccess();
+
+    try (DirectoryLock _ = DirectoryLock.acquire(volume)) {
+      runRestore("--force").assertFailure(ExitCode.IN_USE, "in use");
+    }
   }
 
   @Test

@@ -3,17 +3,19 @@ package dev.tidemark.operations.member;
 import static dev.tidemark.operations.CommandOutcome.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.operations.CommandOutcome;
 import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.node.InitCommand;
-import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.testkit.EmbeddedServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Commands that meet the files of an earlier or interrupted command lose nothing. */
 class InterruptedRecoveryTest {
   private static final byte[] VALUE = {1, 2, 3};
+  private static final int SERVICE_USER_ID = 65534;
 
   @TempDir Path source;
   @TempDir Path target;
@@ -108,7 +111,6 @@ class InterruptedRecoveryTest {
   }
 
   @Test
-  @ExpectedFailure(bug = 65, message = "already holds a cluster")
   void recoveryCanBeRepeatedAfterACrashBetweenItsLastRenames() throws IOException {
     createSource();
     Object[] options = {"--directory", target, "--servers", SuccessorClusterTest.findAddresses(3)};
@@ -117,6 +119,80 @@ class InterruptedRecoveryTest {
     Files.move(target.resolve("server-2"), staging.resolve("server-2"));
 
     runRecover(options).assertSuccess();
+  }
+
+  @Test
+  void staleStagingDirectoryDoesNotReplaceAClusterThatHasStarted() throws IOException {
+    createSource();
+    recoverIntoTarget().assertSuccess();
+    Files.createDirectory(target.resolve(".converting"));
+    checkValue(target);
+
+    recoverIntoTarget().assertFailure(ExitCode.IN_USE, "already holds a cluster");
+  }
+
+  @Test
+  void recoveryKeepsOtherFilesInTheTargetsCertificatesDirectory() throws IOException {
+    createSource();
+    Path certificates = Files.createDirectory(target.resolve("certificates"));
+    Path ownFile = Files.createFile(certificates.resolve("certificate.pem"));
+    Path ownRoleFile =
+        Files.createFile(Files.createDirectory(certificates.resolve("read")).resolve("key.pem"));
+
+    recoverIntoTarget("--tls").assertFailure(ExitCode.IN_USE, "nothing was changed");
+    assertThat(target.toFile().list()).containsExactly("certificates");
+    assertThat(certificates.toFile().list()).containsOnly("certificate.pem", "read");
+
+    FileTrees.deleteTree(ownRoleFile.getParent());
+    recoverIntoTarget("--tls").assertSuccess();
+    assertThat(ownFile).exists();
+    assertThat(certificates.resolve("authority")).isNotEmptyDirectory();
+  }
+
+  @Test
+  void relativeDataDirectoryIsResolvedAgainstTheInstalledServer() {
+    createSource();
+
+    recoverIntoTarget(
+            "--set=data_directory=../../volume", "--directory=" + target.resolve("cluster"))
+        .assertSuccess();
+
+    assertThat(target.resolve("volume/state")).isNotEmptyDirectory();
+    checkValue(target.resolve("cluster"));
+  }
+
+  @Test
+  void recoveryIntoAnExternalDataDirectoryCanBeRepeated(@TempDir Path volume) throws IOException {
+    createSource();
+    // Retiring the source fails, after the data directory has been filled.
+    Path obstacle = source.resolve("server-0/data/identity.toml.tmp");
+    Files.createDirectories(obstacle.resolve("file"));
+    recoverIntoTarget("--set=data_directory=" + volume).assertFailure(ExitCode.FAILURE);
+    FileTrees.deleteTree(obstacle);
+    recoverIntoTarget("--set=data_directory=" + volume, "--directory=" + source.resolve("other"))
+        .assertFailure(ExitCode.IN_USE, "not empty");
+
+    recoverIntoTarget("--set=data_directory=" + volume).assertSuccess();
+
+    checkValue(target);
+  }
+
+  @Test
+  void recoveryAsRootKeepsTheOwnerOfTheDataDirectory() throws IOException {
+    assumeTrue(Files.getAttribute(source, "unix:uid").equals(0), "only root changes an owner");
+    createSource();
+    Path data = source.resolve("server-0/data");
+    Files.setAttribute(data, "unix:uid", SERVICE_USER_ID);
+
+    runRecover().assertSuccess();
+
+    try (Stream<Path> entries = Files.walk(data)) {
+      for (Path entry : entries.toList()) {
+        assertThat(Files.getAttribute(entry, "unix:uid"))
+            .as("%s", entry)
+            .isEqualTo(SERVICE_USER_ID);
+      }
+    }
   }
 
   private void createSource() {
@@ -134,8 +210,13 @@ class InterruptedRecoveryTest {
     }
   }
 
-  private CommandOutcome recoverIntoTarget() {
-    return runRecover("--directory", target, "--servers", SuccessorClusterTest.findAddresses(1));
+  private CommandOutcome recoverIntoTarget(String... options) {
+    List<String> arguments = new ArrayList<>(List.of(options));
+    arguments.add("--servers=" + SuccessorClusterTest.findAddresses(1));
+    if (arguments.stream().noneMatch(argument -> argument.startsWith("--directory="))) {
+      arguments.add("--directory=" + target);
+    }
+    return runRecover(arguments.toArray());
   }
 
   private CommandOutcome runRecover(Object... options) {

@@ -2,8 +2,10 @@ package dev.tidemark.protocol.io;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Lists and deletes directory trees on {@link Disk#SYSTEM}. */
 public final class FileTrees {
@@ -19,6 +21,13 @@ public final class FileTrees {
       Disk.SYSTEM.deleteTree(root);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Returns the files and directories directly in {@code directory}. */
+  public static List<Path> listEntries(Path directory) throws IOException {
+    try (Stream<Path> entries = Files.list(directory)) {
+      return entries.toList();
     }
   }
 }

@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /** Durable files and directories that only their owner can read. */
 public final class PrivateFiles {
@@ -60,5 +62,34 @@ public final class PrivateFiles {
           }
           DurableFiles.writeFully(channel, StandardCharsets.UTF_8.encode(text), 0);
         });
+  }
+
+  /**
+   * Gives the files of root below {@code directory} to that directory's owner, if this process runs
+   * as root. It follows no link, and skips files with a second name and {@code lost+found}.
+   */
+  public static void adoptFilesOfRoot(Path directory) throws IOException {
+    Path realDirectory = directory.toRealPath();
+    Map<String, Object> owner = Files.readAttributes(realDirectory, "unix:uid,gid");
+    if (!isOwnedByRoot(Path.of("/proc/self/.")) || isOwnedByRoot(realDirectory)) {
+      return;
+    }
+    try (Stream<Path> entries = Files.walk(realDirectory)) {
+      for (Path entry : entries.toList()) {
+        if (isOwnedByRoot(entry)
+            && !entry.startsWith(realDirectory.resolve("lost+found"))
+            && (Files.isDirectory(entry, LinkOption.NOFOLLOW_LINKS)
+                || Files.getAttribute(entry, "unix:nlink", LinkOption.NOFOLLOW_LINKS).equals(1))) {
+          for (Map.Entry<String, Object> id : owner.entrySet()) {
+            Files.setAttribute(
+                entry, "unix:" + id.getKey(), id.getValue(), LinkOption.NOFOLLOW_LINKS);
+          }
+        }
+      }
+    }
+  }
+
+  private static boolean isOwnedByRoot(Path path) throws IOException {
+    return Files.getAttribute(path, "unix:uid", LinkOption.NOFOLLOW_LINKS).equals(0);
   }
 }

@@ -44,6 +44,7 @@ import org.jspecify.annotations.Nullable;
 public record ClusterDirectory(Path path) {
   private static final Pattern SERVER_NAME = Pattern.compile("server-(0|[1-9]\\d{0,3})");
   private static final String CERTIFICATES = "certificates";
+  private static final List<Role> CLIENT_ROLES = List.of(Role.READ, Role.WRITE, Role.ADMIN);
 
   public ClusterDirectory {
     path = path.toAbsolutePath().normalize();
@@ -77,13 +78,37 @@ public record ClusterDirectory(Path path) {
     }
   }
 
+  Path getCertificatesDirectory() {
+    return path.resolve(CERTIFICATES);
+  }
+
   public Path getAuthorityDirectory() {
-    return path.resolve(CERTIFICATES).resolve("authority");
+    return getCertificatesDirectory().resolve("authority");
+  }
+
+  /** Returns the directories of the authority and the clients that {@link #initialize} creates. */
+  List<Path> listCertificateDirectories() {
+    return Stream.concat(
+            Stream.of(getAuthorityDirectory()),
+            CLIENT_ROLES.stream().map(this::getCertificateDirectory))
+        .toList();
+  }
+
+  /**
+   * Returns the data directory of {@code serverDirectory}, or null without a valid configuration.
+   */
+  public static @Nullable Path findDataDirectory(Path serverDirectory) {
+    try {
+      return ServerConfig.read(serverDirectory.resolve(ServerConfig.FILE_NAME), Map.of())
+          .getDataDirectory();
+    } catch (CommandException _) {
+      return null;
+    }
   }
 
   /** Returns the certificate directory for clients with {@code role}. */
   public Path getCertificateDirectory(Role role) {
-    return path.resolve(CERTIFICATES).resolve(Setting.formatChoice(role));
+    return getCertificatesDirectory().resolve(Setting.formatChoice(role));
   }
 
   /** Returns the IDs of the servers that have a directory here, in ascending order. */
@@ -273,7 +298,7 @@ public record ClusterDirectory(Path path) {
   }
 
   private void issueClientCertificates(CertificateAuthority authority) throws IOException {
-    for (Role role : List.of(Role.READ, Role.WRITE, Role.ADMIN)) {
+    for (Role role : CLIENT_ROLES) {
       authority.issueCertificate(
           getCertificateDirectory(role),
           role,

@@ -1,6 +1,7 @@
 package dev.tidemark.server.node;
 
 import dev.tidemark.protocol.io.DurableFiles;
+import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.MemberRemovedException;
 import dev.tidemark.replication.microraft.OfflineLog;
@@ -14,6 +15,7 @@ import dev.tidemark.server.copy.CopyDirectories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -33,10 +35,15 @@ import java.util.stream.Stream;
  */
 public final class DataDirectory implements AutoCloseable {
   private static final String BOOTSTRAP_FILE = "bootstrap";
+  private static final String LOG_DIRECTORY = "log";
 
   /** What a new filesystem or an interrupted first start leaves in an otherwise empty directory. */
   private static final Set<String> IGNORED_NAMES =
-      Set.of("lost+found", DirectoryIdentity.FILE_NAME + DurableFiles.TEMPORARY_SUFFIX);
+      Set.of(
+          "lost+found",
+          DirectoryIdentity.FILE_NAME + DurableFiles.TEMPORARY_SUFFIX,
+          ExternalDataDirectory.RESERVATION_FILE,
+          ExternalDataDirectory.RESERVATION_FILE + DurableFiles.TEMPORARY_SUFFIX);
 
   private final Path path;
   private final DirectoryLock lock;
@@ -165,7 +172,7 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   public Path getLogDirectory() {
-    return path.resolve("log");
+    return path.resolve(LOG_DIRECTORY);
   }
 
   public StateDirectory getState() {
@@ -211,6 +218,25 @@ public final class DataDirectory implements AutoCloseable {
   @Override
   public void close() {
     lock.close();
+  }
+
+  /** Returns whether a server has run on {@code directory} since its creation. */
+  static boolean hasStarted(Path directory) {
+    return Files.exists(directory.resolve(LOG_DIRECTORY))
+        || (Files.exists(directory.resolve(DirectoryIdentity.FILE_NAME))
+            && !Files.exists(directory.resolve(BOOTSTRAP_FILE)));
+  }
+
+  /** Deletes what the creation of a founding member has written into {@code directory}. */
+  static void deleteInitialFiles(Path directory) throws IOException {
+    for (String name :
+        List.of(
+            DirectoryIdentity.FILE_NAME,
+            BOOTSTRAP_FILE,
+            BOOTSTRAP_FILE + DurableFiles.TEMPORARY_SUFFIX)) {
+      Files.deleteIfExists(directory.resolve(name));
+    }
+    FileTrees.deleteTree(getState(directory).path());
   }
 
   static boolean isEmpty(Path directory) throws IOException {

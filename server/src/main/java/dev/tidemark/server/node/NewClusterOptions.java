@@ -101,6 +101,24 @@ public final class NewClusterOptions {
     superseded.writeSetting(settings::putIfAbsent);
   }
 
+  /**
+   * Makes the data directory of a single server independent of where its files are built: relative
+   * inside {@code serverDirectory}, and otherwise absolute. Returns it in the second case.
+   */
+  @Nullable Path resolveExternalDataDirectory(Path serverDirectory) {
+    Path externalPath = null;
+    for (Map.Entry<String, String> setting : settings.entrySet()) {
+      if (setting.getKey().strip().equals(Settings.DATA_DIRECTORY.name())
+          && createMembers().size() == 1) {
+        Path path = serverDirectory.resolve(setting.getValue().strip()).normalize();
+        externalPath = path.startsWith(serverDirectory) ? null : path;
+        setting.setValue(
+            (externalPath == null ? serverDirectory.relativize(path) : path).toString());
+      }
+    }
+    return externalPath;
+  }
+
   /** Returns whether any of these options was given. */
   public boolean hasOptions() {
     return hasServers() || hasAuthority() || tls || insecure || !settings.isEmpty();
