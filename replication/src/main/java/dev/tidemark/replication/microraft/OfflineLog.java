@@ -4,7 +4,6 @@ import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.store.Batch;
-import dev.tidemark.replication.microraft.store.CommitPoint;
 import dev.tidemark.replication.microraft.store.DurableLog;
 import dev.tidemark.replication.microraft.store.Entry;
 import dev.tidemark.replication.microraft.store.LogEnvironment;
@@ -49,7 +48,7 @@ public final class OfflineLog implements AutoCloseable {
 
   /** Returns whether nothing shows that an entry after the checkpoint is lost or damaged. */
   public boolean isComplete() {
-    return inspection.complete() && log.getBaseIndex() < getFirstReplayIndex();
+    return inspection.complete();
   }
 
   /** Returns whether the log was empty at some start, and has not caught up since. */
@@ -83,7 +82,7 @@ public final class OfflineLog implements AutoCloseable {
    */
   public void replayCommands(BiConsumer<LogPosition, byte[]> consumer) throws IOException {
     long lastIndex = log.getTail().getLastIndex();
-    long nextIndex = getFirstReplayIndex();
+    long nextIndex = DurableLog.getCoveredIndex(checkpoint) + 1;
     try (LogReader reader = log.createReader()) {
       while (nextIndex <= lastIndex) {
         Batch batch = reader.readEntries(nextIndex, lastIndex, READ_BYTES, READ_COUNT);
@@ -98,10 +97,6 @@ public final class OfflineLog implements AutoCloseable {
         nextIndex = batch.getLastIndex() + 1;
       }
     }
-  }
-
-  private long getFirstReplayIndex() {
-    return Math.max(checkpoint.index(), CommitPoint.FOUNDING_INDEX) + 1;
   }
 
   @Override

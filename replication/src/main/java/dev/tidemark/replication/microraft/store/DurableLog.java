@@ -105,7 +105,10 @@ public final class DurableLog implements AutoCloseable {
           ("The log in %s is rolled back, missing or damaged after index %s (the checkpoint is at"
                   + " index %s), and a standalone server has no peer to repair it. Restore a backup, or run"
                   + " 'tidemark member recover' to continue without the later commits")
-              .formatted(settings.directory(), tail.getLastIndex(), checkpoint.index()));
+              .formatted(
+                  settings.directory(),
+                  beginsAfter(checkpoint) ? checkpoint.index() : tail.getLastIndex(),
+                  checkpoint.index()));
     }
     if (!scan.intact() && !isNew) {
       LOG.warn(
@@ -158,7 +161,18 @@ public final class DurableLog implements AutoCloseable {
         && scan.writeCounter() >= stateFile.getLogWriteCounter()
         && !isRolledBack(scan)
         && stateFile.getDiskStatus() != DiskStatus.JOINING
-        && tail.getLastIndex() >= Math.max(checkpoint.index(), CommitPoint.FOUNDING_INDEX);
+        && !beginsAfter(checkpoint)
+        && tail.getLastIndex() >= getCoveredIndex(checkpoint);
+  }
+
+  /** Returns whether the segment with the entry that follows {@code checkpoint} is not linked. */
+  private boolean beginsAfter(LogPosition checkpoint) {
+    return getBaseIndex() > getCoveredIndex(checkpoint);
+  }
+
+  /** Returns the last index that a state at {@code checkpoint} need not replay. */
+  public static long getCoveredIndex(LogPosition checkpoint) {
+    return Math.max(checkpoint.index(), CommitPoint.FOUNDING_INDEX);
   }
 
   private boolean isRolledBack(LogScan scan) throws IOException {
@@ -174,15 +188,36 @@ public final class DurableLog implements AutoCloseable {
    */
   public record Inspection(boolean complete, CommitPoint lastPoint, long markerMembersIndex) {}
 
-  /** Reads the log from {@code checkpoint} on into {@link #getTail}, and writes nothing. */
+  /**
+   * Reads the log from {@code checkpoint} on into {@link #getTail}, as far as a missing segment,
+   * and writes nothing.
+   */
   public Inspection inspect(LogPosition checkpoint) throws IOException {
     LogScan scan = scanSegments(checkpoint, _ -> true);
-    return new Inspection(
-        isComplete(scan, checkpoint), tail.getLatestPoint(), marker.readMembersIndex());
+    Inspection inspection =
+        new Inspection(
+            isComplete(scan, checkpoint), tail.getLatestPoint(), marker.readMembersIndex());
+    if (beginsAfter(checkpoint)) {
+      scanSegmentsBeforeGap(checkpoint);
+    }
+    return inspection;
+  }
+
+  /** Unlinked files may also hold a history that a store copy has replaced; its terms differ. */
+  private void scanSegmentsBeforeGap(LogPosition checkpoint) throws IOException {
+    long coveredIndex = getCoveredIndex(checkpoint);
+    files.selectSegmentsBefore(coveredIndex + 1);
+    tail.resetTo(CommitPoint.EMPTY);
+    try (LogReader reader = createReader()) {
+      Batch next = reader.readBatch(coveredIndex + 1, coveredIndex + 1);
+      if (next != null && next.previousTerm() == Math.max(checkpoint.term(), 1)) {
+        scanSegments(checkpoint, _ -> true);
+      }
+    }
   }
 
   private static CommitPoint createFoundingPoint(LogPosition checkpoint, List<Member> members) {
-    long index = Math.max(checkpoint.index(), CommitPoint.FOUNDING_INDEX);
+    long index = getCoveredIndex(checkpoint);
     return new CommitPoint(
         index, Math.toIntExact(Math.max(checkpoint.term(), 1)), index, members, RejoinNonces.EMPTY);
   }

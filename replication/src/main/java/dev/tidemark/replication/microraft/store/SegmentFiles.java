@@ -51,15 +51,24 @@ final class SegmentFiles {
     nanoClock = environment.nanoClock();
     lastWithoutSurplusNanos = nanoClock.getAsLong();
     List<Path> paths = listSegmentFiles();
+    list = SegmentList.linkSegments(readHeaders(paths));
+    Set<Path> unusedPaths = new LinkedHashSet<>(paths);
+    list.segments().forEach(segment -> unusedPaths.remove(segment.path()));
+    unusedPaths.forEach(this::addSpareFile);
+  }
+
+  private List<Segment> readHeaders(List<Path> paths) throws IOException {
     List<Segment> found = new ArrayList<>();
     ByteBuffer buffer = Blocks.allocateBuffer(Blocks.BLOCK_BYTES);
     for (Path path : paths) {
       Optional.ofNullable(Segment.readHeader(disk, path, buffer)).ifPresent(found::add);
     }
-    list = SegmentList.linkSegments(found);
-    Set<Path> unusedPaths = new LinkedHashSet<>(paths);
-    list.segments().forEach(segment -> unusedPaths.remove(segment.path()));
-    unusedPaths.forEach(this::addSpareFile);
+    return found;
+  }
+
+  /** Selects the segments that hold {@code index} before a missing one. No write may follow. */
+  void selectSegmentsBefore(long index) throws IOException {
+    list = SegmentList.linkSegmentsBefore(readHeaders(listSegmentFiles()), index);
   }
 
   private List<Path> listSegmentFiles() throws IOException {

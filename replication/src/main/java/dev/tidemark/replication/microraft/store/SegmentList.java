@@ -1,5 +1,6 @@
 package dev.tidemark.replication.microraft.store;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -22,6 +23,16 @@ record SegmentList(List<Segment> segments) {
       first--;
     }
     return new SegmentList(sorted.subList(first, sorted.size()));
+  }
+
+  /** Returns the newest linked segments that begin before the entry {@code index}, or none. */
+  static SegmentList linkSegmentsBefore(Collection<Segment> found, long index) {
+    List<Segment> remaining = new ArrayList<>(found);
+    SegmentList list = linkSegments(remaining);
+    while (list.getBaseIndex() >= index && remaining.removeAll(list.segments())) {
+      list = linkSegments(remaining);
+    }
+    return list;
   }
 
   /** Returns the index that precedes the oldest entry. */

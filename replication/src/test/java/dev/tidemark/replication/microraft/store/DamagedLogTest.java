@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.Member;
+import dev.tidemark.replication.microraft.OfflineLog;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -98,6 +101,54 @@ class DamagedLogTest {
         .hasMessageContaining("missing or damaged");
 
     assertThat(readFiles(SimulatedLog.DIRECTORY)).usingRecursiveComparison().isEqualTo(contents);
+  }
+
+  @Test
+  void standaloneServerRefusesMissingSegmentAndChangesNoFile() throws IOException {
+    writeLogWithoutThirdSegment(1);
+    Map<Path, byte[]> contents = readFiles(SimulatedLog.DIRECTORY);
+
+    assertThatThrownBy(() -> simulation.recoverLog(CHECKPOINT))
+        .hasMessageContaining("missing or damaged");
+
+    assertThat(readFiles(SimulatedLog.DIRECTORY)).usingRecursiveComparison().isEqualTo(contents);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void replaysCommandsBeforeMissingSegment(int voterCount) throws IOException {
+    long lastIntactIndex = writeLogWithoutThirdSegment(voterCount);
+
+    assertThat(listReplayedIndexes(CHECKPOINT))
+        .isEqualTo(LongStream.rangeClosed(CHECKPOINT.index() + 1, lastIntactIndex).boxed().toList())
+        .isNotEmpty();
+  }
+
+  @Test
+  void replaysNoEarlierSegmentOfAnotherHistory() throws IOException {
+    writeLogWithoutThirdSegment(3);
+
+    assertThat(listReplayedIndexes(new LogPosition(2, CHECKPOINT.index()))).isEmpty();
+  }
+
+  /** Returns the last index before the missing segment. */
+  private long writeLogWithoutThirdSegment(int voterCount) throws IOException {
+    simulation = new SimulatedLog(1, voterCount, SEGMENT_BYTES);
+    while (simulation.listSegments().size() < 5) {
+      simulation.commitCommand(30_000);
+    }
+    Segment missing = simulation.listSegments().get(2);
+    simulation.disk.deleteFile(missing.path());
+    return missing.previousIndex();
+  }
+
+  private List<Long> listReplayedIndexes(LogPosition checkpoint) throws IOException {
+    List<Long> indexes = new ArrayList<>();
+    try (OfflineLog log = simulation.openOfflineLog(checkpoint)) {
+      assertThat(log.isComplete()).isFalse();
+      log.replayCommands((position, _) -> indexes.add(position.index()));
+    }
+    return indexes;
   }
 
   @Test

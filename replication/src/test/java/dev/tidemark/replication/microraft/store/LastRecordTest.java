@@ -5,6 +5,8 @@ import static dev.tidemark.protocol.io.Disk.SECTOR_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.protocol.io.Disk.OpenFlag;
+import dev.tidemark.protocol.io.DiskFile;
 import dev.tidemark.protocol.io.MemoryDisk;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.ReplicatedLog;
@@ -135,6 +137,18 @@ class LastRecordTest {
             () -> simulation.recoverLog(LogPosition.START),
             "the start drops the acknowledged record")
         .hasMessageContaining("missing or damaged");
+  }
+
+  @Test
+  void refusesTruncatedSegmentAfterReboot() throws IOException {
+    writeLog(4_900);
+    try (DiskFile file = disk.openFile(segment, OpenFlag.WRITE)) {
+      file.truncateFile(PARITY_OFFSET);
+      file.syncFile();
+    }
+    simulation.rebootMachine();
+
+    checkRefusesStart();
   }
 
   @Test

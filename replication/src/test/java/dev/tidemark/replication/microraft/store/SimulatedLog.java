@@ -6,6 +6,7 @@ import dev.tidemark.protocol.io.MemoryDisk;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
+import dev.tidemark.replication.microraft.OfflineLog;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -59,24 +60,40 @@ final class SimulatedLog {
   }
 
   DurableLog openLog(boolean bootstrap) throws IOException {
+    killProcess();
+    log =
+        new DurableLog(
+            createSettings(bootstrap), createEnvironment(), new DurableLog.Listener() {});
+    return log;
+  }
+
+  OfflineLog openOfflineLog(LogPosition checkpoint) throws IOException {
+    killProcess();
+    return new OfflineLog(createSettings(false), createEnvironment(), checkpoint);
+  }
+
+  private void killProcess() {
     steps.clear();
     disk.killProcess();
     markerDisk.killProcess();
-    LogSettings settings =
-        new LogSettings(
-            DIRECTORY,
-            new UUID(1, 1),
-            0,
-            members,
-            InetSocketAddress.createUnresolved("unused", 1),
-            Duration.ofSeconds(1),
-            retainedBytes,
-            bootstrap,
-            null);
-    LogEnvironment environment =
-        new LogEnvironment(disk, markerDisk, () -> MARKER_DIRECTORY, steps::add, random, () -> 0);
-    log = new DurableLog(settings, environment, new DurableLog.Listener() {});
-    return log;
+  }
+
+  private LogSettings createSettings(boolean bootstrap) {
+    return new LogSettings(
+        DIRECTORY,
+        new UUID(1, 1),
+        0,
+        members,
+        InetSocketAddress.createUnresolved("unused", 1),
+        Duration.ofSeconds(1),
+        retainedBytes,
+        bootstrap,
+        null);
+  }
+
+  private LogEnvironment createEnvironment() {
+    return new LogEnvironment(
+        disk, markerDisk, () -> MARKER_DIRECTORY, steps::add, random, () -> 0);
   }
 
   /** Appends a command without writing it. */
