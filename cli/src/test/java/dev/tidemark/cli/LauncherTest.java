@@ -4,8 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LauncherTest {
   /** Installs the launcher with this test's class path, and runs it in a non-ASCII directory. */
@@ -19,12 +20,13 @@ class LauncherTest {
       mkdir -p parent/$'donn\\xc3\\xa9es'
       cd parent/*
       unset LANG LC_ALL LC_CTYPE
-      ../../bin/tidemark init --directory cluster
+      env $3 ../../bin/tidemark init --directory cluster
       ls cluster/server-0/tidemark.toml
       """;
 
-  @Test
-  void relativePathsNeedNoLocale(@TempDir Path directory) throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"", "LANG=C.UTF-8 LC_TIME=xx_XX.UTF-8"})
+  void relativePathsNeedNoLocale(String variables, @TempDir Path directory) throws Exception {
     ProcessBuilder builder =
         new ProcessBuilder(
                 "bash",
@@ -32,7 +34,8 @@ class LauncherTest {
                 SCRIPT,
                 "bash",
                 Path.of("../bin").toAbsolutePath().toString(),
-                System.getProperty("java.class.path"))
+                System.getProperty("java.class.path"),
+                variables)
             .directory(directory.toFile())
             .redirectErrorStream(true);
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));

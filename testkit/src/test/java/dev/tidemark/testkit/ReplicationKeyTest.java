@@ -18,6 +18,7 @@ import java.time.Instant;
 import java.util.Date;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.ContentSigner;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -52,6 +53,17 @@ class ReplicationKeyTest {
   }
 
   @Test
+  void memberRefusesToStartWithCertificateOfEd25519Authority() throws Exception {
+    KeyPair authority = KeyPairGenerator.getInstance("Ed25519").generateKeyPair();
+    writeCertificate(
+        generateKeyPair("secp256r1"),
+        new JcaContentSignerBuilder("Ed25519").build(authority.getPrivate()));
+
+    assertThatThrownBy(() -> TidemarkServer.start(cluster.getConfig(0)).close())
+        .hasMessageContaining("expected an authority with an EC or RSA key");
+  }
+
+  @Test
   void reloadKeepsThePreviousCertificateInsteadOfP521() throws Exception {
     TlsCredentials member = TlsCredentials.load(certificates);
     member.requireReplicationKey();
@@ -64,9 +76,17 @@ class ReplicationKeyTest {
   }
 
   private void writeP521Certificate() throws Exception {
+    KeyPair keys = generateKeyPair("secp521r1");
+    writeCertificate(keys, new JcaContentSignerBuilder("SHA512withECDSA").build(keys.getPrivate()));
+  }
+
+  private static KeyPair generateKeyPair(String curve) throws Exception {
     KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
-    generator.initialize(new ECGenParameterSpec("secp521r1"));
-    KeyPair keys = generator.generateKeyPair();
+    generator.initialize(new ECGenParameterSpec(curve));
+    return generator.generateKeyPair();
+  }
+
+  private void writeCertificate(KeyPair keys, ContentSigner signer) throws Exception {
     X500Name name = new X500Name("OU=tidemark-server,CN=server-0");
     byte[] certificate =
         new JcaX509v3CertificateBuilder(
@@ -76,7 +96,7 @@ class ReplicationKeyTest {
                 Date.from(NEW_EXPIRY),
                 name,
                 keys.getPublic())
-            .build(new JcaContentSignerBuilder("SHA512withECDSA").build(keys.getPrivate()))
+            .build(signer)
             .getEncoded();
     Files.writeString(
         certificates.resolve(TlsCredentials.KEY_FILE),

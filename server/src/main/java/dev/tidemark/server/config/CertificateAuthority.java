@@ -135,6 +135,7 @@ public final class CertificateAuthority {
         certificate.addExtension(
             Extension.subjectAlternativeName, false, createAlternativeNames(hosts));
       }
+      String certificateText = signCertificate(certificate, authorityKey);
       PrivateFiles.createDirectoryIfMissing(outputDirectory);
       Path trustedFile = outputDirectory.resolve(TlsCredentials.AUTHORITIES_FILE);
       String trusted =
@@ -143,8 +144,7 @@ public final class CertificateAuthority {
           trustedFile, trusted.contains(authorityText) ? trusted : trusted + authorityText);
       PrivateFiles.writeText(outputDirectory.resolve(TlsCredentials.KEY_FILE), formatKey(keys));
       PrivateFiles.writeText(
-          outputDirectory.resolve(TlsCredentials.CERTIFICATE_FILE),
-          signCertificate(certificate, authorityKey));
+          outputDirectory.resolve(TlsCredentials.CERTIFICATE_FILE), certificateText);
     } catch (GeneralSecurityException | OperatorCreationException failure) {
       throw new CommandException(
           ExitCode.USAGE,
