@@ -13,9 +13,11 @@
 Any change of the messages moves the seeds. 8005101 fails on 0.2.0, and passes on 0.2.0 with only the new handover rules.
 8091852 failed shortly before this fix.
 
-**Open.** With two sick servers of five, of which one has a blocked client port, a client can still be without a lease for 8 s (seed 8040913,
-`BlockedPortsTest`). The handovers take up to 5 s, and the client's timeouts at silent servers grow meanwhile. Runs of the
-sick kind failed twice in 16,511 before these fixes, and once in 7,423 after them, so the simulation shows no lower rate.
+**Two blocked client ports of five** left a client without a lease for 8 s (seed 8040913). The handovers take up to 6 s, and the
+client's timeouts at silent servers doubled meanwhile. A client whose handshake has been silent for 1.1 s now probes the other
+servers, and moves to the first that welcomes it (`DegradedServerTest.grownTimeoutAtASilentServerDoesNotDelayAServerThatWelcomes`).
+With one sickness forced to a blocked port, and the second in half of the runs, 10 of 3,565 runs failed before and 1 of 6,000 after.
+In that one every client had a lease after 6.3 s, but neither of the two workers, which pause for up to 4 s, sent a vote before 8 s.
 
 **Failed attempt.** After a timeout, the client tried the responsive servers again before the next silent one. That seed then failed for
 another client, and so did two others of 21,830.

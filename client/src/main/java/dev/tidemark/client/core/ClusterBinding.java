@@ -84,7 +84,12 @@ final class ClusterBinding {
     return false;
   }
 
-  boolean isBoundTo(ClusterIdentity cluster) {
+  /** Returns whether the client is bound to {@code cluster}, or is new and has chosen it. */
+  boolean isOwnCluster(ClusterIdentity cluster) {
+    return boundCluster == null ? cluster.equals(chosenCluster) : isBoundTo(cluster);
+  }
+
+  private boolean isBoundTo(ClusterIdentity cluster) {
     return cluster.equals(boundCluster);
   }
 

@@ -92,6 +92,11 @@ final class Heartbeat {
             + NANOS_PER_QUEUED_BYTE * (sentBytes - acknowledgedBytes);
   }
 
+  /** Returns whether only a timeout that has grown keeps the connection to a silent server. */
+  boolean exceedsBaseSilenceTimeout() {
+    return silenceNanos > SILENCE_TIMEOUT_NANOS;
+  }
+
   /** Notes the connection's totals before a tick. Part of a message is a sign of life. */
   void recordTraffic(long totalReceivedBytes, long totalSentBytes) {
     if (totalReceivedBytes != receivedBytes && !messageSinceTick) {

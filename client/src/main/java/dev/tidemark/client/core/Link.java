@@ -38,6 +38,7 @@ final class Link {
   private final Set<CommitId> grantedVotes = new HashSet<>();
   private final Connection connection;
   private long lastRequestId;
+  private long receivedChunkCount;
   private boolean flushNeeded;
 
   /** Opens the connection; its events go to {@code session}. */
@@ -132,6 +133,19 @@ final class Link {
   void sendQueuedReads() {
     foregroundReads.sendQueued();
     bulkReads.sendQueued();
+  }
+
+  /** Counts a tick toward the wait of the open reads, unless a large reply is arriving. */
+  void countReadWait(long tickNanos) {
+    if (receivedChunkCount == connection.getReceivedChunkCount()) {
+      foregroundReads.countWait(tickNanos);
+      bulkReads.countWait(tickNanos);
+    }
+    receivedChunkCount = connection.getReceivedChunkCount();
+  }
+
+  long getMaxReadWaitNanos() {
+    return Math.max(foregroundReads.getMaxWaitNanos(), bulkReads.getMaxWaitNanos());
   }
 
   void extendReadDeadlines() {

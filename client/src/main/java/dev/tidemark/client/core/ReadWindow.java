@@ -19,6 +19,11 @@ final class ReadWindow {
   private final Link link;
   private final int maxRequestCount;
   private final SequencedMap<Operation<?>, QueuedRead> queue = new LinkedHashMap<>();
+
+  /** The value of {@link #waitClockNanos} at which each open request was sent or last answered. */
+  private final SequencedMap<Link.ReplyHandler, Long> waitStartsByRequest = new LinkedHashMap<>();
+
+  private long waitClockNanos;
   private int openOidCount;
   private int openRequestCount;
   private boolean answeredSinceTick;
@@ -45,8 +50,7 @@ final class ReadWindow {
   void sendRequest(Message request, int oidCount, Link.ReplyHandler handler) {
     openOidCount += oidCount;
     openRequestCount++;
-    link.sendRequest(
-        request,
+    Link.ReplyHandler countingHandler =
         new Link.ReplyHandler() {
           @Override
           public boolean onReply(Message reply) {
@@ -55,6 +59,9 @@ final class ReadWindow {
             if (complete) {
               openOidCount -= oidCount;
               openRequestCount--;
+              waitStartsByRequest.remove(this);
+            } else {
+              waitStartsByRequest.putLast(this, waitClockNanos);
             }
             return complete;
           }
@@ -63,7 +70,21 @@ final class ReadWindow {
           public void onLinkLost() {
             handler.onLinkLost();
           }
-        });
+        };
+    waitStartsByRequest.put(countingHandler, waitClockNanos);
+    link.sendRequest(request, countingHandler);
+  }
+
+  /** Adds {@code nanos} to the wait of each open request. */
+  void countWait(long nanos) {
+    waitClockNanos += nanos;
+  }
+
+  /** Returns the longest time that an open request has waited for its next reply. */
+  long getMaxWaitNanos() {
+    return waitStartsByRequest.isEmpty()
+        ? 0
+        : waitClockNanos - waitStartsByRequest.firstEntry().getValue();
   }
 
   void sendQueued() {

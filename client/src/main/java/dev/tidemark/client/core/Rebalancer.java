@@ -13,10 +13,10 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves a serving client to a better server: a nearer one, one that it prefers and that has
- * restarted, or any other while its own is unresponsive or degraded. It first sends that server a
- * hello on a second connection. Only a current server welcomes it, so a failed attempt costs the
- * client nothing. Confined to the session's scheduler (journal/server-choice.md).
+ * Moves a client to a better server: a nearer one, one that it prefers and that has restarted, or
+ * any other while its own is unresponsive, degraded or slow to answer a read. It first sends that
+ * server a hello on a second connection. Only a current server welcomes it, so a failed attempt
+ * costs the client nothing. Confined to the session's scheduler (journal/server-choice.md).
  */
 final class Rebalancer {
   /** Covers the hello and the wait for an idle moment; after it the server's answer is too old. */
@@ -34,6 +34,9 @@ final class Rebalancer {
   /** How long a client of a degraded server waits for an idle moment. */
   private static final long DEGRADED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
+  /** A server's health checks time only its writes, so the client notices slow reads itself. */
+  private static final long MAX_READ_WAIT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   /** The mean delay of the first round after a connection that may lead to a poor server. */
   static final long EARLY_ROUND_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -49,6 +52,9 @@ final class Rebalancer {
   private @Nullable Link degradedLink;
   private long adviceNanos;
 
+  /** A read may be as slow on every server, and each move starts it again. */
+  private long nextReadFailoverNanos;
+
   Rebalancer(Session session, ServerSelector servers, ClusterBinding binding, Connector connector) {
     this.session = session;
     this.servers = servers;
@@ -56,6 +62,7 @@ final class Rebalancer {
     this.connector = connector;
     intervalNanos = session.options.rebalanceInterval().toNanos();
     nextFailoverNanos = session.getNanos();
+    nextReadFailoverNanos = nextFailoverNanos;
   }
 
   void start() {
@@ -80,17 +87,34 @@ final class Rebalancer {
     return link.equals(degradedLink) && session.getNanos() - adviceNanos < ADVICE_LIFETIME_NANOS;
   }
 
+  private boolean hasOverdueRead(Link link) {
+    return link.getMaxReadWaitNanos() >= MAX_READ_WAIT_NANOS && allowsReadFailover();
+  }
+
+  private boolean allowsReadFailover() {
+    return session.getNanos() - nextReadFailoverNanos >= 0;
+  }
+
+  /**
+   * Timeouts grow while no server verifies the client, and must not delay a server that now can.
+   */
+  private boolean isHandshakeOverdue() {
+    return session.heartbeat.exceedsBaseSilenceTimeout();
+  }
+
   /**
    * Called on each tick: looks for another server while the one on {@code link} is of little use.
    */
   void checkResponsiveness(Link link) {
-    if (!session.heartbeat.isServerUnresponsive() && !isDegraded(link)) {
+    boolean serving = session.isServing();
+    boolean urgent = serving ? isDegraded(link) || hasOverdueRead(link) : isHandshakeOverdue();
+    if (!urgent && !(serving && session.heartbeat.isServerUnresponsive())) {
       failoverAttemptCount = 0;
       if (probe != null && probe.failover) {
         cancelAttempt();
       }
     } else if ((probe == null || probe.hasFailed() || !(probe.failover || probe.welcomed))
-        && (isDegraded(link) || session.getNanos() - nextFailoverNanos >= 0)) {
+        && (urgent || session.getNanos() - nextFailoverNanos >= 0)) {
       startAttempt(servers.findAlternative(link.address, failoverAttemptCount++), true);
     }
   }
@@ -100,8 +124,15 @@ final class Rebalancer {
     if (probe == null || !probe.welcomed) {
       return null;
     }
+    if (!session.isServing()) {
+      return isHandshakeOverdue() ? probe.address : null;
+    }
     if (session.heartbeat.isServerUnresponsive()) {
       nextFailoverNanos = session.getNanos() + MIN_FAILOVER_INTERVAL_NANOS;
+      return probe.address;
+    }
+    if (hasOverdueRead(link)) {
+      nextReadFailoverNanos = session.getNanos() + MIN_FAILOVER_INTERVAL_NANOS;
       return probe.address;
     }
     if (isDegraded(link)) {
@@ -159,7 +190,8 @@ final class Rebalancer {
 
   private void probePreferredServer() {
     Link link = session.getServingLink();
-    if (link != null && probe == null) {
+    // The preferred server may be the one with slow reads, which the client could not leave yet.
+    if (link != null && probe == null && allowsReadFailover()) {
       startAttempt(servers.findPreferred(link.address), false);
     }
   }
@@ -211,7 +243,8 @@ final class Rebalancer {
         return;
       }
       connection.close();
-      if (message instanceof Welcome welcome && binding.isBoundTo(welcome.identity().cluster())) {
+      if (message instanceof Welcome welcome
+          && binding.isOwnCluster(welcome.identity().cluster())) {
         welcomed = true;
         session.flush();
       }

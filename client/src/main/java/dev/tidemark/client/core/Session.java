@@ -309,11 +309,11 @@ final class Session {
     if (state instanceof Serving(Link link)) {
       link.sendQueuedReads();
     }
-    if (state instanceof Serving(Link link)) {
-      String address = rebalancer.takeTarget(link);
+    if (state instanceof Linked linked) {
+      String address = rebalancer.takeTarget(linked.link());
       if (address != null) {
         servers.selectFirst(address);
-        disconnect(link, "moving to " + address);
+        disconnect(linked.link(), "moving to " + address);
       }
     }
     if (state instanceof Linked linked) {
@@ -330,6 +330,11 @@ final class Session {
 
   private boolean hasFailed() {
     return fatalError != null || heapErrors.isRestartNeeded();
+  }
+
+  /** Returns whether the connection has completed its verification, whatever its lease. */
+  boolean isServing() {
+    return state instanceof Serving;
   }
 
   boolean hasPongAfter(long pingNanos) {
@@ -574,7 +579,10 @@ final class Session {
     }
     if (state instanceof Serving(Link link)) {
       link.extendReadDeadlines();
-      rebalancer.checkResponsiveness(link);
+      link.countReadWait(heartbeat.getTickNanos());
+    }
+    if (state instanceof Linked linked) {
+      rebalancer.checkResponsiveness(linked.link());
     }
     operations.expire(nowNanos);
     scheduleTick();

@@ -239,6 +239,7 @@ class CommitTest extends ScriptedSession {
             CommitOutcomeUnknownException.class,
             failure -> assertThat(failure.getCommitId()).isEqualTo(commitId));
 
+    server = getSessionConnection();
     reconnect();
     server.expectNothing();
     var outcome = core.resolveCommit(commitId);

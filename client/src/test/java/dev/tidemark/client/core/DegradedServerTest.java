@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Hello;
+import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.Message.Verdict;
 import dev.tidemark.protocol.Message.Welcome;
-import dev.tidemark.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -54,15 +54,91 @@ class DegradedServerTest extends ScriptedSession {
   }
 
   @Test
-  @ExpectedFailure(bug = 98, message = "connections after an unanswered load")
   void clientTriesAnotherServerWhileItsOwnAnswersOnlyPings() {
     ScriptedConnection slow = server;
+    var load = begin().load(X);
+
+    assertThat(answerPingsUntilProbe()).isEqualTo(Duration.ofSeconds(2));
+    completeMove();
+
+    assertThat(slow.isClosed()).isTrue();
+    assertThat(server.getRemoteAddress()).isNotEqualTo(slow.getRemoteAddress());
+    replyOpen(server.expect(Load.class), X, 5);
+    assertLoaded(load, X, 5);
+  }
+
+  @Test
+  void answersToOtherReadsDoNotHideAnOverdueOne() {
     var _ = begin().load(X);
-    for (int step = 0; step < 30; step++) {
+    server.expect(Load.class);
+    idle(Duration.ofMillis(1500));
+    cacheVersion(Y, 5);
+
+    assertThat(answerPingsUntilProbe()).isEqualTo(Duration.ofMillis(500));
+  }
+
+  @Test
+  void readThatIsSlowOnEveryServerCausesOneMove() {
+    var load = begin().load(X);
+    answerPingsUntilProbe();
+    completeMove();
+    int connectionCount = connections.size();
+
+    idle(Duration.ofSeconds(7));
+
+    assertThat(connections).hasSize(connectionCount);
+    replyOpen(server.expect(Load.class), X, 5);
+    assertLoaded(load, X, 5);
+  }
+
+  @Test
+  void clientStaysWhileALargeReplyArrives() {
+    var _ = begin().load(X);
+    for (int step = 0; step < 80; step++) {
+      server.pushChunk();
       scheduler.advance(Duration.ofMillis(100));
-      slow.answerLastPing();
+      server.answerLastPing();
     }
 
-    assertThat(connections).as("connections after an unanswered load").hasSizeGreaterThan(1);
+    assertThat(connections).hasSize(1);
+  }
+
+  @Test
+  void grownTimeoutAtASilentServerDoesNotDelayAServerThatWelcomes() {
+    breakConnection();
+    // One timeout at each of the two addresses, and the base timeout of the third attempt.
+    while (connections.size() < 4) {
+      scheduler.advance(Duration.ofMillis(100));
+    }
+    ScriptedConnection silent = server;
+    scheduler.advance(Duration.ofMillis(1300));
+    assertThat(silent.isClosed()).isFalse();
+    assertThat(server).as("the probe").isNotSameAs(silent);
+
+    completeMove();
+
+    assertThat(silent.isClosed()).isTrue();
+    cacheVersion(X, 5);
+  }
+
+  /** Returns the time until the client opens another connection, or 8 s. */
+  private Duration answerPingsUntilProbe() {
+    ScriptedConnection current = server;
+    Duration step = Duration.ofMillis(100);
+    int stepCount = 0;
+    for (; stepCount < 80 && server.equals(current); stepCount++) {
+      scheduler.advance(step);
+      current.answerLastPing();
+    }
+    return step.multipliedBy(stepCount);
+  }
+
+  /** Welcomes the probe, and verifies the connection that follows it. */
+  private void completeMove() {
+    server.expect(Hello.class);
+    welcome(Verdict.RESET, START_TID);
+    server.expect(Hello.class);
+    welcome(Verdict.RESUME, START_TID);
+    server.answerLastPing();
   }
 }

@@ -53,6 +53,7 @@ class ReadWindowTest extends ScriptedSession {
       List<Request<Load>> requests = takeRequests();
       assertThat(requests.size()).isBetween(1, SERVER_REQUEST_LIMIT - Operations.MAX_LOCK_REQUESTS);
       idle(Duration.ofSeconds(4));
+      server = getSessionConnection();
       requests.forEach(this::answerRequest);
     }
 

@@ -25,6 +25,7 @@ final class ScriptedConnection implements Connection {
   private final Deque<Request<Message>> received = new ArrayDeque<>();
   private Ping lastPing;
   private boolean closed;
+  private long receivedChunkCount;
 
   /** Runs after each message has been queued. */
   Runnable afterSend = () -> {};
@@ -77,6 +78,16 @@ final class ScriptedConnection implements Connection {
 
   void reply(Request<?> request, Message message) {
     deliver(request.id(), message);
+  }
+
+  /** Counts a chunk of a large message that is not complete yet. */
+  void pushChunk() {
+    receivedChunkCount++;
+  }
+
+  @Override
+  public long getReceivedChunkCount() {
+    return receivedChunkCount;
   }
 
   boolean isClosed() {

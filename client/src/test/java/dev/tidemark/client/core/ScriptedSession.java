@@ -169,12 +169,18 @@ abstract class ScriptedSession {
     server.answerLastPing();
   }
 
+  /** Returns the session's latest connection. A probe of another server sends no ping. */
+  ScriptedConnection getSessionConnection() {
+    scheduler.runDueTasks();
+    return connections.stream().filter(each -> each.getLastPing() != null).toList().getLast();
+  }
+
   /** Lets time pass while the server answers pings and nothing else. */
   void idle(Duration duration) {
     Duration step = Duration.ofMillis(250);
     for (long count = duration.dividedBy(step); count > 0; count--) {
       scheduler.advance(step);
-      server.answerLastPing();
+      getSessionConnection().answerLastPing();
     }
   }
 

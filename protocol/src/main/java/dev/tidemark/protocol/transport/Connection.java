@@ -41,6 +41,11 @@ public interface Connection {
     return 0;
   }
 
+  /** Returns the chunks of large messages read so far, or 0 if they are not counted. */
+  default long getReceivedChunkCount() {
+    return 0;
+  }
+
   /** Returns the bytes that the socket has accepted so far, or 0 if they are not counted. */
   default long getSentBytes() {
     return 0;

@@ -243,6 +243,11 @@ public final class SocketConnection implements Connection {
   }
 
   @Override
+  public long getReceivedChunkCount() {
+    return reader.getChunkCount();
+  }
+
+  @Override
   public long getReceivedBytes() {
     return receivedBytes;
   }

@@ -2,13 +2,11 @@ package dev.tidemark.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 class BlockedPortsTest {
   /** Any change of the messages may move this seed off the bug's timing. */
   @Test
-  @ExpectedFailure(bug = 39, message = "No progress with a healthy majority", race = true)
   void everyClientGetsALeaseAlthoughTwoOfFiveClientPortsAreBlocked() {
     assertThat(Simulation.run(8040913, null).violation()).isNull();
   }
