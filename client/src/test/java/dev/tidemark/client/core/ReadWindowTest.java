@@ -2,6 +2,7 @@ package dev.tidemark.client.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.client.UnavailableException;
 import dev.tidemark.client.core.ScriptedConnection.Request;
 import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.Message.Loaded;
@@ -14,6 +15,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bulk reads neither make a server stop reading the connection nor fill the client's heap. */
 class ReadWindowTest extends ScriptedSession {
@@ -58,6 +61,27 @@ class ReadWindowTest extends ScriptedSession {
     }
 
     assertThat(loads).allSatisfy(load -> assertThat(load).isCompleted());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void loadThatJoinsAPrefetchWaitsOnlyWhileThatIsAnswered(boolean answered) {
+    begin().prefetch(1, 2, 3, 4, 5);
+    Request<Load> request = server.expect(Load.class);
+    CompletableFuture<Version[]> load = begin().load(5);
+
+    for (long oid = 1; oid <= 5; oid++) {
+      idle(UNAVAILABLE_TIMEOUT.dividedBy(2));
+      if (answered) {
+        replyOpen(request, oid, 5);
+      }
+    }
+
+    if (answered) {
+      assertLoaded(load, 5, 5);
+    } else {
+      assertThat(getFailure(load)).isInstanceOf(UnavailableException.class);
+    }
   }
 
   @Test

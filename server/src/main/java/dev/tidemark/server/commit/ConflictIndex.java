@@ -3,6 +3,7 @@ package dev.tidemark.server.commit;
 import dev.tidemark.protocol.HeapShare;
 import dev.tidemark.protocol.Message.PrimaryReply;
 import dev.tidemark.protocol.Message.Vote;
+import dev.tidemark.protocol.transport.SerialExecutor;
 import dev.tidemark.storage.ObjectStore;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -10,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.LongSets;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,9 @@ final class ConflictIndex {
   /** The memory of keys, in change log tails. It should outlast nearly every transaction. */
   private static final int KEY_MEMORY_RATIO = 8;
 
+  /** So 32 load threads hold at most a 32nd of the heap in replaced versions. */
+  private static final int HEAP_BYTES_PER_VERSION_BYTE = 1024;
+
   private final LockTable lockTable = new LockTable();
   private final CommitContext context;
   private final ObjectStore store;
@@ -36,7 +41,13 @@ final class ConflictIndex {
   private final RecentKeys recentKeys;
   private final MemberGuard memberGuard;
 
+  /** Runs the validations that read larger versions, one at a time. No thread waits for it. */
+  private final Executor largeReadExecutor;
+
   ConflictIndex(CommitContext context) {
+    Executor loadExecutor = context.environment().loadExecutor();
+    Executor serialExecutor = new SerialExecutor(1, loadExecutor);
+    this.largeReadExecutor = task -> loadExecutor.execute(() -> serialExecutor.execute(task));
     this.context = context;
     this.store = context.environment().store();
     this.memberGuard = new MemberGuard(store);
@@ -101,8 +112,18 @@ final class ConflictIndex {
         new DiskValidation(context, memberGuard, footprint, absentTargets, floorTid, belowKeyFloor);
     Executor executor =
         belowFloor ? context.catchUpExecutor() : context.environment().loadExecutor();
+    LongFunction<Verdict> computation =
+        maxBytes ->
+            validation.computeVerdict(cost, countsNodes, new ReplacedVersions(store, maxBytes));
+    long maxVersionBytes = context.settings().heapBytes() / HEAP_BYTES_PER_VERSION_BYTE;
     CompletableFuture<Verdict> result =
-        CompletableFuture.supplyAsync(() -> validation.computeVerdict(cost, countsNodes), executor);
+        CompletableFuture.supplyAsync(() -> computation.apply(maxVersionBytes), executor)
+            .exceptionallyCompose(
+                failure ->
+                    failure.getCause() instanceof ReplacedVersions.LimitExceededException
+                        ? CompletableFuture.supplyAsync(
+                            () -> computation.apply(ReplacedVersions.UNLIMITED), largeReadExecutor)
+                        : CompletableFuture.failedFuture(failure));
     // A failed read is rethrown on the commit scheduler, which stops the server.
     var _ =
         result.whenComplete(

@@ -28,11 +28,15 @@ final class DanglingReferences {
 
   /** Returns those of {@code absentTargets} to which the vote adds a reference, ascending. */
   static long[] findAddedTargets(
-      Footprint footprint, LongSet absentTargets, NodeCachingStore store, long tid) {
+      Footprint footprint,
+      LongSet absentTargets,
+      NodeCachingStore store,
+      ReplacedVersions versions,
+      long tid) {
     DanglingReferences references = new DanglingReferences(absentTargets);
     for (Write write : footprint.objectWrites()) {
       references.compareLists(
-          AddedReferences.streamReferences(store.load(write.oid(), tid).envelope()),
+          AddedReferences.streamReferences(versions.loadVersion(write.oid(), tid).envelope()),
           AddedReferences.streamReferences(write.envelope()));
     }
     NodeSource nodes = store.viewNodes(tid);

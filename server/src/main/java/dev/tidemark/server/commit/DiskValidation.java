@@ -53,7 +53,8 @@ final class DiskValidation {
   }
 
   /** If {@code countsNodes}, the verdict adds the nodes of the maps to {@code knownCost}. */
-  ConflictIndex.Verdict computeVerdict(CommitCost knownCost, boolean countsNodes) {
+  ConflictIndex.Verdict computeVerdict(
+      CommitCost knownCost, boolean countsNodes, ReplacedVersions versions) {
     CommitCost cost = knownCost;
     PrimaryReply rejection;
     try {
@@ -62,10 +63,11 @@ final class DiskValidation {
         rejection = findMapRejection();
       }
       if (rejection == null) {
-        rejection = findDanglingReference();
+        rejection = findDanglingReference(versions);
       }
       if (rejection == null) {
-        rejection = memberGuard.findRefusal(footprint, context.state().get().getLastTid());
+        rejection =
+            memberGuard.findRefusal(footprint, versions, context.state().get().getLastTid());
       }
       if (rejection == null && countsNodes) {
         cost = cost.addNodes(footprint.maps(), store.viewNodes(context.state().get().getLastTid()));
@@ -134,13 +136,14 @@ final class DiskValidation {
    * A client declares every reference of an object whose previous version it lacks. So the stored
    * versions decide whether a reference to an absent target is new.
    */
-  private @Nullable PrimaryReply findDanglingReference() {
+  private @Nullable PrimaryReply findDanglingReference(ReplacedVersions versions) {
     if (absentTargets.isEmpty()) {
       return null;
     }
     long lastTid = context.state().get().getLastTid();
     Refused refusal = null;
-    for (long oid : DanglingReferences.findAddedTargets(footprint, absentTargets, store, lastTid)) {
+    for (long oid :
+        DanglingReferences.findAddedTargets(footprint, absentTargets, store, versions, lastTid)) {
       long deleteTid = -store.getCurrentTid(oid);
       if (deleteTid > vote.snapshotTid()) {
         return createConflict(oid, deleteTid);

@@ -29,6 +29,9 @@ final class MemberGuard {
   /** The TID of a version of the root that is known to be no typed object. */
   private volatile long untypedRootTid;
 
+  /** The TID of a version of the root that is known to be a typed object. */
+  private volatile long typedRootTid;
+
   MemberGuard(ObjectStore store) {
     this.store = store;
   }
@@ -40,8 +43,8 @@ final class MemberGuard {
   }
 
   /** Reads the objects that a vote replaces, at {@code publishedTid}, while it holds its locks. */
-  @Nullable Refused findRefusal(Footprint footprint, long publishedTid) {
-    if (!needsCheck(footprint) || !mayHaveCollections(publishedTid)) {
+  @Nullable Refused findRefusal(Footprint footprint, ReplacedVersions versions, long publishedTid) {
+    if (!needsCheck(footprint) || !mayHaveCollections(versions, publishedTid)) {
       return null;
     }
     LongSet lockedOids = new LongOpenHashSet(footprint.vote().checkedOids());
@@ -53,7 +56,7 @@ final class MemberGuard {
               ? null
               : findBypass(write.oid(), write.envelope(), lockedOids);
       if (refusal == null && store.getCurrentTid(write.oid()) > 0) {
-        Version previous = findIntactVersion(write.oid(), publishedTid);
+        Version previous = findIntactVersion(versions, write.oid(), publishedTid);
         refusal =
             previous == null ? null : findBypass(write.oid(), previous.envelope(), lockedOids);
       }
@@ -64,9 +67,16 @@ final class MemberGuard {
     return null;
   }
 
-  private boolean mayHaveCollections(long publishedTid) {
-    Version root = findIntactVersion(ROOT_OID, publishedTid);
-    if (root == null || TypedObjects.isTypedObject(viewData(root.envelope()))) {
+  private boolean mayHaveCollections(ReplacedVersions versions, long publishedTid) {
+    if (store.getCurrentTid(ROOT_OID) == typedRootTid) {
+      return true;
+    }
+    Version root = findIntactVersion(versions, ROOT_OID, publishedTid);
+    if (root == null) {
+      return true;
+    }
+    if (TypedObjects.isTypedObject(viewData(root.envelope()))) {
+      typedRootTid = root.startTid();
       return true;
     }
     untypedRootTid = root.startTid();
@@ -74,9 +84,10 @@ final class MemberGuard {
   }
 
   /** Returns null for a damaged record, which only a byte-level write can replace. */
-  private @Nullable Version findIntactVersion(long oid, long tid) {
+  private static @Nullable Version findIntactVersion(
+      ReplacedVersions versions, long oid, long tid) {
     try {
-      return store.load(oid, tid);
+      return versions.loadVersion(oid, tid);
     } catch (DamagedRecordException _) {
       return null;
     }
