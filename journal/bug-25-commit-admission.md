@@ -23,14 +23,21 @@ siblings or for inner nodes. The check of a reference list built a `long[]` of i
 a commit that is already logged. Now three clusters that version 0.2 had ended with such commits started again with the same heap.
 
 **Cost.**
-- Operations and leaves share one limit. At 256 MiB, a commit may put about 730,000 keys of four bytes; 1,140,000 used to
-  be admitted, and fit an idle server. It may create about 68,000 counters.
+- Counters and nodes are charged. At 256 MiB, a commit may create about 115,000 counters; 140,000 fit an idle server, and 200,000 timed
+  out with 213 MiB live. With leaves of 256 bytes, a fifth of the heap in leaves takes about 780,000 puts; 1,140,000 left 186 MiB live
+  on an idle server, which is no room for the other budgets.
 - The primary reads the changed leaves of a large commit before it logs it: above one key for each 256 KiB of the budget.
 - Changed nodes beyond an eighth of the node cache are not cached by their commit. A patched leaf that splits is built twice.
 
 **Failed first.** A limit for each commit alone was not enough: six concurrent writers, two of them at the limit, ended a server.
 A limit on their sum was not enough either: three writers of the same 700,000 keys and their reservations filled the heap with
 lock queues. A write of more than 131,072 keys of a map now takes no lock for each, and `RangeLocks` compares its sorted keys.
+
+**A documented limit was lowered, and is restored.** Version 0.2 allowed operations of a seventh of the heap and leaves of a fifth. The first
+fix gave both 38% together, charged locks that large writes do not take, and counted each map's fixed cost toward the seventh. So 256 MiB
+took 730,000 keys of four bytes instead of 1,140,000, and 68,000 counters. Now a commit within both old limits may also use the share of
+uploads, and no other large commit is admitted beside it. Three servers with 256 MiB saved 1,155,000 such keys, also spread over 50 MiB
+of leaves. With four such writers and six writers of objects of up to 6 MB, at most 202 MiB were live after a full collection.
 
 **Not covered.** Votes with a reservation, and commits below a 16th of the heap, are bounded only by their pools, beside the budget.
 

@@ -18,8 +18,21 @@ public final class VoteCost {
 
   private VoteCost() {}
 
+  /**
+   * Returns the part of {@link #computeBytes} that is limited to a seventh of the heap. That limit
+   * is for bytes that are copied many times, which the fixed cost of each map in {@code writes} is
+   * not.
+   */
+  public static long computeLimitedBytes(List<Write> writes, long lockCount) {
+    return computeBytes(writes, lockCount, 0);
+  }
+
   /** {@code lockCount} counts the checked objects and the targets of added references. */
   public static long computeBytes(List<Write> writes, long lockCount) {
+    return computeBytes(writes, lockCount, MAP_BYTES);
+  }
+
+  private static long computeBytes(List<Write> writes, long lockCount, int mapBytes) {
     long costBytes = (long) WRITE_BYTES * writes.size() + LOCK_BYTES * lockCount;
     long maxExpandedBytes = 0;
     for (Write write : writes) {
@@ -28,7 +41,7 @@ public final class VoteCost {
       if (envelope != null && envelope.length > Envelope.HEADER_BYTES) {
         long expandedBytes = Compression.getExpandedBytes(envelope);
         costBytes +=
-            write.isMapWrite() ? MAP_BYTES + MAP_WRITE_RATIO * expandedBytes : envelope.length;
+            write.isMapWrite() ? mapBytes + MAP_WRITE_RATIO * expandedBytes : envelope.length;
         maxExpandedBytes = Math.max(maxExpandedBytes, expandedBytes);
       }
     }

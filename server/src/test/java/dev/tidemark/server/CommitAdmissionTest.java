@@ -66,6 +66,55 @@ class CommitAdmissionTest {
   }
 
   @Test
+  void operationsOfASeventhAndLeavesOfAFifthOfTheHeapAreAdmittedTogether() {
+    int heapBytes = 64 * MIB;
+    ScriptedServer.Client writer = new ScriptedServer(heapBytes, MIB).connect();
+    writer.call(new AllocateOids(1, 0));
+    writer.commit(createWrite(ROOT_OID, 4096, map -> map.reset(MapWrite.Action.CREATE)));
+    // An entry has 10 bytes, and a bulk of puts fills leaves to three quarters.
+    int storedCount = heapBytes / 5 * 3 / 4 / 10;
+    for (int start = 0; start < storedCount; start += 100_000) {
+      IntStream keys = IntStream.range(start, Math.min(storedCount, start + 100_000));
+      writer.commit(createKeyPuts(keys.map(index -> 2 * index)));
+    }
+    // An operation has 11 bytes, which count three times.
+    int putCount = heapBytes / 7 / 33 - 10;
+    IntStream keys =
+        IntStream.range(0, putCount).map(index -> 2 * (int) (1L * index * storedCount / putCount));
+
+    assertThat(writer.call(writer.createCommit(createKeyPuts(keys.map(key -> key + 1)))))
+        .isInstanceOf(Saved.class);
+  }
+
+  @Test
+  void fixedCostOfMapsIsNotLimitedToASeventhOfTheHeap() {
+    assertThat(client.call(client.createCommit(createMaps(1, 7_000)))).isInstanceOf(Saved.class);
+  }
+
+  @Test
+  void voteWithAReservationIsRefusedBesideAVoteThatBorrows() {
+    assertThat(client.call(client.createVote(false, 0, NO_OIDS, createMaps(1, 7_000))))
+        .isInstanceOf(Voted.class);
+    client.call(new Message.Reserve(7, new long[] {10_000}));
+
+    assertThat(client.call(client.createVote(true, 7, NO_OIDS, createMaps(10_000, 7_000))))
+        .isInstanceOfSatisfying(
+            Refused.class, refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.OVERLOADED));
+    assertThat(client.commit(createObject(10_000, 1))).isPositive();
+  }
+
+  private static Write createKeyPuts(IntStream keys) {
+    return createWrite(
+        ROOT_OID, 4096, map -> keys.forEach(key -> map.put(TreeEntry.ofKey(toKey(key)))));
+  }
+
+  private static Write[] createMaps(int firstOid, int mapCount) {
+    return IntStream.range(firstOid, firstOid + mapCount)
+        .mapToObj(oid -> createWrite(oid, 256, map -> map.reset(MapWrite.Action.CREATE)))
+        .toArray(Write[]::new);
+  }
+
+  @Test
   void largeCommitsMustFitTheHeapTogether() {
     createMap(70_000);
     Vote granted = client.createVote(false, 0, NO_OIDS, createObject(2, 2 * MIB));

@@ -76,6 +76,14 @@ record CommitRequest(
         compressedWrites, (long) checkedOids.length + addedReferences.length);
   }
 
+  /** Returns the size under which an upload is announced, and refused if it can never fit. */
+  long computeUploadBytes() {
+    return Math.max(
+        VoteCost.MIN_ANNOUNCED_BYTES,
+        VoteCost.computeLimitedBytes(
+            compressedWrites, (long) checkedOids.length + addedReferences.length));
+  }
+
   private boolean isLarge() {
     long sizeBytes = 0;
     for (int index = 0; index < writes.size() && sizeBytes < MIN_PRECHECKED_BYTES; index++) {

@@ -25,14 +25,14 @@ final class UploadPermit {
     if (reservation != null) {
       return !isWaiting();
     }
-    long costBytes = request.computeCostBytes();
-    if (costBytes < VoteCost.MIN_ANNOUNCED_BYTES) {
+    if (request.computeCostBytes() < VoteCost.MIN_ANNOUNCED_BYTES) {
       return true;
     }
+    long uploadBytes = request.computeUploadBytes();
     HeldReservation requested =
         new HeldReservation(
             operation.session,
-            id -> Reserve.createUpload(id, costBytes, request.reservationId() != 0),
+            id -> Reserve.createUpload(id, uploadBytes, request.reservationId() != 0),
             false);
     reservation = requested;
     operation.session.runWhenComplete(operation.result, (_, _) -> release());

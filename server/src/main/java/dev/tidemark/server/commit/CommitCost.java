@@ -22,13 +22,16 @@ record CommitCost(long heapBytes, long diskBytes, long leafBytes) {
   /** One copy is the vote or the log's, and one is apply's or the store's. */
   private static final int COPY_COUNT = 2;
 
-  /** Its offset in each copy of the operations, and its route to a leaf. */
+  /** Its offset in each copy of the operations, its key's ID, and its route to a leaf. */
   private static final int OPERATION_HEAP_BYTES = 24;
 
-  private static final int KEY_LOCK_HEAP_BYTES = 40;
+  private static final int KEY_LOCK_HEAP_BYTES = 32;
 
-  /** The objects of a checked range or a read key, in both copies. */
-  private static final int CONDITION_HEAP_BYTES = 112;
+  /** The objects of a checked range, in both copies, without the bytes of its bounds. */
+  private static final int CHECK_HEAP_BYTES = 136;
+
+  /** The same for a read key. */
+  private static final int READ_HEAP_BYTES = 88;
 
   /** The headers of a node's arrays, and its OID in apply's tables and in the invalidation. */
   private static final int NODE_HEAP_BYTES = 192;
@@ -62,8 +65,9 @@ record CommitCost(long heapBytes, long diskBytes, long leafBytes) {
       MapWrite write = map.write();
       heapBytes +=
           (long) OPERATION_HEAP_BYTES * write.operations().getCount()
-              + (long) KEY_LOCK_HEAP_BYTES * map.keyIds().length
-              + (long) CONDITION_HEAP_BYTES * (write.checks().size() + write.reads().size());
+              + (long) KEY_LOCK_HEAP_BYTES * map.getKeyLockCount()
+              + (long) CHECK_HEAP_BYTES * write.checks().size()
+              + (long) READ_HEAP_BYTES * write.reads().size();
     }
     return heapBytes;
   }

@@ -27,6 +27,7 @@ final class CommitMemory {
   private static final int MIN_SHARE_DIVISOR = 4;
 
   private static final long MAX_LEAF_BYTES = 2L * Limits.MAX_COMMIT_BYTES;
+  private static final int HEAP_BYTES_PER_LEAF_BYTE = 5;
   private static final int HEAP_BYTES_PER_POOL_BYTE = 32;
   private static final long MAX_POOL_BYTES = 128L << 20;
 
@@ -75,23 +76,39 @@ final class CommitMemory {
           "The commit changes %s of leaves; the limit is %s. Use several commits"
               .formatted(Units.formatBytes(cost.leafBytes()), Units.formatBytes(MAX_LEAF_BYTES)));
     }
-    return findHeapRefusal(cost.heapBytes());
+    return findHeapRefusal(cost.heapBytes(), cost.leafBytes());
   }
 
   /** Returns the permanent refusal of a request that takes {@code usedBytes} of heap, or null. */
   @Nullable Refused findHeapRefusal(long usedBytes) {
-    if (fitsHeap(usedBytes)) {
+    return findHeapRefusal(usedBytes, 0);
+  }
+
+  private @Nullable Refused findHeapRefusal(long usedBytes, long leafBytes) {
+    long limitBytes = getSingleCommitBytes(heapBytes, leafBytes);
+    if (usedBytes <= limitBytes) {
       return null;
     }
     long requiredHeapBytes = heapBytes;
-    while (usedBytes > getShareBytes(requiredHeapBytes)) {
+    while (usedBytes > getSingleCommitBytes(requiredHeapBytes, leafBytes)) {
       requiredHeapBytes += Math.ceilDiv(requiredHeapBytes, 64);
     }
-    return createRefusal(usedBytes, getShareBytes(heapBytes), requiredHeapBytes);
+    return createRefusal(usedBytes, limitBytes, requiredHeapBytes);
   }
 
+  /** Returns whether commits that take {@code usedBytes} together fit their share. */
   boolean fitsHeap(long usedBytes) {
     return usedBytes <= getShareBytes(heapBytes);
+  }
+
+  /**
+   * Returns what a commit may take while no other large one runs. Its upload has ended, and the
+   * estimate of its request is generous, so it may borrow the share of uploads. The estimate of
+   * leaves has no such margin.
+   */
+  private static long getSingleCommitBytes(long heapBytes, long leafBytes) {
+    boolean mayBorrow = leafBytes <= heapBytes / HEAP_BYTES_PER_LEAF_BYTE;
+    return getShareBytes(heapBytes) + (mayBorrow ? HeapShare.UPLOADS.getBytes(heapBytes) : 0);
   }
 
   private static long getShareBytes(long heapBytes) {

@@ -22,6 +22,7 @@ final class ReceivedRequest {
 
   private final PrimaryRequest message;
   private final long costBytes;
+  private final long limitedBytes;
   private final List<MapFootprint> maps = new ArrayList<>(0);
   private boolean prepared;
   private @Nullable Refused refusal;
@@ -35,11 +36,23 @@ final class ReceivedRequest {
           case Reserve reserve -> VoteCost.computeBytes(reserve.mapWrites(), reserve.getOidCount());
           default -> 0;
         };
+    this.limitedBytes =
+        switch (message) {
+          case Vote vote -> VoteCost.computeLimitedBytes(vote.writes(), countLocks(vote));
+          case Reserve reserve ->
+              Math.max(
+                  reserve.uploadBytes(),
+                  VoteCost.computeLimitedBytes(reserve.mapWrites(), reserve.getOidCount()));
+          default -> 0;
+        };
   }
 
   static long computeCostBytes(Vote vote) {
-    return VoteCost.computeBytes(
-        vote.writes(), (long) vote.checkedOids().length + vote.addedReferences().length);
+    return VoteCost.computeBytes(vote.writes(), countLocks(vote));
+  }
+
+  private static long countLocks(Vote vote) {
+    return (long) vote.checkedOids().length + vote.addedReferences().length;
   }
 
   PrimaryRequest getMessage() {
@@ -59,11 +72,10 @@ final class ReceivedRequest {
   @Nullable Refused prepare(CommitContext context, CommitMemory memory) {
     // First, since the checks expand what is compressed. It is repeated, because a new primary
     // knows the heaps of the other members only once it is ready.
-    Refused tooLarge =
-        memory.findRefusal(
-            message instanceof Reserve reserve
-                ? Math.max(costBytes, reserve.uploadBytes())
-                : costBytes);
+    Refused tooLarge = memory.findRefusal(limitedBytes);
+    if (tooLarge == null) {
+      tooLarge = memory.findHeapRefusal(CommitCost.computeRequestHeapBytes(costBytes, List.of()));
+    }
     if (tooLarge != null || prepared) {
       return tooLarge != null ? tooLarge : refusal;
     }

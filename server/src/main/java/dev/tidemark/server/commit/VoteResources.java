@@ -110,7 +110,13 @@ final class VoteResources {
       if (refusal == null && !footprint.loggedWrites().isEmpty()) {
         refusal = findDiskRefusal(diskBytes);
       }
-      return refusal == null && nodesCounted ? admitHeap(cost.heapBytes()) : refusal;
+      if (refusal == null && nodesCounted) {
+        refusal = admitHeap(cost.heapBytes());
+      }
+      // A vote with a reservation may exceed the share beside others, but at most twice.
+      return refusal == null && largeHeapBytes > 0 && !memory.fitsHeap(largeCommitHeapBytes / 2)
+          ? createHeapRefusal()
+          : refusal;
     }
 
     /** Returns a refusal if it is one of the large commits, and they exceed the budget. */
