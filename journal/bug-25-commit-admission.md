@@ -24,7 +24,7 @@ a commit that is already logged. Now three clusters that version 0.2 had ended w
 
 **Cost.**
 - Counters and nodes are charged. At 256 MiB, a commit may create about 115,000 counters; 140,000 fit an idle server, and 200,000 timed
-  out with 213 MiB live. With leaves of 256 bytes, a fifth of the heap in leaves takes about 780,000 puts; 1,140,000 left 186 MiB live
+  out with 213 MiB live. With leaves of 256 bytes, a fifth of the heap in leaves takes about 770,000 puts; 1,140,000 left 186 MiB live
   on an idle server, which is no room for the other budgets.
 - The primary reads the changed leaves of a large commit before it logs it: above one key for each 256 KiB of the budget.
 - Changed nodes beyond an eighth of the node cache are not cached by their commit. A patched leaf that splits is built twice.
