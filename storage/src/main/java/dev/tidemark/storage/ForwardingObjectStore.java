@@ -71,6 +71,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   }
 
   @Override
+  public void requestMetadataScrub() {
+    store.requestMetadataScrub();
+  }
+
+  @Override
   public void repair(Version version) {
     store.repair(version);
   }

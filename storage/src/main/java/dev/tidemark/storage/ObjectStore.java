@@ -90,6 +90,9 @@ public interface ObjectStore extends AutoCloseable {
     return true;
   }
 
+  /** Has a background thread verify and repair the mirrored files: the index and the manifest. */
+  default void requestMetadataScrub() {}
+
   /** Replaces a damaged record with an intact copy of the same version from another server. */
   void repair(Version version);
 

@@ -64,6 +64,7 @@ public final class Scrubber implements AutoCloseable {
   /** Returns false if it was closed. The random start makes up for passes that a restart ends. */
   private boolean runPass() {
     long startOid = ThreadLocalRandom.current().nextLong(core.getState().getNextOid());
+    store.requestMetadataScrub();
     objectCount = 0;
     totalBytes = 0;
     if (!scrubRange(startOid, Limits.MAX_OID + 1) || !scrubRange(0, startOid)) {

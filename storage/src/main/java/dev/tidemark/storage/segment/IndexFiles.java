@@ -15,15 +15,19 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,8 +44,8 @@ final class IndexFiles implements AutoCloseable {
   private final NavigableMap<Long, Long> sizesByFileId = new ConcurrentSkipListMap<>();
   private final Map<Path, NativeFile> openFiles = new ConcurrentHashMap<>();
 
-  /** The page numbers of the chunks that a mirror had to supply. */
-  private final Map<Pointer, Integer> damagedChunks = new ConcurrentHashMap<>();
+  /** The pages that {@link #scrubPage} has yet to check, because a pass or a read asked for it. */
+  private final NavigableSet<Integer> pendingPageNumbers = new ConcurrentSkipListSet<>();
 
   IndexFiles(Path directory, Map<Long, Long> sizesByFileId) {
     this.directory = directory;
@@ -78,7 +82,7 @@ final class IndexFiles implements AutoCloseable {
       List<MemorySegment> chunks = new ArrayList<>();
       for (Pointer pointer = state.head(); !pointer.equals(Pointer.NONE); ) {
         MemorySegment chunk = arena.allocate(pointer.length());
-        pointer = readChunk(pointer, state.number(), chunk);
+        pointer = readChunk(pointer, state.number(), chunk, () -> requestScrub(state.number()));
         chunks.add(chunk);
       }
       MemorySegment entries = allocator.get();
@@ -88,14 +92,15 @@ final class IndexFiles implements AutoCloseable {
   }
 
   /** Fills {@code chunk} from the first intact copy, and returns its predecessor. */
-  private Pointer readChunk(Pointer pointer, int pageNumber, MemorySegment chunk) {
+  private Pointer readChunk(
+      Pointer pointer, int pageNumber, MemorySegment chunk, Runnable onMirrorRead) {
     for (Path path : listCopies(pointer.fileId())) {
       try {
         openFiles.computeIfAbsent(path, NativeFile::openFile).readBytes(chunk, pointer.offset());
         Pointer previous = IndexChunk.verifyChunk(chunk, pageNumber);
         if (previous != null) {
           if (!path.equals(getPath(pointer.fileId()))) {
-            damagedChunks.put(pointer, pageNumber);
+            onMirrorRead.run();
           }
           return previous;
         }
@@ -109,31 +114,52 @@ final class IndexFiles implements AutoCloseable {
             .formatted(getPath(pointer.fileId()), pointer.offset()));
   }
 
-  /** Overwrites the chunks that reads have found damaged with their mirror's content. */
-  void repairDamagedChunks() {
-    Map.copyOf(damagedChunks)
-        .forEach(
-            (pointer, pageNumber) -> {
-              if (sizesByFileId.containsKey(pointer.fileId())) {
-                repairChunk(pointer, pageNumber);
-              }
-              damagedChunks.remove(pointer);
-            });
+  void requestScrub(int pageNumber) {
+    pendingPageNumbers.add(pageNumber);
   }
 
-  boolean hasDamagedChunks() {
-    return !damagedChunks.isEmpty();
+  /** Removes and returns the number of a page to scrub, or returns null. */
+  @Nullable Integer pollPendingPage() {
+    return pendingPageNumbers.pollFirst();
   }
 
-  private void repairChunk(Pointer pointer, int pageNumber) {
-    Path path = getPath(pointer.fileId());
-    try (Arena arena = Arena.ofConfined();
-        DiskFile file = Disk.SYSTEM.openFile(path, OpenFlag.WRITE, OpenFlag.SYNC)) {
-      MemorySegment chunk = arena.allocate(pointer.length());
-      var _ = readChunk(pointer, pageNumber, chunk);
-      file.writeFully(ByteBuffer.wrap(chunk.toArray(ValueLayout.JAVA_BYTE)), pointer.offset());
-    } catch (IOException | DamagedRecordException failure) {
-      logger.error("Cannot repair the chunk at offset {} of {}", pointer.offset(), path, failure);
+  /** Reads both copies of the page's chunks from the device, and overwrites the damaged ones. */
+  void scrubPage(IndexPage.State state) {
+    for (Pointer pointer = state.head(); !pointer.equals(Pointer.NONE); ) {
+      try (Arena arena = Arena.ofConfined()) {
+        MemorySegment chunk = arena.allocate(pointer.length());
+        Pointer previous = readChunk(pointer, state.number(), chunk, () -> {});
+        ByteBuffer content = ByteBuffer.wrap(chunk.toArray(ValueLayout.JAVA_BYTE));
+        for (Path path : listCopies(pointer.fileId())) {
+          scrubChunk(path, pointer.offset(), content.clear());
+        }
+        pointer = previous;
+      }
+    }
+  }
+
+  private static void scrubChunk(Path path, long offset, ByteBuffer content) {
+    try {
+      if (!isOnDevice(path, offset, content)) {
+        logger.warn("Rewriting the damaged chunk at offset {} of {}", offset, path);
+        try (DiskFile file = Disk.SYSTEM.openFile(path, OpenFlag.WRITE, OpenFlag.SYNC)) {
+          file.writeFully(content, offset);
+        }
+      }
+    } catch (NoSuchFileException _) {
+      // createMissingCopy writes the whole file at a start.
+    } catch (IOException failure) {
+      logger.error("Cannot scrub the chunk at offset {} of {}", offset, path, failure);
+    }
+  }
+
+  private static boolean isOnDevice(Path path, long offset, ByteBuffer content) throws IOException {
+    DiskFile file = Disk.SYSTEM.openFile(path, OpenFlag.DIRECT);
+    try (file) {
+      ByteBuffer stored = ByteBuffer.allocate(content.remaining());
+      return file.readFully(stored, offset) && stored.flip().equals(content);
+    } catch (IOException _) {
+      return false; // An unreadable sector.
     }
   }
 

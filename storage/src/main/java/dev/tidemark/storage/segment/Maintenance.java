@@ -1,6 +1,8 @@
 package dev.tidemark.storage.segment;
 
+import dev.tidemark.protocol.io.Disk;
 import dev.tidemark.storage.DamagedRecordException;
+import dev.tidemark.storage.MirroredFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
@@ -11,13 +13,14 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The background threads of a store: they load the index, merge chains, compact and delete
- * segments.
+ * The background threads of a store: they load and scrub the index, merge chains, compact and
+ * delete segments.
  */
 final class Maintenance implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(Maintenance.class);
@@ -33,6 +36,7 @@ final class Maintenance implements AutoCloseable {
   private final VersionReader reader;
   private final Checkpointer checkpointer;
   private final List<Thread> threads = new ArrayList<>();
+  private final AtomicBoolean manifestScrubPending = new AtomicBoolean();
   private volatile boolean stopping;
 
   Maintenance(StoreState store, VersionReader reader, Checkpointer checkpointer) {
@@ -40,6 +44,7 @@ final class Maintenance implements AutoCloseable {
     this.store = store;
     this.checkpointer = checkpointer;
     Queue<IndexPage> unloadedPages = new ConcurrentLinkedQueue<>(store.index.getPages());
+    unloadedPages.forEach(page -> store.indexFiles.requestScrub(page.number));
     for (int count = Math.min(LOADER_COUNT, unloadedPages.size()); count > 0; count--) {
       startThread("store-index-loader", () -> loadPages(unloadedPages));
     }
@@ -97,14 +102,29 @@ final class Maintenance implements AutoCloseable {
     }
   }
 
-  private void repairIndexFiles() {
-    if (store.indexFiles.hasDamagedChunks()) {
-      store.checkpointLock.lock();
-      try {
-        store.indexFiles.repairDamagedChunks();
-      } finally {
-        store.checkpointLock.unlock();
+  /** Starts a pass over both copies of the manifest and of every index page. */
+  void requestMetadataScrub() {
+    store.index.getPages().forEach(page -> store.indexFiles.requestScrub(page.number));
+    manifestScrubPending.set(true);
+  }
+
+  /** Scrubs at most one page, which limits the read rate and the wait of a checkpoint. */
+  private void scrubMetadata() {
+    Integer pageNumber = store.indexFiles.pollPendingPage();
+    if (pageNumber == null && !manifestScrubPending.getAndSet(false)) {
+      return;
+    }
+    store.checkpointLock.lock();
+    try {
+      if (pageNumber == null) {
+        MirroredFiles.repairFile(Disk.SYSTEM, store.directory.resolve(Manifest.FILE_NAME));
+      } else {
+        store.indexFiles.scrubPage(store.index.getPage(pageNumber).getStoredState());
       }
+    } catch (IOException | UncheckedIOException | DamagedRecordException failure) {
+      logger.error("Cannot scrub the index or the manifest in {}", store.directory, failure);
+    } finally {
+      store.checkpointLock.unlock();
     }
   }
 
@@ -114,7 +134,7 @@ final class Maintenance implements AutoCloseable {
     try {
       createMissingIndexCopies();
       while (!stopping) {
-        repairIndexFiles();
+        scrubMetadata();
         store.segments.getSpareFiles().deleteExpiredFile(store.settings.spareLifetime());
         boolean deleted = checkpointer.deleteObsoleteSegment();
         boolean compacted = compactor.compactSegment();

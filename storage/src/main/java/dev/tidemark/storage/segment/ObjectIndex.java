@@ -158,6 +158,10 @@ final class ObjectIndex {
     return unsavedUpdateCount;
   }
 
+  IndexPage getPage(int number) {
+    return Objects.requireNonNull(pages.get((long) number));
+  }
+
   Collection<IndexPage> getPages() {
     return pages.values();
   }

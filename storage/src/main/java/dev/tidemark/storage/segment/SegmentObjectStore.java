@@ -274,6 +274,11 @@ public final class SegmentObjectStore implements ObjectStore {
   }
 
   @Override
+  public void requestMetadataScrub() {
+    maintenance.requestMetadataScrub();
+  }
+
+  @Override
   public void repair(Version version) {
     long oid = version.oid();
     long damagedAddress = store.index.getAddress(oid);

@@ -8,7 +8,6 @@ import dev.tidemark.protocol.Write;
 import dev.tidemark.storage.MirroredFiles;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.TestFiles;
-import dev.tidemark.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -75,25 +74,47 @@ class MirrorTest {
 
   @Test
   void damagedIndexFileIsRepaired() throws IOException {
-    assertRepaired(INDEX_FILE, Duration.ofMinutes(1));
+    assertRepaired(INDEX_FILE);
   }
 
   @Test
-  @ExpectedFailure(bug = 112, message = "both copies are intact")
   void damagedIndexMirrorIsRepaired() throws IOException {
-    assertRepaired("mirror-" + INDEX_FILE, Duration.ofSeconds(3));
+    assertRepaired("mirror-" + INDEX_FILE);
   }
 
-  private void assertRepaired(String name, Duration timeout) throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"manifest", "mirror-manifest", INDEX_FILE, "mirror-" + INDEX_FILE})
+  void scrubRepairsDamageInOpenStore(String name) throws IOException {
+    // The start's own pass has ended for this page once it has repaired the mirror.
+    Path indexFile = directory.resolve(INDEX_FILE);
+    Path indexMirror = MirroredFiles.getMirror(indexFile);
+    TestFiles.flipByte(indexMirror, 12);
+    try (ObjectStore store = SegmentObjectStore.open(directory)) {
+      waitForContent(indexMirror, Files.readAllBytes(indexFile));
+      Path file = directory.resolve(name);
+      byte[] expected = Files.readAllBytes(file);
+      TestFiles.flipByte(file, 12);
+
+      store.requestMetadataScrub();
+
+      waitForContent(file, expected);
+    }
+  }
+
+  private static void waitForContent(Path file, byte[] expected) {
+    await("both copies are intact")
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(() -> assertThat(file).hasBinaryContent(expected));
+  }
+
+  private void assertRepaired(String name) throws IOException {
     Path file = directory.resolve(name);
     byte[] expected = Files.readAllBytes(file);
     TestFiles.flipByte(file, 12);
 
     try (ObjectStore store = SegmentObjectStore.open(directory)) {
       assertThat(store.load(1, 1).envelope()).isEqualTo(ENVELOPE);
-      await("both copies are intact")
-          .atMost(timeout)
-          .untilAsserted(() -> assertThat(file).hasBinaryContent(expected));
+      waitForContent(file, expected);
     }
   }
 
