@@ -84,9 +84,8 @@ class DamagedNodeTest {
     Map<Long, Integer> numbersByOid = new HashMap<>();
     MapHandle otherHandle;
     try (TidemarkClient client = CheckedLoad.connect(cluster.getServers())) {
-      assertThat(hasKey(client, handle, DAMAGED_KEY)).isTrue(); // The server caches the leaf.
-      damageLeaf();
       putKeys(client.begin(), handle, IntStream.of(DAMAGED_KEY)).commit();
+      damageLeaf();
       // This splits the leaf, and so shifts every later OID.
       putKeys(
               client.begin(),
@@ -140,7 +139,6 @@ class DamagedNodeTest {
   }
 
   @Test
-  @ExpectedFailure(bug = 9, message = "needs a damaged node of a map")
   void restartsAfterACrashThatFollowsAWriteToTheCachedLeaf() throws IOException {
     try (TidemarkClient client = CheckedLoad.connect(cluster.getServers())) {
       assertThat(hasKey(client, handle, DAMAGED_KEY)).isTrue(); // The server caches the leaf.
@@ -148,6 +146,21 @@ class DamagedNodeTest {
       putKeys(client.begin(), handle, IntStream.of(FIRST_KEY + 1, DAMAGED_KEY)).commit();
     }
     cluster.killServer(0);
+
+    try (TidemarkClient client = CheckedLoad.connect(cluster.start().getServers())) {
+      assertThat(hasKey(client, handle, FIRST_KEY + 1)).isTrue();
+      assertThat(listInitialKeys()).allMatch(key -> hasKey(client, handle, key));
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = 9, message = "needs a damaged node of a map")
+  void restartsAfterDamageBetweenWriteAndCrash() throws IOException {
+    try (TidemarkClient client = CheckedLoad.connect(cluster.getServers())) {
+      putKeys(client.begin(), handle, IntStream.of(FIRST_KEY + 1, DAMAGED_KEY)).commit();
+    }
+    cluster.killServer(0);
+    damageLeaf();
 
     try (TidemarkClient client = CheckedLoad.connect(cluster.start().getServers())) {
       assertThat(hasKey(client, handle, FIRST_KEY + 1)).isTrue();

@@ -55,7 +55,7 @@ final class ResidentReads {
         if (!isOwnedRoot(store, map.rootOid(), publishedTid) || !map.matchesReads(nodes)) {
           return false;
         }
-        RequiredNodes.readNodes(nodes, store::isCached, map.rootOid(), map.write());
+        store.readRequiredNodes(publishedTid, map.rootOid(), map.write(), /* blocking= */ false);
       }
     } catch (NodeCachingStore.NotResidentException
         | MalformedTreeException

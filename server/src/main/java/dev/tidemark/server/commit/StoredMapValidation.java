@@ -6,7 +6,6 @@ import dev.tidemark.server.state.RecentOverwrites;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.MapWrite;
 import dev.tidemark.tree.NodeSource;
-import dev.tidemark.tree.RequiredNodes;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +19,7 @@ final class StoredMapValidation {
   private final NodeSource nodes;
   private final MapFootprint map;
   private final MapWrite write;
+  private final long publishedTid;
   private final long snapshotTid;
 
   StoredMapValidation(
@@ -28,12 +28,13 @@ final class StoredMapValidation {
     this.nodes = store.viewNodes(publishedTid);
     this.map = map;
     this.write = map.write();
+    this.publishedTid = publishedTid;
     this.snapshotTid = snapshotTid;
   }
 
   /** Repairs the nodes that apply may need, or throws: a logged commit cannot be refused. */
   void readRequiredNodes() {
-    RequiredNodes.readNodes(nodes, store::isCached, map.rootOid(), write);
+    store.readRequiredNodes(publishedTid, map.rootOid(), write, /* blocking= */ true);
   }
 
   /**

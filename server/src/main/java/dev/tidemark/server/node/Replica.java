@@ -1,7 +1,9 @@
 package dev.tidemark.server.node;
 
+import dev.tidemark.protocol.HeapShare;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.io.DurableFiles;
+import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.server.ServerCore;
 import dev.tidemark.server.ServerEnvironment;
 import dev.tidemark.server.config.ServerConfig;
@@ -55,7 +57,10 @@ public final class Replica implements AutoCloseable {
       ServerEnvironment environment =
           new ServerEnvironment(
               config.getSelf().id(),
-              new NodeCachingStore(repairingStore),
+              new NodeCachingStore(
+                  repairingStore,
+                  HeapShare.NODE_CACHE.getBytes(),
+                  node.directory().getClusterKind() == ClusterKind.STANDALONE),
               new PeerBackedChangeLog(
                   changeLog,
                   resources.add(node.createPeerConnections(OUTCOME_TIMEOUT)),

@@ -8,8 +8,10 @@ import dev.tidemark.protocol.Version;
 import dev.tidemark.server.state.CachedNode.Selection;
 import dev.tidemark.storage.ForwardingObjectStore;
 import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.tree.MapWrite;
 import dev.tidemark.tree.NodeEnvelopes;
 import dev.tidemark.tree.NodeSource;
+import dev.tidemark.tree.RequiredNodes;
 import dev.tidemark.tree.TreeNode;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Objects;
@@ -50,6 +52,7 @@ public final class NodeCachingStore extends ForwardingObjectStore {
   /** Guards changes of the table. */
   private final StampedLock lock = new StampedLock();
 
+  private final @Nullable StoredNodeVerifier verifier;
   private final LongAdder writtenNodeBytes = new LongAdder();
   private volatile long evaluatedTid;
 
@@ -59,7 +62,13 @@ public final class NodeCachingStore extends ForwardingObjectStore {
   }
 
   public NodeCachingStore(ObjectStore store, long capacityBytes) {
+    this(store, capacityBytes, false);
+  }
+
+  /** If {@code standalone}, {@link #readRequiredNodes} also verifies the nodes' stored records. */
+  public NodeCachingStore(ObjectStore store, long capacityBytes, boolean standalone) {
     super(store);
+    verifier = standalone ? new StoredNodeVerifier(store, this::findCurrentVersion) : null;
     table = new NodeTable(capacityBytes);
     builtVersions =
         new AtomicReferenceArray<>(
@@ -79,8 +88,53 @@ public final class NodeCachingStore extends ForwardingObjectStore {
     return oid -> readNode(oid, tid, false);
   }
 
+  /**
+   * Reads the {@link RequiredNodes} of {@code write} at the published {@code tid}.
+   *
+   * @param blocking whether to wait for the disk instead of throwing a {@link NotResidentException}
+   */
+  public void readRequiredNodes(long tid, long rootOid, MapWrite write, boolean blocking) {
+    RequiredNodes.readNodes(
+        oid -> {
+          verifyStoredNode(oid, blocking);
+          return readNode(oid, tid, blocking);
+        },
+        oid -> {
+          verifyStoredNode(oid, blocking);
+          return isCached(oid);
+        },
+        rootOid,
+        write);
+  }
+
+  private void verifyStoredNode(long oid, boolean blocking) {
+    if (verifier != null && !verifier.isVerified(oid)) {
+      if (!blocking) {
+        throw new NotResidentException();
+      }
+      verifier.verifyNode(oid);
+    }
+  }
+
+  private @Nullable Version findCurrentVersion(long oid) {
+    long tid = store.getCurrentTid(oid);
+    Selection selection = selectVersion(oid, tid);
+    return selection == null || selection.startTid() != tid
+        ? null
+        : new Version(oid, tid, Version.OPEN, buildVersion(selection, true).envelope());
+  }
+
+  @Override
+  public void sync() {
+    long syncedTid = store.getLastTid();
+    store.sync();
+    if (verifier != null) {
+      verifier.startInterval(syncedTid);
+    }
+  }
+
   /** Returns whether apply would find the node {@code oid} in memory, and delays its eviction. */
-  public boolean isCached(long oid) {
+  private boolean isCached(long oid) {
     CachedNode node = table.findNode(oid);
     if (node != null) {
       node.markReferenced();
