@@ -10,7 +10,7 @@ marked complete. It repairs current records from the receiver's old state or any
 choose another source. The list of members comes from the primary, since the receiver's may be old.
 
 **Rejected.** Refusing a damaged copy would block every replacement once one record is damaged everywhere, and waiting for a silent
-member would block the replacement of a dead one. Such a record is logged and stays damaged. So do superseded records and change records.
+member would block the replacement of a dead one. Such a record is logged and stays damaged. Bug 111 covers superseded records, change records and silent voters.
 
 **Cost.** The receiver reads the copy once more before it serves.
 

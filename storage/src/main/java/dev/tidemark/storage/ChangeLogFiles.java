@@ -1,8 +1,10 @@
 package dev.tidemark.storage;
 
+import dev.tidemark.storage.ChangeBlock.Header;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -28,6 +30,22 @@ public final class ChangeLogFiles {
 
   public long getLastTid() {
     return lastTid;
+  }
+
+  /**
+   * Reads every file, and returns the last TID whose record is damaged, or is absent although it is
+   * above {@code horizonTid}. Returns 0 if there is none.
+   */
+  public long findDamageTid(long horizonTid) throws IOException {
+    long endTid = lastTid;
+    for (ChangeSegment segment : segments.descendingMap().values()) {
+      List<Header> headers = segment.getHeaders();
+      if ((headers.isEmpty() ? segment.getAfterTid() : headers.getLast().lastTid()) < endTid) {
+        return endTid;
+      }
+      endTid = segment.getAfterTid();
+    }
+    return endTid > horizonTid ? endTid : 0;
   }
 
   /**

@@ -51,6 +51,25 @@ final class FileChangeLogTest extends ChangeLogContract {
   }
 
   @Test
+  void exportReportsDamagedFileAndFileMissingAboveHorizon() throws IOException {
+    appendCommits(10);
+    long firstFileEndTid = log.getLastTid();
+    log.exportTo(directory.resolve("earlier")); // Ends the first file.
+    appendCommits(10);
+    Path export = directory.resolve("export");
+    log.exportTo(export);
+    assertThat(new ChangeLogFiles(export).findDamageTid(INITIAL_TID)).isZero();
+
+    Path firstFile = listFiles(export, ".changes").getFirst();
+    TestFiles.flipByte(firstFile, 50);
+    assertThat(new ChangeLogFiles(export).findDamageTid(INITIAL_TID)).isEqualTo(firstFileEndTid);
+
+    Files.delete(firstFile);
+    assertThat(new ChangeLogFiles(export).findDamageTid(INITIAL_TID)).isEqualTo(firstFileEndTid);
+    assertThat(new ChangeLogFiles(export).findDamageTid(firstFileEndTid)).isZero();
+  }
+
+  @Test
   void failedSyncFailsEveryLaterOne() throws IOException {
     appendCommits(10);
     log.sync();

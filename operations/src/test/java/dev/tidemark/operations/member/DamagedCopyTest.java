@@ -18,11 +18,13 @@ import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.protocol.transport.ControlClient;
 import dev.tidemark.server.node.ServerStatus;
 import dev.tidemark.server.node.StateDirectory;
+import dev.tidemark.storage.ChangeLogFiles;
 import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.StoreFiles;
 import dev.tidemark.storage.segment.SegmentObjectStore;
-import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.testkit.LocalCluster;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -83,7 +85,6 @@ class DamagedCopyTest {
   }
 
   @Test
-  @ExpectedFailure(bug = 111, message = "DamagedRecordException", race = true)
   void repairsSupersededRecordOfCopy() throws IOException {
     try (LocalCluster cluster = TestCluster.configure(directory).create().start()) {
       long oid = createObjects(cluster, 1).getFirst();
@@ -106,6 +107,30 @@ class DamagedCopyTest {
             .as("the superseded version")
             .doesNotThrowAnyException();
       }
+    }
+  }
+
+  @Test
+  void copiesStandbyIfChangeFileOfPrimaryIsDamaged() throws IOException {
+    try (LocalCluster cluster = TestCluster.configure(directory).create().start()) {
+      createObjectsAndOutdateReceiver(cluster);
+      Path changes =
+          cluster.getDataDirectory(TestCluster.waitForPrimary(cluster)).resolve("state/changes");
+      try (RandomAccessFile file =
+          new RandomAccessFile(
+              changes.resolve(StoreFiles.listNames(changes, ".changes").getFirst()).toFile(),
+              "rw")) {
+        file.write(new byte[20]);
+      }
+
+      restartServer(cluster, 2);
+      cluster.stopServer(2);
+
+      ChangeLogFiles copy =
+          new ChangeLogFiles(cluster.getDataDirectory(2).resolve("state/changes"));
+      assertThat(readLog(cluster, 2)).contains("Installed the copy");
+      assertThat(copy.getFloorTid()).isZero();
+      assertThat(copy.visitCommits(0, copy.getLastTid(), _ -> true)).isTrue();
     }
   }
 

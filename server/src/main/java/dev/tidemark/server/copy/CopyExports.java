@@ -87,7 +87,7 @@ public final class CopyExports implements CopySource {
       LogPosition position = exporter.exportState(root);
       if (position.index() < request.minimumIndex()) {
         throw new ControlException(
-            ErrorCode.UNAVAILABLE,
+            ErrorCode.OVERLOADED,
             "The state is at index %s, below minimumIndex %s"
                 .formatted(position.index(), request.minimumIndex()));
       }

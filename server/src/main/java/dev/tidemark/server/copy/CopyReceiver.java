@@ -10,7 +10,6 @@ import dev.tidemark.storage.DamagedRecordException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.function.LongSupplier;
@@ -28,10 +27,10 @@ public final class CopyReceiver {
      * Verifies the state in {@code directory}, and durably repairs its records from {@code peers}.
      *
      * @param cancellationCheck throws if the server is stopping
+     * @return the last TID of a retained version or change record that is unreadable, or 0
      * @throws DamagedRecordException if the state cannot be opened or repaired
      */
-    void verifyCopy(Path directory, List<Member> peers, Runnable cancellationCheck)
-        throws IOException;
+    long verifyCopy(Path directory, CopyPeers peers, Runnable cancellationCheck) throws IOException;
   }
 
   private final CopySourceSelector selector = new CopySourceSelector();
@@ -65,12 +64,8 @@ public final class CopyReceiver {
   /** The export that a complete copy was made of. */
   public record Download(Member source, UUID exportId) {}
 
-  /**
-   * Leaves a complete and verified copy for {@link CopyDirectories#finishInstallation}.
-   *
-   * @param peers the other members, the primary first
-   */
-  public Download downloadState(List<Member> peers, long minimumIndex) throws IOException {
+  /** Leaves a complete and verified copy for {@link CopyDirectories#finishInstallation}. */
+  public Download downloadState(CopyPeers peers, long minimumIndex) throws IOException {
     backoff.checkRetryAllowed(availableBytes.getAsLong(), System.nanoTime());
     Member peer = selector.selectSource(peers);
     logHolds.acquireInitialHolds();
@@ -87,10 +82,11 @@ public final class CopyReceiver {
     return new Download(peer, export.id());
   }
 
-  private void copyAndVerify(Member peer, Export export, List<Member> peers) throws IOException {
+  private void copyAndVerify(Member peer, Export export, CopyPeers peers) throws IOException {
     copyFiles(peer, export);
+    long damageTid;
     try {
-      verifier.verifyCopy(directories.getIncoming(), peers, this::checkNotCancelled);
+      damageTid = verifier.verifyCopy(directories.getIncoming(), peers, this::checkNotCancelled);
     } catch (DamagedRecordException damage) {
       LOGGER.error(
           "The state of server {} is damaged; another server is copied: {}",
@@ -99,6 +95,15 @@ public final class CopyReceiver {
       selector.recordDamage(peer);
       releaseExport(peer, export.id());
       throw damage;
+    }
+    if (!selector.acceptCopy(peer, damageTid, peers)) {
+      releaseExport(peer, export.id());
+      throw new DamagedRecordException(
+          "The history of server %s is damaged up to TID %s; another server is copied"
+              .formatted(peer.id(), damageTid));
+    }
+    if (damageTid > 0) {
+      LOGGER.error("The history up to TID {} stays damaged: no source has more of it", damageTid);
     }
     directories.markComplete();
   }
@@ -111,7 +116,7 @@ public final class CopyReceiver {
       if (failure.getCode() == ErrorCode.DAMAGED_RECORD) {
         selector.recordDamage(peer);
       } else {
-        selector.recordUnavailableExport(peer);
+        selector.recordUnavailableExport(peer, failure.getCode() != ErrorCode.UNAVAILABLE);
       }
       throw failure;
     }

@@ -1,41 +1,95 @@
 package dev.tidemark.server.copy;
 
 import dev.tidemark.replication.Member;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
  * Selects the source of each attempt at a store copy: the primary, unless its files are damaged.
  * Other failures do not change the source, because another server's files may have another layout,
- * which restarts the copy. One thread uses it.
+ * which restarts the copy. If every source has lost some history, it selects the one whose intact
+ * history is the longest. One thread uses it.
  */
 final class CopySourceSelector {
-  private final Set<Integer> damagedIds = new HashSet<>();
+  /** The damage TID of a state that cannot be opened. */
+  private static final long UNUSABLE = Long.MAX_VALUE;
+
+  private final Map<Integer, Long> damageTidsById = new HashMap<>();
   private final Set<Integer> unavailableIds = new HashSet<>();
+  private final Set<Integer> answeredIds = new HashSet<>();
 
   /**
-   * Returns the first usable one of {@code candidates}, which start with the primary. When none is
-   * left, all get another attempt, since a damaged server may have replaced its state meanwhile.
+   * Returns the first member that has not been tried, or else the least damaged one. If none is
+   * usable, all get another attempt, since a damaged server may have replaced its state meanwhile.
    */
-  Member selectSource(List<Member> candidates) {
-    for (Member candidate : candidates) {
-      if (!damagedIds.contains(candidate.id())
-          && (candidate.equals(candidates.getFirst())
-              || !unavailableIds.contains(candidate.id()))) {
-        return candidate;
-      }
+  Member selectSource(CopyPeers peers) {
+    Optional<Member> source = findUntriedSource(peers).or(() -> findLeastDamagedSource(peers));
+    if (source.isPresent()) {
+      return source.get();
     }
-    damagedIds.clear();
     unavailableIds.clear();
-    return candidates.getFirst();
+    damageTidsById.values().removeIf(tid -> tid == UNUSABLE);
+    return findUntriedSource(peers).orElse(peers.members().getFirst());
   }
 
+  /**
+   * Returns whether the verified copy of {@code source} may be installed, which ends the selection.
+   *
+   * @param damageTid the last TID of damaged history in the copy, or 0
+   */
+  boolean acceptCopy(Member source, long damageTid, CopyPeers peers) {
+    recordDamageTid(source, damageTid);
+    boolean accepted =
+        damageTid == 0
+            || (findUntriedSource(peers).isEmpty()
+                && findLeastDamagedSource(peers).map(this::getDamageTid).orElse(0L) == damageTid);
+    if (accepted) {
+      damageTidsById.clear();
+      unavailableIds.clear();
+      answeredIds.clear();
+    }
+    return accepted;
+  }
+
+  private Optional<Member> findUntriedSource(CopyPeers peers) {
+    return peers.members().stream()
+        .filter(member -> !damageTidsById.containsKey(member.id()))
+        .filter(
+            member ->
+                member.equals(peers.members().getFirst()) || !unavailableIds.contains(member.id()))
+        .findFirst();
+  }
+
+  private Optional<Member> findLeastDamagedSource(CopyPeers peers) {
+    return peers.members().stream()
+        .filter(member -> peers.hasQuorum(answeredIds) && getDamageTid(member) != UNUSABLE)
+        .min(Comparator.comparingLong(this::getDamageTid));
+  }
+
+  private long getDamageTid(Member member) {
+    return damageTidsById.getOrDefault(member.id(), UNUSABLE);
+  }
+
+  private void recordDamageTid(Member source, long damageTid) {
+    damageTidsById.put(source.id(), damageTid);
+    answeredIds.add(source.id());
+  }
+
+  /** Records that the state of {@code source} cannot be opened. */
   void recordDamage(Member source) {
-    damagedIds.add(source.id());
+    recordDamageTid(source, UNUSABLE);
   }
 
-  void recordUnavailableExport(Member source) {
+  /** {@code answered} is false for a silent {@code source}, and true for one that has refused. */
+  void recordUnavailableExport(Member source, boolean answered) {
     unavailableIds.add(source.id());
+    damageTidsById.remove(source.id());
+    if (answered) {
+      answeredIds.add(source.id());
+    }
   }
 }

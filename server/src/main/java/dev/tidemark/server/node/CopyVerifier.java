@@ -6,11 +6,12 @@ import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.replication.DivergedLogException;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.config.Settings;
+import dev.tidemark.server.copy.CopyPeers;
 import dev.tidemark.server.copy.CopyReceiver;
+import dev.tidemark.server.copy.CopyRepair;
 import dev.tidemark.server.copy.RemoteRepairSource;
 import dev.tidemark.server.copy.RepairRequest;
 import dev.tidemark.server.copy.RepairSource;
-import dev.tidemark.server.copy.RepairingStore;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.ChangeLogFiles;
 import dev.tidemark.storage.DamagedRecordException;
@@ -20,9 +21,7 @@ import dev.tidemark.storage.segment.StoreVerifier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,46 +43,43 @@ final class CopyVerifier implements CopyReceiver.Verifier {
   }
 
   @Override
-  public void verifyCopy(Path directory, List<Member> peers, Runnable cancellationCheck)
+  public long verifyCopy(Path directory, CopyPeers peers, Runnable cancellationCheck)
       throws IOException {
     LOGGER.info("Verifying the copy");
     StateDirectory copy = new StateDirectory(directory);
     ReplicatedState ownState = replica.get().getCore().getState();
-    if (!copy.readCheckpoint(node.config().get(Settings.DATABASE_ID)).continuesState(ownState)) {
+    ReplicatedState checkpoint = copy.readCheckpoint(node.config().get(Settings.DATABASE_ID));
+    if (!checkpoint.continuesState(ownState)) {
       DivergedLogException failure = new DivergedLogException(ownState.getPosition().index());
       node.failureHandler().accept(failure);
       throw failure;
     }
-    var _ = new ChangeLogFiles(copy.getChangesDirectory());
-    long[] damagedOids =
-        StoreVerifier.inspectStore(copy.getObjectsDirectory(), cancellationCheck).damagedOids();
-    if (damagedOids.length == 0) {
-      return;
+    long horizonTid = checkpoint.getHorizonTid();
+    long changeDamageTid = new ChangeLogFiles(copy.getChangesDirectory()).findDamageTid(horizonTid);
+    StoreVerifier.Report report =
+        StoreVerifier.inspectStore(copy.getObjectsDirectory(), horizonTid, cancellationCheck);
+    if (report.damagedOids().length > 0) {
+      repairObjects(copy, report.damagedOids(), peers, cancellationCheck);
     }
-    // This server's own state may hold the last intact copy of a record.
-    List<Member> sources =
-        Stream.concat(Stream.of(node.config().getSelf()), peers.stream()).toList();
+    return Math.max(changeDamageTid, report.historyDamageTid());
+  }
+
+  private void repairObjects(
+      StateDirectory copy, long[] oids, CopyPeers peers, Runnable cancellationCheck) {
+    Member self = node.config().getSelf();
     try (ObjectStore store = SegmentObjectStore.open(copy.getObjectsDirectory());
         RemoteRepairSource remoteSource = new RemoteRepairSource(node::createPeerConnections)) {
       RepairSource source =
           (member, request, expectedBytes) ->
-              member.equals(sources.getFirst())
+              member.equals(self)
                   ? readOwnVersion(request)
                   : remoteSource.fetchVersion(member, request, expectedBytes);
-      ObjectStore repairingStore = new RepairingStore(store, source, () -> sources, () -> {});
-      for (long oid : damagedOids) {
+      CopyRepair repair = new CopyRepair(store, source, self, peers);
+      for (long oid : oids) {
         cancellationCheck.run();
-        repairObject(repairingStore, oid);
+        repair.repairObject(oid);
       }
       store.sync();
-    }
-  }
-
-  private static void repairObject(ObjectStore repairingStore, long oid) {
-    try {
-      var _ = repairingStore.load(oid, repairingStore.getLastTid());
-    } catch (DamagedRecordException damage) {
-      LOGGER.error("Object {} stays damaged in the copy: {}", oid, damage.getMessage());
     }
   }
 

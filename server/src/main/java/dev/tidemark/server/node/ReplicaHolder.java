@@ -10,6 +10,7 @@ import dev.tidemark.server.command.Json;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.copy.CopyDirectories;
 import dev.tidemark.server.copy.CopyExports;
+import dev.tidemark.server.copy.CopyPeers;
 import dev.tidemark.server.copy.CopyReceiver;
 import dev.tidemark.server.copy.CopySource;
 import dev.tidemark.server.copy.CopySource.ChunkRequest;
@@ -176,20 +177,22 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
   }
 
   /** Asks {@code primary} for the members, because those of an old or empty log are outdated. */
-  private List<Member> listCopySources(Member primary) {
-    Stream<Member> others =
+  private CopyPeers listCopySources(Member primary) {
+    List<Member> members =
         node.fetchStatuses(List.of(primary), COPY_REQUEST_TIMEOUT).stream()
             .findAny()
             .orElseThrow(
                 () ->
                     new ControlException(
                         ErrorCode.UNAVAILABLE, "Server " + primary.id() + " does not answer"))
-            .members()
-            .stream()
-            .filter(
-                member ->
-                    member.id() != primary.id() && member.id() != node.config().getSelf().id());
-    return Stream.concat(Stream.of(primary), others).toList();
+            .members();
+    int selfId = node.config().getSelf().id();
+    Stream<Member> others =
+        members.stream().filter(member -> member.id() != primary.id() && member.id() != selfId);
+    return new CopyPeers(
+        Stream.concat(Stream.of(primary), others).toList(),
+        members.stream().anyMatch(member -> member.id() == selfId && member.voter()),
+        node.log().isVerified());
   }
 
   private void replaceReplica() throws IOException {

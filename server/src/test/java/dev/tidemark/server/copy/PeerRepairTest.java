@@ -1,6 +1,7 @@
 package dev.tidemark.server.copy;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.protocol.Envelope;
@@ -174,6 +175,31 @@ class PeerRepairTest {
 
     @Override
     public void onClosed(String reason) {}
+  }
+
+  @Test
+  void copyKeepsDamagedRecordOnlyIfQuorumLacksIt() {
+    Member receiver = new Member(3, "e", "f", true);
+    RepairSource source =
+        (peer, _, _) -> {
+          if (peer.equals(PEERS.getLast())) {
+            Thread.currentThread().interrupt(); // Ends the retries before their timeout.
+            throw new ControlException(ErrorCode.UNAVAILABLE, "silent");
+          }
+          throw new ControlException(ErrorCode.DAMAGED_RECORD, "damaged");
+        };
+    CopyRepair unverified =
+        new CopyRepair(store, source, receiver, new CopyPeers(PEERS, true, false));
+    CopyRepair verified = new CopyRepair(store, source, receiver, new CopyPeers(PEERS, true, true));
+
+    try {
+      assertThatThrownBy(() -> unverified.repairObject(OID))
+          .hasMessageContaining("waits for a silent voter");
+      var _ = Thread.interrupted();
+      assertThatCode(() -> verified.repairObject(OID)).doesNotThrowAnyException();
+    } finally {
+      var _ = Thread.interrupted();
+    }
   }
 
   private void advancePeerHorizon() {
