@@ -43,6 +43,7 @@ final class CopyDownload {
   private final Path root;
   private final LongConsumer progressListener;
   private long copiedBytes;
+  private boolean receivedData;
 
   /** Reports the bytes that are in place to {@code progressListener}, which may throw to cancel. */
   CopyDownload(
@@ -99,6 +100,11 @@ final class CopyDownload {
     }
   }
 
+  /** Returns whether this attempt has received a chunk that the directory lacked. */
+  boolean hasReceivedData() {
+    return receivedData;
+  }
+
   private void copyFile(int fileIndex, DiskFile file, DiskFile directFile) throws IOException {
     long fileBytes = export.files().get(fileIndex).sizeBytes();
     file.truncateFile(fileBytes);
@@ -150,6 +156,7 @@ final class CopyDownload {
   }
 
   private void writeChunk(DiskFile file, Chunk chunk) {
+    receivedData |= chunk.missingBytes().hasRemaining();
     try {
       file.writeFully(chunk.missingBytes(), chunk.offset());
       if ((chunk.offset() / CopySource.CHUNK_BYTES + 1) % CHUNKS_PER_SYNC == 0) {

@@ -67,7 +67,7 @@ public final class CopyReceiver {
   /** Leaves a complete and verified copy for {@link CopyDirectories#finishInstallation}. */
   public Download downloadState(CopyPeers peers, long minimumIndex) throws IOException {
     backoff.checkRetryAllowed(availableBytes.getAsLong(), System.nanoTime());
-    Member peer = selector.selectSource(peers);
+    Member peer = selector.selectSource(peers, System.nanoTime());
     logHolds.acquireInitialHolds();
     Export export = createExport(peer, minimumIndex);
     try {
@@ -142,8 +142,17 @@ public final class CopyReceiver {
       throw new CopyBackoff.InsufficientSpaceException(missingBytes, availableBytes.getAsLong());
     }
     logHolds.acquireHolds(export.position().index());
-    lastProgressNanos = System.nanoTime();
-    download.copyFiles();
+    long startNanos = System.nanoTime();
+    lastProgressNanos = startNanos;
+    try {
+      download.copyFiles();
+    } catch (ControlException failure) {
+      // An attempt without progress must not extend the wait for a source that keeps failing.
+      if (download.hasReceivedData()) {
+        selector.recordInterruption(peer, System.nanoTime() - startNanos, System.nanoTime());
+      }
+      throw failure;
+    }
   }
 
   /** Tells the source that the copy is installed. If that fails, the export expires by itself. */
