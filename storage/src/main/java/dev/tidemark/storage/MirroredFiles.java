@@ -57,6 +57,11 @@ public final class MirroredFiles {
     }
   }
 
+  /** Returns whether {@link #readFile} returns the content of {@code file}, not its mirror's. */
+  public static boolean isIntact(Disk disk, Path file) throws IOException {
+    return readIfIntact(disk, file) != null;
+  }
+
   private static byte @Nullable [] readIfIntact(Disk disk, Path file) throws IOException {
     try {
       byte[] content = StoreFiles.readFile(disk, file);

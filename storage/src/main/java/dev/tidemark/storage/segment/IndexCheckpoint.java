@@ -54,8 +54,9 @@ final class IndexCheckpoint {
     NavigableMap<Long, Long> sizes = files.getSizesByFileId();
     long fileId = sizes.isEmpty() ? 1 : sizes.lastKey() + 1;
     try (Arena arena = Arena.ofConfined();
-        NativeFile file = NativeFile.createFile(files.getPath(fileId));
-        NativeFile mirror = NativeFile.createFile(MirroredFiles.getMirror(files.getPath(fileId)))) {
+        // First, because Manifest attributes a new file without a mirror to release 0.2.
+        NativeFile mirror = NativeFile.createFile(MirroredFiles.getMirror(files.getPath(fileId)));
+        NativeFile file = NativeFile.createFile(files.getPath(fileId))) {
       IndexCheckpoint checkpoint = new IndexCheckpoint(files, List.of(file, mirror), fileId, arena);
       Map<IndexPage, State> states = checkpoint.writePages(deltas);
       checkpoint.flushBuffer();

@@ -13,8 +13,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -117,7 +119,7 @@ record Manifest(
               buffer.getLong(),
               buffer.getLong()));
     }
-    Map<Long, Long> indexFileSizes = new TreeMap<>();
+    NavigableMap<Long, Long> indexFileSizes = new TreeMap<>();
     for (int count = buffer.getInt(); count > 0; count--) {
       indexFileSizes.put(buffer.getLong(), buffer.getLong());
     }
@@ -127,6 +129,25 @@ record Manifest(
           new IndexPage.State(
               buffer.getInt(), buffer.getInt(), buffer.getLong(), Pointer.readPointer(buffer)));
     }
+    if (!MirroredFiles.isIntact(Disk.SYSTEM, file)) {
+      checkMirrorIsCurrent(directory, indexFileSizes.isEmpty() ? 0 : indexFileSizes.lastKey());
+    }
     return new Manifest(lastTid, historyBytes, lastSegmentId, segments, indexFileSizes, pages);
+  }
+
+  /**
+   * Release 0.2 updates no mirror, so its checkpoint leaves an index file above {@code lastFileId}
+   * that has none. Opening at the outdated mirror would delete the data of that checkpoint.
+   */
+  private static void checkMirrorIsCurrent(Path directory, long lastFileId) throws IOException {
+    for (String name : StoreFiles.listNames(directory, IndexFiles.SUFFIX)) {
+      if (HexFormat.isHexDigit(name.charAt(0))
+          && name.compareTo(IndexFiles.formatName(lastFileId)) > 0
+          && Files.notExists(MirroredFiles.getMirror(directory.resolve(name)))) {
+        throw new DamagedRecordException(
+            "File %s is missing or damaged, and its mirror is outdated: release 0.2 has since written %s"
+                .formatted(directory.resolve(FILE_NAME), name));
+      }
+    }
   }
 }

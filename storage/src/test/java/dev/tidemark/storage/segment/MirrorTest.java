@@ -1,10 +1,12 @@
 package dev.tidemark.storage.segment;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Write;
+import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.MirroredFiles;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.TestFiles;
@@ -69,6 +71,27 @@ class MirrorTest {
     try (ObjectStore store = SegmentObjectStore.open(directory)) {
       assertThat(store.getLastTid()).isEqualTo(1);
       assertThat(store.load(1, 1).envelope()).isEqualTo(ENVELOPE);
+    }
+  }
+
+  @Test
+  void outdatedMirrorIsRefusedAndDeletesNothing() throws IOException {
+    Path manifest = directory.resolve(Manifest.FILE_NAME);
+    byte[] olderManifest = Files.readAllBytes(manifest);
+    commitObject(2);
+    // Release 0.2 leaves the manifest's mirror unchanged, and writes none for an index file.
+    Files.write(MirroredFiles.getMirror(manifest), olderManifest);
+    Files.delete(MirroredFiles.getMirror(directory.resolve(IndexFiles.formatName(2))));
+    byte[] currentManifest = Files.readAllBytes(manifest);
+    Files.delete(manifest);
+
+    assertThatThrownBy(() -> SegmentObjectStore.open(directory).close())
+        .isInstanceOf(DamagedRecordException.class)
+        .hasMessageContaining("mirror is outdated");
+
+    Files.write(manifest, currentManifest);
+    try (ObjectStore store = SegmentObjectStore.open(directory)) {
+      assertThat(store.load(2, 2).envelope()).isEqualTo(ENVELOPE);
     }
   }
 
