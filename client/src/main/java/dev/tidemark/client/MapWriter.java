@@ -98,14 +98,17 @@ public final class MapWriter extends MapReader {
     prepareWrite().add(key.clone(), delta);
   }
 
-  /** Removes every entry, and conflicts with every concurrent write of the map. */
+  /**
+   * Removes every entry, and conflicts with every concurrent write of the map. To detect a faulty
+   * cache, it first reads again from a server what this transaction's cursors have read of the map.
+   */
   public void clear() {
-    prepareWrite().reset(Action.CLEAR);
+    resetMap(Action.CLEAR);
   }
 
   /** Like {@link #clear}, but the map is unusable afterwards. */
   public void delete() {
-    prepareWrite().reset(Action.DELETE);
+    resetMap(Action.DELETE);
   }
 
   /** Makes the commit conflict if a key of {@code interval} is written after the snapshot. */
@@ -116,6 +119,11 @@ public final class MapWriter extends MapReader {
   /** Returns the number of keys that this transaction writes. */
   public int getWriteCount() {
     return changes.getOperationCount();
+  }
+
+  private void resetMap(Action action) {
+    prepareWrite().verifyScans(stored::openServerCursor);
+    changes.reset(action);
   }
 
   private MapChanges prepareRead() {

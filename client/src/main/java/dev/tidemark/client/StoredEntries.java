@@ -90,6 +90,23 @@ final class StoredEntries {
     return new QueryCursor(interval, null, nodes, descending, hint);
   }
 
+  /** Returns an ascending cursor that reads only pages, and so bypasses every cache. */
+  EntryCursor openServerCursor(KeyInterval interval) {
+    NodeSource pages =
+        new NodeSource() {
+          @Override
+          public TreeNode getPathNode(long oid, int level, KeyInterval unread) {
+            return fetchPage(new MapQuery.Range(unread, false, MapQuery.MAX_PAGE_ENTRIES), 0);
+          }
+
+          @Override
+          public TreeNode getNode(long oid) {
+            return nodes.getNode(oid);
+          }
+        };
+    return new TreeCursor(pages, handle.rootOid(), interval.truncateBounds(), false);
+  }
+
   /** Passes each leaf that the cursor reads from the cache to {@code leafObserver}. */
   EntryCursor openIntersection(
       KeyIntersection intersection,

@@ -7,13 +7,14 @@ import dev.tidemark.tree.MapWrite.KeyRead;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,14 @@ public final class MapChanges {
   /** The read of one key. {@code entry} is the stored one. */
   private record StoredRead(byte[] key, @Nullable TreeEntry entry) {}
 
+  private static final Comparator<KeyRead> READ_ORDER =
+      Comparator.comparing(KeyRead::key, Arrays::compareUnsigned)
+          .thenComparingInt(KeyRead::checksum);
+
+  /** No stored entry matches both, so the primary answers with a cache fault. */
+  private static final List<KeyRead> CONTRADICTORY_READS =
+      List.of(new KeyRead(new byte[0], 0), new KeyRead(new byte[0], 1));
+
   private final int maxNodeBytes;
   private final boolean uncached;
   private final NavigableMap<byte[], Operation> operations = new TreeMap<>(Arrays::compareUnsigned);
@@ -36,6 +45,7 @@ public final class MapChanges {
   private final ScannedEntries scannedEntries = new ScannedEntries();
   private Action action = Action.UPDATE;
   private long sizeBytes;
+  private boolean hasFaultyScan;
 
   public MapChanges(int maxNodeBytes) {
     this(maxNodeBytes, false);
@@ -79,6 +89,16 @@ public final class MapChanges {
   /** Returns whether the stored entries are part of what the transaction sees. */
   public boolean showsStoredEntries() {
     return action == Action.UPDATE;
+  }
+
+  /**
+   * Makes the commit conflict if a cursor has read other entries than {@code serverEntries} has
+   * (M2). Call it before a {@link #reset}, which overwrites keys that the vote does not name.
+   */
+  public void verifyScans(Function<KeyInterval, EntryCursor> serverEntries) {
+    if (showsStoredEntries() && !uncached) {
+      hasFaultyScan |= !scannedEntries.matchesEntries(listScannedIntervals(), serverEntries);
+    }
   }
 
   /** Replaces the earlier operations with {@code newAction}, which writes every key. */
@@ -167,25 +187,13 @@ public final class MapChanges {
    */
   public @Nullable MapWrite createWrite(boolean serializable) {
     List<KeyInterval> intervals = new ArrayList<>();
-    NavigableMap<byte[], KeyRead> reads = new TreeMap<>(Arrays::compareUnsigned);
     // Any other action writes every key, and so covers every check.
     if (action == Action.UPDATE) {
       intervals.addAll(checks);
-      for (StoredRead read : storedReads) {
-        Operation operation = operations.get(read.key());
-        if (operation != null && operation.kind() != Kind.ADD) {
-          reads.putIfAbsent(
-              read.key(), new KeyRead(read.key(), TreeEntry.computeChecksum(read.entry())));
-        } else if (serializable) {
-          intervals.add(KeyInterval.ofKey(read.key()));
-        }
-      }
-      for (KeyRead read : listScannedReads()) {
-        if (Objects.requireNonNull(operations.get(read.key())).kind() != Kind.ADD) {
-          reads.putIfAbsent(read.key(), read);
-        }
-      }
       if (serializable) {
+        storedReads.stream()
+            .filter(read -> !overwritesKey(read.key()))
+            .forEach(read -> intervals.add(KeyInterval.ofKey(read.key())));
         cursors.forEach(cursor -> cursor.accept(intervals));
       }
     }
@@ -193,11 +201,7 @@ public final class MapChanges {
     return merged.isEmpty() && !hasWrites()
         ? null
         : new MapWrite(
-            action,
-            maxNodeBytes,
-            KeyOperations.of(operations.values()),
-            merged,
-            List.copyOf(reads.values()));
+            action, maxNodeBytes, KeyOperations.of(operations.values()), merged, listReads());
   }
 
   /** Adds the OIDs in the entries that it puts, except those that the replaced entry had. */
@@ -219,13 +223,43 @@ public final class MapChanges {
     }
   }
 
-  private Collection<KeyRead> listScannedReads() {
-    if (operations.isEmpty() || cursors.isEmpty()) {
-      return List.of();
+  /** Returns each distinct result that was read at a key that the transaction overwrites (M2). */
+  private List<KeyRead> listReads() {
+    Set<KeyRead> reads = new TreeSet<>(READ_ORDER);
+    for (StoredRead read : storedReads) {
+      if (overwritesKey(read.key())) {
+        reads.add(new KeyRead(read.key(), TreeEntry.computeChecksum(read.entry())));
+      }
     }
+    if (showsStoredEntries() && !operations.isEmpty() && !cursors.isEmpty()) {
+      scannedEntries.collectReads(
+          operations.navigableKeySet(),
+          listScannedIntervals(),
+          read -> {
+            if (overwritesKey(read.key())) {
+              reads.add(read);
+            }
+          });
+    }
+    if (hasFaultyScan) {
+      reads.addAll(CONTRADICTORY_READS);
+    }
+    return List.copyOf(reads);
+  }
+
+  /** Returns whether the commit replaces the stored entry of {@code key}. */
+  private boolean overwritesKey(byte[] key) {
+    if (action != Action.UPDATE) {
+      return !action.isCreate();
+    }
+    Operation operation = operations.get(key);
+    return operation != null && operation.kind() != Kind.ADD;
+  }
+
+  private List<KeyInterval> listScannedIntervals() {
     List<KeyInterval> scannedIntervals = new ArrayList<>();
     rangeCursors.forEach(cursor -> cursor.addReadInterval(scannedIntervals));
-    return scannedEntries.listReads(operations.navigableKeySet(), scannedIntervals);
+    return scannedIntervals;
   }
 
   private void addOperation(Operation operation) {
@@ -269,7 +303,9 @@ public final class MapChanges {
     public @Nullable TreeEntry readNext() {
       while (!finished) {
         TreeEntry stored =
-            !showsStoredEntries() ? null : nextStored != null ? nextStored : readStoredEntry();
+            !showsStoredEntries()
+                ? null
+                : nextStored != null ? nextStored : storedEntries.readNext();
         Operation operation = findNextOperation();
         if (operation == null && stored == null) {
           finished = true;
@@ -281,6 +317,9 @@ public final class MapChanges {
                 ? 1
                 : stored == null ? -1 : compareKeys(operation.entry().key(), stored.key());
         nextStored = order < 0 ? stored : null;
+        if (stored != null && order >= 0) {
+          scannedEntries.addEntry(stored);
+        }
         if (operation == null || order > 0) {
           lastKey = Objects.requireNonNull(stored).key();
           return stored;
@@ -292,14 +331,6 @@ public final class MapChanges {
         }
       }
       return null;
-    }
-
-    private @Nullable TreeEntry readStoredEntry() {
-      TreeEntry stored = storedEntries.readNext();
-      if (stored != null) {
-        scannedEntries.addEntry(stored);
-      }
-      return stored;
     }
 
     /** Adds the part of the interval on which the entries read so far depend. */

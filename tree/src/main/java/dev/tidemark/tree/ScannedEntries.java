@@ -1,18 +1,18 @@
 package dev.tidemark.tree;
 
 import dev.tidemark.tree.MapWrite.KeyRead;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Queue;
-import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * What one transaction's cursors have read of one map, so that its vote can name the checksum of
@@ -38,7 +38,11 @@ final class ScannedEntries {
   void addLeaf(TreeNode leaf) {
     retainedLeaves.add(leaf);
     retainedLeafBytes += leaf.getSizeBytes();
-    while (retainedLeafBytes > MAX_RETAINED_LEAF_BYTES) {
+    releaseLeaves(MAX_RETAINED_LEAF_BYTES);
+  }
+
+  private void releaseLeaves(int maxRetainedBytes) {
+    while (retainedLeafBytes >= maxRetainedBytes && !retainedLeaves.isEmpty()) {
       TreeNode oldest = retainedLeaves.remove();
       retainedLeafBytes -= oldest.getSizeBytes();
       releasedLeafIntervals.add(getInterval(oldest));
@@ -49,38 +53,73 @@ final class ScannedEntries {
   }
 
   /**
-   * Returns what was read at those of {@code writtenKeys} that a cursor has passed.
+   * Passes every result that a cursor had at one of {@code writtenKeys} to {@code reads}. Only a
+   * faulty cache makes two results at one key differ.
    *
-   * @param scannedIntervals the intervals of which every stored entry was given to {@link
-   *     #addEntry}, so that each other key in them was read as absent
+   * @param scannedIntervals one for each cursor, which gave each stored entry in it to {@link
+   *     #addEntry} once, so that it read each other key in it as absent
    */
-  Collection<KeyRead> listReads(
-      NavigableSet<byte[]> writtenKeys, List<KeyInterval> scannedIntervals) {
-    List<KeyInterval> intervals = new ArrayList<>(scannedIntervals);
-    intervals.addAll(releasedLeafIntervals);
-    List<byte[]> scannedKeys = new ArrayList<>();
-    for (KeyInterval interval : MapChanges.mergeIntervals(intervals)) {
-      scannedKeys.addAll(selectKeys(writtenKeys, interval));
+  void collectReads(
+      NavigableSet<byte[]> writtenKeys,
+      List<KeyInterval> scannedIntervals,
+      Consumer<KeyRead> reads) {
+    IntervalCoverage coverage = createCoverage(scannedIntervals);
+    Long2ObjectOpenHashMap<byte[]> keysById = new Long2ObjectOpenHashMap<>();
+    for (KeyInterval interval : coverage.getUnion()) {
+      selectKeys(writtenKeys, interval).forEach(key -> keysById.put(computeKeyId(key), key));
     }
-    Long2IntOpenHashMap checksumsByKeyId = new Long2IntOpenHashMap(scannedKeys.size());
-    for (byte[] key : scannedKeys) {
-      checksumsByKeyId.put(computeKeyId(key), TreeEntry.computeChecksum(null));
+    Long2IntOpenHashMap entryCountsByKeyId = new Long2IntOpenHashMap();
+    for (int index = 0; index < keyIds.size() && !keysById.isEmpty(); index++) {
+      byte[] key = keysById.get(keyIds.getLong(index));
+      if (key != null) {
+        entryCountsByKeyId.addTo(keyIds.getLong(index), 1);
+        reads.accept(new KeyRead(key, checksums.getInt(index)));
+      }
     }
-    // In descending order, so that the first read of a key remains.
-    for (int index = keyIds.size() - 1; index >= 0 && !scannedKeys.isEmpty(); index--) {
-      checksumsByKeyId.replace(keyIds.getLong(index), checksums.getInt(index));
-    }
-    NavigableMap<byte[], KeyRead> reads = new TreeMap<>(Arrays::compareUnsigned);
-    for (byte[] key : scannedKeys) {
-      reads.put(key, new KeyRead(key, checksumsByKeyId.get(computeKeyId(key))));
+    for (byte[] key : keysById.values()) {
+      if (entryCountsByKeyId.get(computeKeyId(key)) < coverage.countIntervals(key)) {
+        reads.accept(new KeyRead(key, TreeEntry.computeChecksum(null)));
+      }
     }
     for (TreeNode leaf : retainedLeaves) {
       for (byte[] key : selectKeys(writtenKeys, getInterval(leaf))) {
-        reads.computeIfAbsent(
-            key, _ -> new KeyRead(key, TreeEntry.computeChecksum(leaf.findEntry(key))));
+        reads.accept(new KeyRead(key, TreeEntry.computeChecksum(leaf.findEntry(key))));
       }
     }
-    return reads.values();
+  }
+
+  /**
+   * Returns whether every cursor has read what {@code serverEntries} has in its interval.
+   *
+   * @param scannedIntervals as for {@link #collectReads}
+   */
+  boolean matchesEntries(
+      List<KeyInterval> scannedIntervals, Function<KeyInterval, EntryCursor> serverEntries) {
+    releaseLeaves(0);
+    long hashSum = 0;
+    for (int index = 0; index < keyIds.size(); index++) {
+      hashSum += hashEntry(keyIds.getLong(index), checksums.getInt(index));
+    }
+    IntervalCoverage coverage = createCoverage(scannedIntervals);
+    for (KeyInterval interval : coverage.getUnion()) {
+      EntryCursor cursor = serverEntries.apply(interval);
+      for (TreeEntry entry = cursor.readNext(); entry != null; entry = cursor.readNext()) {
+        hashSum -=
+            coverage.countIntervals(entry.key())
+                * hashEntry(computeKeyId(entry.key()), TreeEntry.computeChecksum(entry));
+      }
+    }
+    return hashSum == 0;
+  }
+
+  private IntervalCoverage createCoverage(List<KeyInterval> scannedIntervals) {
+    List<KeyInterval> intervals = new ArrayList<>(scannedIntervals);
+    intervals.addAll(releasedLeafIntervals);
+    return new IntervalCoverage(intervals);
+  }
+
+  private static long hashEntry(long keyId, int checksum) {
+    return HashCommon.murmurHash3(keyId + checksum);
   }
 
   private static NavigableSet<byte[]> selectKeys(NavigableSet<byte[]> keys, KeyInterval interval) {

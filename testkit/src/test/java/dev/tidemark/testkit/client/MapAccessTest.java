@@ -17,6 +17,7 @@ import dev.tidemark.client.UnavailableException;
 import dev.tidemark.testkit.EmbeddedServer;
 import dev.tidemark.tree.EntryCursor;
 import dev.tidemark.tree.KeyInterval;
+import dev.tidemark.tree.MapQuery;
 import dev.tidemark.tree.TreeEntry;
 import dev.tidemark.tree.TreeNode;
 import java.time.Duration;
@@ -24,10 +25,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The byte-level map API: ownership of arrays, the lease, and the check for a faulty cache. */
@@ -131,6 +136,141 @@ class MapAccessTest {
     }
     assertThat(client.getStatistics().cacheFaultCount()).isEqualTo(1);
     assertThat(readCounts(handle)).containsExactly(10L, 20L, 30L, 40L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void staleLookupConflictsAfterClearOrDelete(boolean deletesMap) {
+    assertCacheFault(
+        map -> map.add(encodeKey(1), 1),
+        (map, _) -> {
+          assertThat(TreeEntry.getCount(map.findEntry(encodeKey(1)))).isEqualTo(10);
+          if (deletesMap) {
+            map.delete();
+          } else {
+            map.clear();
+            map.add(encodeKey(1), 10);
+          }
+        });
+  }
+
+  /** The stale leaf has another value of key 1, still has key 2, or lacks key 4. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4})
+  void staleScanConflictsAfterClear(int key) {
+    assertCacheFault(
+        map -> changeKey(map, key),
+        (map, _) -> {
+          scanKey(map, key);
+          map.clear();
+        });
+  }
+
+  @Test
+  void staleIntersectionConflictsAfterClear() {
+    assertCacheFault(
+        map -> changeKey(map, 4),
+        (map, _) -> {
+          map.openIntersection(encodeKey(1), encodeKey(4), KeyInterval.ALL, false, FetchHint.NONE)
+              .readNext();
+          map.clear();
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,false", "2,false", "4,false", "1,true", "2,true", "4,true"})
+  void staleScanConflictsDespiteACorrectSecondRead(int key, boolean scansAgain) {
+    assertCacheFault(
+        map -> changeKey(map, key),
+        (map, cache) -> {
+          scanKey(map, key);
+          cache.nodes.clear();
+          if (scansAgain) {
+            scanKey(map, key);
+          } else {
+            map.findEntry(encodeKey(key));
+          }
+          map.put(TreeEntry.ofCounter(encodeKey(key), 7));
+        });
+  }
+
+  @Test
+  void correctReadsAroundAClearCommit() {
+    MapHandle handle = createMap(false);
+    updateMap(
+        handle,
+        map -> {
+          map.put(TreeEntry.ofCounter(encodeKey(0), 1));
+          map.remove(encodeKey(2));
+          List.of(1, 1, 2, 4).forEach(key -> scanKey(map, key));
+          map.findEntry(encodeKey(3));
+          map.openIntersection(encodeKey(1), encodeKey(3), KeyInterval.ALL, false, FetchHint.NONE)
+              .readNext();
+          map.openCursor(KeyInterval.ALL, true).readNext();
+          EntryCursor cursor = map.openCursor(KeyInterval.ALL, false);
+          cursor.readNext();
+          map.clear();
+          assertThat(cursor.readNext()).isNull();
+          map.clear();
+          map.add(encodeKey(3), 5);
+        });
+    assertThat(readCounts(handle)).containsExactly(5L);
+  }
+
+  @Test
+  void correctScansOfSeveralPagesCommitAfterAClear() {
+    MapHandle handle = createMap(false);
+    updateMap(
+        handle,
+        map -> {
+          for (int index = 0; index < 3 * MapQuery.MAX_PAGE_ENTRIES; index++) {
+            map.add(
+                new byte[] {(byte) (4 + index % 2), (byte) (index >> 9), (byte) (index >> 1)}, 1);
+          }
+        });
+    updateMap(
+        handle,
+        map -> {
+          for (EntryCursor cursor :
+              List.of(
+                  map.openCursor(KeyInterval.ALL, true),
+                  map.openCursor(KeyInterval.ofPrefix(encodeKey(5)), false),
+                  map.openIntersection(
+                      encodeKey(4), encodeKey(5), KeyInterval.ALL, false, FetchHint.NONE))) {
+            assertThat(Stream.generate(cursor::readNext).takeWhile(Objects::nonNull).count())
+                .isGreaterThan(MapQuery.MAX_PAGE_ENTRIES);
+          }
+          map.clear();
+        });
+    assertThat(readCounts(handle)).isEmpty();
+  }
+
+  private void assertCacheFault(
+      Consumer<MapWriter> missedUpdate, BiConsumer<MapWriter, StaleNodeCache> body) {
+    MapHandle handle = createMap(false);
+    StaleNodeCache staleCache = new StaleNodeCache();
+    client.read(transaction -> transaction.openMap(handle, staleCache).findEntry(encodeKey(1)));
+    updateMap(handle, missedUpdate);
+    List<Long> expectedCounts = readCounts(handle);
+    try (Transaction transaction = client.begin()) {
+      transaction.load(handle.rootOid());
+      body.accept(transaction.openMap(handle, staleCache), staleCache);
+      assertThatThrownBy(transaction::commit).isInstanceOf(ConflictException.class);
+    }
+    assertThat(client.getStatistics().cacheFaultCount()).isEqualTo(1);
+    assertThat(readCounts(handle)).isEqualTo(expectedCounts);
+  }
+
+  private static void changeKey(MapWriter map, int key) {
+    if (key == 2) {
+      map.remove(encodeKey(key));
+    } else {
+      map.add(encodeKey(key), 1);
+    }
+  }
+
+  private static void scanKey(MapWriter map, int key) {
+    map.openCursor(KeyInterval.ofKey(encodeKey(key)), false).readNext();
   }
 
   @Test
