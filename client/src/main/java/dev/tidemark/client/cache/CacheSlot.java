@@ -49,10 +49,15 @@ final class CacheSlot implements CacheFiles {
     Path recordPath = directory.resolve("records");
     openPrivateFile(recordPath).close();
     recordFile = new RandomAccessFile(recordPath.toFile(), "rw");
-    recordReader = new RecordFileReader(recordPath);
     FileChannel recordChannel = recordFile.getChannel();
     try {
-      syncThread = BackgroundSync.SHARED_THREADS.acquire();
+      recordReader = new RecordFileReader(recordPath);
+      try {
+        syncThread = BackgroundSync.SHARED_THREADS.acquire();
+      } catch (IOException e) {
+        recordReader.close();
+        throw e;
+      }
     } catch (IOException e) {
       recordFile.close();
       throw e;

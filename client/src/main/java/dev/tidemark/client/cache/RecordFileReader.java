@@ -1,29 +1,39 @@
 package dev.tidemark.client.cache;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the record file on the application's threads. It uses no mapping, because a thread that
  * waits for the disk in a page fault delays every safepoint, and so stops the whole JVM.
  *
- * <p>An interrupt closes a channel, which is then opened again. The path may name another file by
- * then, whose bytes fail verification. Thread-safe.
+ * <p>An interrupt closes a channel, which is then opened again. If the path no longer names the
+ * same file, reads take turns on a descriptor that no interrupt closes. Thread-safe.
  */
 final class RecordFileReader {
   /** Bounds the direct buffer that the JDK keeps for each thread that has read into the heap. */
   private static final int MAX_READ_BYTES = 128 << 10;
 
   private final Path path;
+  private final @Nullable Object fileKey;
+  private final RandomAccessFile fallbackFile;
   private volatile @Nullable FileChannel channel;
   private boolean closed;
+  private boolean detached;
 
-  RecordFileReader(Path path) {
+  RecordFileReader(Path path) throws IOException {
     this.path = path;
+    fileKey = readFileKey();
+    fallbackFile = new RandomAccessFile(path.toFile(), "r");
   }
 
   /** Fills a new buffer, up to the end of the file. It keeps the thread's interrupt status. */
@@ -36,7 +46,9 @@ final class RecordFileReader {
         source = source == null ? openChannel() : source;
         target.limit(Math.min(target.capacity(), target.position() + MAX_READ_BYTES));
         try {
-          if (source.read(target, offset + target.position()) < 0) {
+          long position = offset + target.position();
+          if ((source == null ? readFallback(target, position) : source.read(target, position))
+              < 0) {
             return;
           }
         } catch (ClosedChannelException _) {
@@ -50,24 +62,47 @@ final class RecordFileReader {
     }
   }
 
-  /** Returns the channel, after opening one if none is open. */
-  synchronized FileChannel openChannel() throws IOException {
+  private synchronized int readFallback(ByteBuffer target, long position) throws IOException {
+    byte[] bytes = new byte[target.remaining()];
+    fallbackFile.seek(position);
+    int byteCount = fallbackFile.read(bytes);
+    target.put(bytes, 0, Math.max(byteCount, 0));
+    return byteCount;
+  }
+
+  /** Returns an open channel, or null if the file has been deleted or replaced. */
+  synchronized @Nullable FileChannel openChannel() throws IOException {
     if (closed) {
       throw new IllegalStateException("The cache is closed");
     }
     FileChannel current = channel;
-    if (current == null || !current.isOpen()) {
-      current = FileChannel.open(path);
+    if (!detached && (current == null || !current.isOpen())) {
+      current = openSameFile();
       channel = current;
+      detached = current == null;
     }
     return current;
+  }
+
+  private @Nullable FileChannel openSameFile() throws IOException {
+    try {
+      return Objects.equals(fileKey, readFileKey()) ? FileChannel.open(path) : null;
+    } catch (NoSuchFileException _) {
+      return null;
+    }
+  }
+
+  private @Nullable Object readFileKey() throws IOException {
+    return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
   }
 
   synchronized void close() throws IOException {
     closed = true;
     FileChannel current = channel;
-    if (current != null) {
-      current.close();
+    try (fallbackFile) {
+      if (current != null) {
+        current.close();
+      }
     }
   }
 }

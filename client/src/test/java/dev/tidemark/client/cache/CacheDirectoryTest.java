@@ -17,6 +17,8 @@ import java.io.UncheckedIOException;
 import java.lang.reflect.Method;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -172,6 +174,25 @@ class CacheDirectoryTest {
       assertThat(Thread.interrupted()).isTrue();
       assertThat(interruptedHitCount).isEqualTo(1);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @EnabledOnOs({OS.LINUX, OS.MAC})
+  void readerKeepsItsFileAfterADeletionAndAnInterrupt(boolean replacesFile) throws IOException {
+    Path path = Files.write(directory.resolve("records"), new byte[] {1, 2, 3});
+    RecordFileReader reader = new RecordFileReader(path);
+    FileChannel channel = reader.openChannel();
+    Files.delete(path);
+    if (replacesFile) {
+      Files.write(path, new byte[] {7, 8, 9});
+    }
+    channel.close(); // As an interrupt during a read does.
+    ByteBuffer target = ByteBuffer.allocateDirect(4);
+    reader.read(1, target);
+    reader.close();
+
+    assertThat(target.flip()).isEqualTo(ByteBuffer.wrap(new byte[] {2, 3}));
   }
 
   @Test
