@@ -19,9 +19,10 @@ from helpers import Resource, open_connection, open_database, wait_until
 from persistent.mapping import PersistentMapping
 from transaction.interfaces import TransientError
 from ZODB.persistentclass import PersistentMetaClass
-from ZODB.utils import u64
+from ZODB.utils import p64, u64
 
 from tidemark_zodb import AgentError, FinishFailedError, TidemarkStorage, UnavailableError
+from tidemark_zodb.agent import NO_SNAPSHOT, AgentConnection
 from tidemark_zodb.transfer import export_file_storage
 
 
@@ -285,6 +286,31 @@ def test_restore_ends_transactions_and_oid_blocks(deployment, restarts_agent, tm
         assert "new" not in database.open(before=root["new"]._p_serial).root()
         assert len(database.history(root["page"]._p_oid, 9)) == 1
         assert export_file_storage(database.storage, str(tmp_path / "Copy.fs")) == 4
+
+
+def test_sort_key_follows_a_restore(deployment):
+    with open_database(deployment) as database:
+        manager, root = open_connection(database)
+        old_sort_key = database.storage.sortKey()
+        deployment.create_backup()
+        deployment.restore_backup()
+        manager.run(lambda: root.update(title="restored"), tries=20)
+        sort_key = database.storage.sortKey()
+        assert sort_key == TidemarkStorage(deployment.socket_path).sortKey() != old_sort_key
+
+
+def test_prefetch_does_not_wait_during_an_outage(deployment):
+    connection = AgentConnection(deployment.socket_path)
+    deployment.kill_server(0)
+    with pytest.raises(UnavailableError):
+        connection.begin(latest=True)
+    start_time = time.monotonic()
+    for oid in range(12):  # Each would add the timeout of 10 s.
+        connection.prefetch([p64(oid)])
+    with pytest.raises(AgentError, match="needs a snapshot"):
+        connection.load(p64(0), NO_SNAPSHOT)
+    assert time.monotonic() - start_time < 50
+    connection.close()
 
 
 def delete_disk_marker(deployment):

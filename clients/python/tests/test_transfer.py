@@ -16,6 +16,7 @@ from helpers import open_connection, open_database
 from persistent.mapping import PersistentMapping
 from persistent.wref import WeakRef
 from ZODB.blob import Blob
+from ZODB.Connection import TransactionMetaData
 from ZODB.POSException import POSKeyError, StorageError, Unsupported
 from ZODB.tests.hexstorage import HexStorage
 from ZODB.utils import load_current, p64, u64, z64
@@ -148,6 +149,42 @@ def test_oid_of_a_deleted_object_is_not_issued_again(deployment, tmp_path):
     assert import_file_storage(path, storage) == 1
     assert storage.new_oid() > deleted_oid
     assert import_file_storage(path, storage) == 0
+
+
+def test_export_reserves_the_oid_of_a_deleted_object(deployment, tmp_path):
+    path, exported_path = str(tmp_path / "Data.fs"), str(tmp_path / "Copy.fs")
+    with closing(ZODB.DB(path)) as source:
+        with source.transaction() as connection:
+            target = PersistentMapping()
+            connection.root()["weak"] = WeakRef(target)
+        metadata = TransactionMetaData()
+        source.storage.tpc_begin(metadata)
+        source.storage.deleteObject(target._p_oid, target._p_serial, metadata)
+        source.storage.tpc_vote(metadata)
+        source.storage.tpc_finish(metadata)
+    storage = TidemarkStorage(deployment.socket_path)
+    import_file_storage(path, storage)
+    assert export_file_storage(storage, exported_path) == 1
+    with closing(ZODB.DB(exported_path)) as copy:
+        with copy.transaction() as connection:
+            connection.root()["other"] = PersistentMapping()
+        with copy.transaction() as connection:
+            assert connection.root()["weak"]() is None
+
+
+def test_export_writes_no_deletion_for_an_object_after_its_snapshot(deployment, tmp_path):
+    def create_object_and_scan(snapshot, *arguments):
+        with database.transaction() as connection:
+            connection.root()["later"] = PersistentMapping()
+        return scan_oids(snapshot, *arguments)
+
+    scan_oids = TidemarkStorage.scan_oids
+    with (
+        open_database(deployment) as database,
+        mock.patch.object(TidemarkStorage, "scan_oids", create_object_and_scan),
+    ):
+        export_file_storage(database.storage, str(tmp_path / "Copy.fs"))
+    assert list(read_records(tmp_path / "Copy.fs")) == [z64]
 
 
 def test_imports_oids_above_the_limit_of_claims(deployment, tmp_path):

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from ZODB.Connection import TransactionMetaData
 from ZODB.FileStorage import FileStorage
 from ZODB.POSException import POSKeyError
-from ZODB.utils import z64
+from ZODB.utils import u64, z64
 
 from tidemark_zodb.storage import TidemarkStorage
 
@@ -27,12 +27,16 @@ def export_file_storage(storage: TidemarkStorage, path: str) -> int:
             serial + oid for oid, _, serial in _read_records(snapshot, snapshot.scan_oids())
         )
         records = _read_records(snapshot, (key[8:] for key in keys))
+        deleted_oid = _find_last_deletion(snapshot, max((key[8:] for key in keys), default=z64))
         with contextlib.closing(FileStorage(partial_path, create=True)) as target:
             for serial, group in itertools.groupby(records, key=lambda record: record[2]):
                 transaction = TransactionMetaData(description="tidemark-zodb export")
                 target.tpc_begin(transaction, serial)
                 for oid, data, _ in group:
                     target.store(oid, z64, data, "", transaction)
+                if deleted_oid is not None and serial == keys[-1][:8]:
+                    # A FileStorage issues the OIDs above its highest record.
+                    target.restore(deleted_oid, serial, None, "", None, transaction)
                 target.tpc_vote(transaction)
                 target.tpc_finish(transaction)
     os.rename(partial_path, path)
@@ -41,6 +45,12 @@ def export_file_storage(storage: TidemarkStorage, path: str) -> int:
         with contextlib.suppress(FileNotFoundError):
             os.remove(partial_path + suffix)
     return len(keys)
+
+
+def _find_last_deletion(snapshot: TidemarkStorage, highest_live_oid: bytes) -> bytes | None:
+    """Return the highest deleted OID above ``highest_live_oid``, if there is one."""
+    oids = list(snapshot.scan_oids(u64(highest_live_oid) + 1))
+    return next(filter(snapshot.is_deleted, reversed(oids)), None)
 
 
 def _read_records(

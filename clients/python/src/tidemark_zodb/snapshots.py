@@ -1,5 +1,6 @@
 """The snapshot of one ZODB connection, and the invalidations on the way to the next."""
 
+import uuid
 from collections.abc import Iterator
 from operator import methodcaller
 
@@ -89,8 +90,8 @@ class SnapshotTracker:
         self._own_commit_tid = 0
         return self._pool.call(lambda connection: connection.load(oid, snapshot))
 
-    def scan_oids(self) -> Iterator[bytes]:
-        snapshot, first_oid = self.require_snapshot(), 0
+    def scan_oids(self, first_oid: int) -> Iterator[bytes]:
+        snapshot = self.require_snapshot()
         while oids := self._pool.call(methodcaller("list_oids", first_oid, snapshot)):
             yield from oids
             first_oid = u64(oids[-1]) + 1
@@ -126,4 +127,9 @@ class SnapshotTracker:
 
     def _begin(self, timeout: float | None) -> tuple[bytes, list[bytes] | None]:
         arguments = self._server_sync, self.snapshot, self._own_commit_tid
-        return self._pool.call(lambda connection: connection.begin(*arguments), timeout)
+        snapshot, changed_oids = self._pool.call(
+            lambda connection: connection.begin(*arguments), timeout
+        )
+        # The agent follows a restore without closing its connections, whose greetings are older.
+        self._pool.endpoint.cluster_id = uuid.UUID(bytes=snapshot[:16])
+        return snapshot, changed_oids

@@ -230,9 +230,14 @@ class TidemarkStorage:
             return to_serial(0)
         return to_serial(self._pool.call(AgentConnection.get_last_tid))
 
-    def scan_oids(self) -> Iterator[bytes]:
-        """Yield the OID of every object in the snapshot, and maybe absent ones, in order."""
-        return self._snapshots.scan_oids()
+    def scan_oids(self, first_oid: int = 0) -> Iterator[bytes]:
+        """Yield the OID of every object, deleted ones included, and maybe later ones, in order."""
+        return self._snapshots.scan_oids(first_oid)
+
+    def is_deleted(self, oid: bytes) -> bool:
+        """Return whether the snapshot includes a deletion of ``oid``."""
+        stored_bytes, start_tid, _ = self._snapshots.load(oid)
+        return stored_bytes is None and start_tid > 0
 
     def get_oid_limit(self) -> int:
         """Return the lowest OID above all that have been issued."""

@@ -210,12 +210,10 @@ final class WorkerSession implements AutoCloseable {
   }
 
   private ByteBuffer listOids(long firstOid, @Nullable SnapshotToken token) {
-    long snapshotTid = resume(token).getSnapshotTid();
+    var _ = resume(token);
+    // The list for TID 0 has every object that was created later, deleted ones included.
     long[] oids =
-        client
-            .listOids(snapshotTid, firstOid, ImportMarker.OID)
-            .limit(Limits.MAX_REQUEST_OIDS)
-            .toArray();
+        client.listOids(0, firstOid, ImportMarker.OID).limit(Limits.MAX_REQUEST_OIDS).toArray();
     ByteBuffer reply = createReply(Status.OK, Long.BYTES * oids.length);
     Arrays.stream(oids).forEach(reply::putLong);
     return reply;
@@ -253,6 +251,10 @@ final class WorkerSession implements AutoCloseable {
   }
 
   private void prefetch(long[] oids) {
+    // Without a lease, beginRead would delay the worker's next request by unavailableTimeout.
+    if (!client.getStatistics().serving()) {
+      return;
+    }
     try (ReadTransaction transaction = client.beginRead()) {
       transaction.prefetch(Arrays.stream(oids).filter(WorkerSession::isValidOid).toArray());
     } catch (TidemarkException | IllegalStateException _) {
