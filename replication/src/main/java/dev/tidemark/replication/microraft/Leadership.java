@@ -11,9 +11,11 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,10 @@ final class Leadership {
   /** Commands that cannot be appended yet. The server bounds the entries in flight. */
   private final Deque<byte[]> proposals = new ArrayDeque<>();
 
+  /** The voters that have confirmed this leader since {@link #checkPromotionQuorum} last ran. */
+  private final Set<Integer> contactedIds = new HashSet<>();
+
+  private int failedQuorumCheckCount;
   private long streamsMembersIndex = -1;
   private @Nullable MembershipChange change;
   private long changeStartNanos;
@@ -156,22 +162,30 @@ final class Leadership {
     }
     if (verified || gate.isExempt(id)) {
       consensus.reportContact(id);
+      contactedIds.add(id);
     }
   }
 
-  /**
-   * Makes a promotion wait for a majority of the old voters too. A majority of the new voters
-   * implies that unless their number is odd; then the promoted voter does not count toward it.
-   */
   private void reportMatch(int voterId, long index) {
-    CommitPoint committed = context.getLog().getTail().getCommitPoint();
-    long membersIndex = consensus.getMembersIndex();
-    boolean isExcluded =
-        membersIndex > committed.index()
-            && consensus.listVoterIds().size() % 2 == 1
-            && committed.members().stream()
-                .anyMatch(member -> member.id() == voterId && !member.voter());
-    consensus.reportMatch(voterId, isExcluded ? Math.min(index, membersIndex - 1) : index);
+    boolean isExcluded = PendingPromotion.excludesVoter(context, voterId);
+    consensus.reportMatch(
+        voterId, isExcluded ? Math.min(index, consensus.getMembersIndex() - 1) : index);
+  }
+
+  /** Runs once per election timeout. The library's own check counts an excluded voter. */
+  void checkPromotionQuorum() {
+    Set<Integer> voterIds = consensus.listVoterIds();
+    List<Integer> countedIds =
+        voterIds.stream().filter(id -> !PendingPromotion.excludesVoter(context, id)).toList();
+    long contactCount =
+        countedIds.stream().filter(id -> id == selfId || contactedIds.contains(id)).count();
+    boolean hasQuorum = countedIds.size() == voterIds.size() || contactCount > voterIds.size() / 2;
+    failedQuorumCheckCount = hasQuorum ? 0 : failedQuorumCheckCount + 1;
+    contactedIds.clear();
+    // The first check may follow the election at once.
+    if (failedQuorumCheckCount > 1) {
+      consensus.stepDown(term);
+    }
   }
 
   /** Reports the leader's own durable entries and appends the waiting ones. */

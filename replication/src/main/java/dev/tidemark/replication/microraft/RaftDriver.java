@@ -79,7 +79,10 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
     checkOwnAddresses();
     clock = new ScaledClock(settings.electionTimeout(), nanoClock);
     gate =
-        new RejoinGate(settings.memberId(), verified ? PeerMessage.VERIFIED : fence.createNonce());
+        new RejoinGate(
+            settings.memberId(),
+            verified ? PeerMessage.VERIFIED : fence.createNonce(),
+            voterId -> PendingPromotion.excludesVoter(this, voterId));
     network = new PeerNetwork(settings, environment.transport(), environment.raftScheduler(), this);
     handover = new Handover(this, applier, listener, settings.memberId());
     elections =
@@ -392,6 +395,10 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
 
   /** Runs once per election timeout. */
   void checkHealth() throws IOException {
+    Leadership leading = findLeadership();
+    if (leading != null) {
+      leading.checkPromotionQuorum();
+    }
     handover.checkHealth(findLeadership());
   }
 

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 
 /**
  * The rejoin rule, as a filter on Raft's votes and acknowledgments. Raft assumes that a server
@@ -36,6 +37,7 @@ final class RejoinGate {
   private static final long UNLOGGED = Long.MAX_VALUE;
 
   private final int selfId;
+  private final IntPredicate isExcluded;
   private long nonce;
 
   // As a candidate: the nonce of each grant, by voter.
@@ -56,7 +58,9 @@ final class RejoinGate {
   private int admissionTerm;
   private long admissionIndex;
 
-  RejoinGate(int selfId, long nonce) {
+  /** {@code isExcluded} tests whether a voter counts toward no majority at present. */
+  RejoinGate(int selfId, long nonce, IntPredicate isExcluded) {
+    this.isExcluded = isExcluded;
     this.selfId = selfId;
     this.nonce = nonce;
   }
@@ -133,9 +137,12 @@ final class RejoinGate {
   }
 
   private boolean hasVerifiedMajority(Map<Integer, Long> grants, Set<Integer> voterIds) {
-    long otherCount =
-        voterIds.stream().filter(id -> Long.valueOf(VERIFIED).equals(grants.get(id))).count();
-    return isVerified() && voterIds.contains(selfId) && 1 + otherCount > voterIds.size() / 2;
+    long voteCount =
+        voterIds.stream()
+            .filter(id -> id == selfId || Long.valueOf(VERIFIED).equals(grants.get(id)))
+            .filter(id -> !isExcluded.test(id))
+            .count();
+    return isVerified() && voterIds.contains(selfId) && voteCount > voterIds.size() / 2;
   }
 
   private boolean hasEveryVoter(Map<Integer, Long> grants, Set<Integer> voterIds) {

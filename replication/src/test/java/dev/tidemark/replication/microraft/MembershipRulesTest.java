@@ -26,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Who may be a member, on real logs and connections. */
 class MembershipRulesTest {
+  private static final String WRITE_FAILURE = "An injected write failure";
   private static final String OUTDATED_LEADER = "a server that lacks a commit leads";
 
   @TempDir Path directory;
@@ -155,6 +156,45 @@ class MembershipRulesTest {
     cluster.changeMembers(members);
     cluster.commit();
     cluster.waitUntilCaughtUp();
+  }
+
+  @Test
+  void pendingPromotionDoesNotKeepTwoRebootedVotersUnverified() throws IOException {
+    List<Member> members = new ArrayList<>(startCluster(4).stream().map(Node::getMember).toList());
+    members.add(addReplica().toVoter());
+    cluster.commit();
+    cluster.waitUntilCaughtUp();
+    List<Node> rebooted = cluster.getNodesByRole().subList(2, 4);
+    // The next write must be that of the promotion.
+    rebooted.forEach(cluster::waitUntilDurable);
+    WriteHook failingWrite =
+        () -> {
+          throw new IOException(WRITE_FAILURE);
+        };
+    rebooted.forEach(node -> cluster.setWriteHook(node, failingWrite));
+    await()
+        .pollInterval(Duration.ofSeconds(1))
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () -> {
+              for (Node node : cluster.getNodes()) {
+                if (node.getLedTerm() >= 0) {
+                  var _ = node.getLog().changeMembers(members);
+                }
+              }
+              return !cluster.getFailures().isEmpty();
+            });
+    for (Node node : rebooted) {
+      cluster.stop(node);
+      cluster.clearMarker(node);
+      cluster.setWriteHook(node, WriteHook.NONE);
+    }
+
+    rebooted.forEach(node -> node.start(false));
+
+    cluster.commit();
+    cluster.waitUntilCaughtUp();
+    cluster.getFailures().removeIf(failure -> failure.toString().contains(WRITE_FAILURE));
   }
 
   /** Removed servers are in this state if one missed its removal, and the others were emptied. */

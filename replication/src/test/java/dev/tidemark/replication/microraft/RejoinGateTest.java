@@ -15,7 +15,7 @@ class RejoinGateTest {
 
   @Test
   void releasesVotesOnlyWithVerifiedMajority() {
-    RejoinGate gate = new RejoinGate(0, VERIFIED);
+    RejoinGate gate = new RejoinGate(0, VERIFIED, _ -> false);
     gate.onPreVoteGranted(1, 71, FIVE_VOTERS);
     gate.startCandidacy(ASSIGNED_NONCE);
     assertThat(gate.onVoteGranted(1, 71, FIVE_VOTERS)).isEmpty();
@@ -27,7 +27,7 @@ class RejoinGateTest {
 
   @Test
   void unverifiedCandidateNeedsEveryVoter() {
-    RejoinGate gate = new RejoinGate(0, 70);
+    RejoinGate gate = new RejoinGate(0, 70, _ -> false);
     for (int id = 1; id <= 4; id++) {
       assertThat(gate.onPreVoteGranted(id, VERIFIED, FIVE_VOTERS)).hasSize(id == 4 ? 4 : 0);
     }
@@ -45,7 +45,7 @@ class RejoinGateTest {
   @Test
   void voteOfAVerifiedProcessThatStartedAfterThePreVoteDoesNotCount() {
     long preVoteProcessId = 12;
-    RejoinGate gate = new RejoinGate(0, 70);
+    RejoinGate gate = new RejoinGate(0, 70, _ -> false);
     gate.onPreVoteGranted(1, 71, THREE_VOTERS);
     gate.onPreVoteGranted(2, VERIFIED, THREE_VOTERS);
     gate.startCandidacy(ASSIGNED_NONCE);
@@ -62,7 +62,7 @@ class RejoinGateTest {
 
   @Test
   void electionByVerifiedMajorityAssignsNoNonceAndExemptsNobody() {
-    RejoinGate gate = new RejoinGate(0, VERIFIED);
+    RejoinGate gate = new RejoinGate(0, VERIFIED, _ -> false);
     gate.onPreVoteGranted(1, 71, THREE_VOTERS);
     gate.onPreVoteGranted(2, VERIFIED, THREE_VOTERS);
     gate.startCandidacy(ASSIGNED_NONCE);
@@ -100,7 +100,7 @@ class RejoinGateTest {
 
   @Test
   void formerVoterWinsNoElection() {
-    RejoinGate gate = new RejoinGate(7, VERIFIED);
+    RejoinGate gate = new RejoinGate(7, VERIFIED, _ -> false);
     for (int id : THREE_VOTERS) {
       assertThat(gate.onPreVoteGranted(id, VERIFIED, THREE_VOTERS)).isEmpty();
     }
@@ -108,7 +108,7 @@ class RejoinGateTest {
 
   @Test
   void verifiesFollowerOnlyByItsOwnDurableBarrier() {
-    RejoinGate gate = new RejoinGate(1, 71);
+    RejoinGate gate = new RejoinGate(1, 71, _ -> false);
     gate.onAdmission(3, new Admission(70, 5));
     gate.onDurableMatch(3, 9);
     gate.onAdmission(3, new Admission(71, 10));
@@ -121,7 +121,7 @@ class RejoinGateTest {
   }
 
   private static RejoinGate startCandidacyWithUnverifiedVoters() {
-    RejoinGate gate = new RejoinGate(0, VERIFIED);
+    RejoinGate gate = new RejoinGate(0, VERIFIED, _ -> false);
     assertThat(gate.onPreVoteGranted(1, 71, THREE_VOTERS)).isEmpty();
     assertThat(gate.onPreVoteGranted(2, 72, THREE_VOTERS)).containsOnly(1, 2);
     gate.startCandidacy(ASSIGNED_NONCE);
