@@ -31,8 +31,8 @@ two clocks per log entry and adds 10 bytes to each commit.
 - **After a start of the whole cluster nobody knows the time.** Waiting would let a clock stop commits. They get the
   next TID and no time instead, normally for the few milliseconds until the first barrier.
 
-A standalone server that starts with a wrong clock still takes it. A restore notices that only if the times then run
-backward or lie in the future.
+A standalone server that starts with a wrong clock still takes it. A restore notices that if the times then run
+backward or lie in the future, or if [a client disputes them](bug-57-slow-standalone-clock.md).
 
 ## Numbers as `--to`
 

@@ -145,7 +145,8 @@ public interface TidemarkClient extends AutoCloseable {
   /**
    * Ensures that no later allocation returns an OID at or below {@code highestOid}, for an import
    * that keeps its OIDs. {@code claimOids(0)} changes nothing and tells where a scan ends. The last
-   * quarter of the 2^40 OIDs cannot be claimed.
+   * quarter of the 2^40 OIDs cannot be claimed. Other clients learn of a claim as they do of a
+   * commit: within their lease, or at their next {@link #beginLatest}.
    *
    * @return the lowest OID that had not been issued before this call
    */

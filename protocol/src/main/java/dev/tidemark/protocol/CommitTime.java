@@ -6,7 +6,8 @@ package dev.tidemark.protocol;
  *
  * @param micros the time by the cluster's clock, or 0 if it was unknown
  * @param alternativeMicros equal to {@code micros}, unless the primary's wall clock disagreed and
- *     no other clock decided between the two; then it is the wall clock's reading
+ *     no other clock decided between the two; then it is the wall clock's reading. On a standalone
+ *     server it can also be a client's reading
  */
 public record CommitTime(long micros, long alternativeMicros) {
   public static final CommitTime UNKNOWN = createExact(0);

@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -59,6 +60,10 @@ public final class ServerCore {
   private final PrimaryRouter router;
   private final Maintenance maintenance;
   private final SessionContext sessionContext;
+
+  /** The highest OID of the claims that this process has applied. */
+  private final AtomicLong claimedOid = new AtomicLong();
+
   private volatile boolean draining;
   private volatile @Nullable Member leader;
 
@@ -120,6 +125,8 @@ public final class ServerCore {
             () -> draining,
             new SessionBudgets(settings.heapBytes()),
             new SuccessorTable(),
+            clock.getClientClocks(),
+            claimedOid::get,
             new AtomicInteger(),
             counters);
   }
@@ -245,6 +252,10 @@ public final class ServerCore {
     router.onEntryApplied(entry, results);
     boolean confirmed = false;
     for (Command command : entry.commands()) {
+      if (command instanceof Command.AllocateOids(_, long minimumOid)
+          && minimumOid < getState().getNextOid()) {
+        claimedOid.accumulateAndGet(minimumOid, Math::max);
+      }
       if (command instanceof Command.Confirm(int memberId, long nonce)
           && memberId == environment.memberId()
           && environment.log().isVerified()

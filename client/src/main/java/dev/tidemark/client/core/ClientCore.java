@@ -102,7 +102,9 @@ public final class ClientCore {
       throw new IllegalArgumentException(
           "OID count is " + count + "; it must be from 1 to " + Limits.MAX_COMMIT_OBJECTS);
     }
-    long firstOid = session.oidPool.take(count);
+    // Without a lease, the client may have missed a claim.
+    long firstOid =
+        session.findLeasedGeneration() == null ? OidPool.NONE : session.oidPool.take(count);
     return firstOid != OidPool.NONE
         ? CompletableFuture.completedFuture(firstOid)
         : session.submit(new OidAllocation(session, count));
@@ -114,13 +116,17 @@ public final class ClientCore {
     return call(AllocateOids.QUERY, OidBlock.class)
         .thenCompose(
             unissued -> {
-              if (highestOid > 0) {
-                session.oidPool.clear();
+              if (highestOid == 0) {
+                return CompletableFuture.completedFuture(unissued.firstOid());
               }
-              return unissued.firstOid() > highestOid
-                  ? CompletableFuture.completedFuture(unissued.firstOid())
-                  : call(new AllocateOids(1, highestOid), OidBlock.class)
-                      .thenApply(_ -> unissued.firstOid());
+              // A claim of issued OIDs is logged too, since other clients' pools may hold them.
+              int count = unissued.firstOid() > highestOid ? 0 : 1;
+              return call(new AllocateOids(count, highestOid), OidBlock.class)
+                  .thenApply(
+                      _ -> {
+                        session.oidPool.discardOidsBelow(highestOid + 1);
+                        return unissued.firstOid();
+                      });
             });
   }
 

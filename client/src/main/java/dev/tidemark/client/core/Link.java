@@ -2,6 +2,7 @@ package dev.tidemark.client.core;
 
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.ReservedRequestIds;
 import dev.tidemark.protocol.transport.Connection;
 import dev.tidemark.protocol.transport.ConnectionHandler;
 import dev.tidemark.protocol.transport.Connector;
@@ -36,6 +37,7 @@ final class Link {
   private final Long2ObjectLinkedOpenHashMap<ReplyHandler> requests =
       new Long2ObjectLinkedOpenHashMap<>();
   private final Set<CommitId> grantedVotes = new HashSet<>();
+  private final Session session;
   private final Connection connection;
   private long lastRequestId;
   private long receivedChunkCount;
@@ -44,6 +46,7 @@ final class Link {
   /** Opens the connection; its events go to {@code session}. */
   Link(String address, Session session, Connector connector) {
     this.address = address;
+    this.session = session;
     this.openNanos = session.getNanos();
     this.lockWaits = new LockWaits(session, this);
     this.connection =
@@ -124,6 +127,12 @@ final class Link {
   }
 
   void deliverReply(long requestId, Message reply) {
+    if (requestId == ReservedRequestIds.CLOCK_QUERY) {
+      send(new Message.ClockReading(session.scheduler.getWallNanos() / 1000));
+    } else if (requestId == ReservedRequestIds.CLAIM_NOTICE
+        && reply instanceof Message.OidBlock unclaimed) {
+      session.oidPool.discardOidsBelow(unclaimed.firstOid());
+    }
     ReplyHandler handler = requests.get(requestId);
     if (handler != null && handler.onReply(reply)) {
       requests.remove(requestId);

@@ -23,6 +23,9 @@ final class OidPool {
   private int remainingCount;
   private int blockOids = MIN_BLOCK_OIDS;
 
+  /** Lower OIDs are claimed. It also applies to a block whose reply is still in transit. */
+  private long minimumOid;
+
   /** The allocations that wait for the block that has been requested; null if none has. */
   private @Nullable List<OidAllocation> refillWaiters;
 
@@ -57,7 +60,15 @@ final class OidPool {
     if (block.count() - usedCount > remainingCount) {
       nextOid = block.firstOid() + usedCount;
       remainingCount = block.count() - usedCount;
+      discardOidsBelow(minimumOid);
     }
+  }
+
+  synchronized void discardOidsBelow(long endOid) {
+    minimumOid = Math.max(minimumOid, endOid);
+    int discardedCount = Math.clamp(minimumOid - nextOid, 0, remainingCount);
+    nextOid += discardedCount;
+    remainingCount -= discardedCount;
   }
 
   /** Returns the waiters, which the caller must start again. */
@@ -69,6 +80,7 @@ final class OidPool {
 
   synchronized void clear() {
     remainingCount = 0;
+    minimumOid = 0;
     blockOids = MIN_BLOCK_OIDS;
   }
 }

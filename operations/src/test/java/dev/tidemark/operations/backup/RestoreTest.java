@@ -9,6 +9,7 @@ import dev.tidemark.client.HistoryDivergedException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.TidemarkClientBuilder;
 import dev.tidemark.operations.CommandOutcome;
+import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.transport.Connection;
 import dev.tidemark.protocol.transport.ConnectionHandler;
 import dev.tidemark.server.command.ExitCode;
@@ -111,7 +112,6 @@ class RestoreTest {
   }
 
   @Test
-  @ExpectedFailure(bug = 57, message = "a restore to a time before the second commit")
   void slowClockDoesNotSelectALaterCommit() {
     try (EmbeddedServer server = EmbeddedServer.start()) {
       server.setClockOffset(Duration.ofHours(-1));
@@ -127,6 +127,33 @@ class RestoreTest {
           .as("a restore to a time before the second commit")
           .doesNotContain("Restored through TID " + laterTid);
     }
+  }
+
+  @Test
+  @ExpectedFailure(bug = 57, message = "a restore to a time before the second commit")
+  void slowClockWithoutASecondClockDoesNotSelectALaterCommit(@TempDir Path original)
+      throws IOException {
+    TidemarkClientBuilder builder;
+    try (EmbeddedServer server = EmbeddedServer.start(original, Map.of())) {
+      builder = server.createClientBuilder();
+    }
+    Instant targetTime;
+    long laterTid;
+    try (TidemarkServer _ =
+            startServerWithoutClockReadings(
+                original, InstantSource.offset(InstantSource.system(), Duration.ofHours(-1)));
+        TidemarkClient client = builder.connect()) {
+      storeRoot(client);
+      targetTime = Instant.now();
+      laterTid = storeRoot(client);
+    }
+    try (EmbeddedServer server = EmbeddedServer.start(original, Map.of())) {
+      storeRoot(server);
+      runBackup(server);
+    }
+    assertThat(runRestore("--to=" + targetTime).output())
+        .as("a restore to a time before the second commit")
+        .doesNotContain("Restored through TID " + laterTid);
   }
 
   @Test
@@ -197,6 +224,16 @@ class RestoreTest {
 
   /** Commits in one tick get equal TIDs. The clock is ahead of the TIDs that a restore skips. */
   private static TidemarkServer startServerWithCoarseClock(Path directory) throws IOException {
+    return startServerWithoutClockReadings(
+        directory,
+        InstantSource.tick(
+            InstantSource.offset(InstantSource.system(), Duration.ofHours(1)),
+            Duration.ofMillis(250)));
+  }
+
+  /** Starts a server that gets no {@code ClockReading}, as with clients of version 0.2. */
+  private static TidemarkServer startServerWithoutClockReadings(Path directory, InstantSource clock)
+      throws IOException {
     TidemarkServer server =
         TidemarkServer.start(
             ServerConfig.read(
@@ -206,18 +243,42 @@ class RestoreTest {
               @Override
               public ConnectionHandler accept(
                   Connection connection, Function<Connection, ConnectionHandler> core) {
-                return core.apply(connection);
+                return omitClockReadings(core.apply(connection));
               }
 
               @Override
               public InstantSource getClock() {
-                return InstantSource.tick(
-                    InstantSource.offset(InstantSource.system(), Duration.ofHours(1)),
-                    Duration.ofMillis(250));
+                return clock;
               }
             });
     await().atMost(Duration.ofMinutes(1)).until(server::isServing);
     return server;
+  }
+
+  private static ConnectionHandler omitClockReadings(ConnectionHandler handler) {
+    return new ConnectionHandler() {
+      @Override
+      public void onMessage(long requestId, Message message) {
+        if (!(message instanceof Message.ClockReading)) {
+          handler.onMessage(requestId, message);
+        }
+      }
+
+      @Override
+      public void onReadComplete() {
+        handler.onReadComplete();
+      }
+
+      @Override
+      public void onWritable() {
+        handler.onWritable();
+      }
+
+      @Override
+      public void onClosed(String reason) {
+        handler.onClosed(reason);
+      }
+    };
   }
 
   private void createBackup() {

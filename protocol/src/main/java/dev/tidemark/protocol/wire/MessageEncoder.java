@@ -106,6 +106,7 @@ final class MessageEncoder {
               .putLong(m.watermark())
               .putLong(m.oldestSnapshotTid())
               .putBoolean(m.urgent());
+      case Message.ClockReading m -> out.putEnum(MessageType.CLOCK_READING).putLong(m.wallMicros());
       case Pong m -> out.putEnum(MessageType.PONG).putLong(m.sendNanos());
       case Hello m -> encodeHello(m, out.putEnum(MessageType.HELLO));
       case ControlHello m ->

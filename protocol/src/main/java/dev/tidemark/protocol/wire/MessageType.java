@@ -47,5 +47,6 @@ enum MessageType {
   FETCHED,
   LIST_OIDS,
   OID_LIST,
-  DEGRADED
+  DEGRADED,
+  CLOCK_READING
 }

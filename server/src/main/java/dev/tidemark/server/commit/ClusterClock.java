@@ -21,7 +21,8 @@ import java.util.function.Supplier;
  * unknown until a majority agrees.
  *
  * <p>A standalone server has no second wall clock. It accepts its own at the start, and a step of
- * it once that has lasted {@link #STANDALONE_STEP_DELAY_MICROS}.
+ * it once that has lasted {@link #STANDALONE_STEP_DELAY_MICROS}. {@link ClientClocks} can dispute
+ * that time, but never change it.
  *
  * <p>It outlives terms. The commit scheduler owns it.
  */
@@ -50,6 +51,8 @@ public final class ClusterClock {
   private final Supplier<List<Integer>> voterIds;
   private final Map<Integer, Reading> readingsByMemberId = new HashMap<>();
 
+  private final ClientClocks clientClocks = new ClientClocks();
+
   private boolean known;
 
   /** The cluster's time minus {@link #getUptimeMicros}. */
@@ -68,6 +71,11 @@ public final class ClusterClock {
     this.originNanos = monotonicNanos.getAsLong();
     this.memberId = memberId;
     this.voterIds = voterIds;
+  }
+
+  /** Any thread may call it. */
+  public ClientClocks getClientClocks() {
+    return clientClocks;
   }
 
   public long getWallMicros() {
@@ -89,7 +97,8 @@ public final class ClusterClock {
       known = true;
       offsetMicros = wallOffsetMicros;
       lastAgreementMicros = uptimeMicros;
-      return CommitTime.createExact(wallMicros);
+      return new CommitTime(
+          wallMicros, clientClocks.findAlternativeMicros(wallMicros, monotonicNanos.getAsLong()));
     }
     if (!known) {
       return CommitTime.UNKNOWN;

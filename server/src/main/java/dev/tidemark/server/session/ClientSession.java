@@ -62,6 +62,7 @@ final class ClientSession extends Session {
   private final SessionGroup group;
   private final Hello hello;
   private final LoadPredictor predictor;
+  private final ClientNotices notices;
   private final long helloRound;
   private final Deque<PendingPing> pings = new ArrayDeque<>();
   private @Nullable InvalidationCursor cursor;
@@ -77,6 +78,7 @@ final class ClientSession extends Session {
     this.group = group;
     this.hello = hello;
     this.predictor = new LoadPredictor(context);
+    this.notices = new ClientNotices(connection, context);
     this.helloRound = context.barriers().request(true);
     this.lastPingNanos = getNanos();
     this.lastStreamNanos = lastPingNanos;
@@ -121,6 +123,7 @@ final class ClientSession extends Session {
       case FindTid(long minimumTid) ->
           answerFromChangeLog(
               requestId, () -> new FoundTid(context.catchUpReader().findTid(minimumTid)));
+      case Message.ClockReading reading -> notices.recordClockReading(reading);
       case Barrier _ -> closeOnUnexpected(message);
       case Vote vote when vote.snapshotTid() > sentTid || vote.commitId().baseTid() > sentTid ->
           connection.send(
@@ -223,6 +226,7 @@ final class ClientSession extends Session {
       answered = pings.removeFirst();
     }
     if (answered != null) {
+      notices.sendDueNotices(stream, confirmation.tid());
       stream.sendAfter(confirmation.tid(), 0, new Pong(answered.sendNanos()));
       waitingSinceNanos = getNanos();
     }

@@ -7,12 +7,14 @@ import dev.tidemark.replication.ReplicatedLog;
 import dev.tidemark.server.ServerCounters;
 import dev.tidemark.server.ServerEnvironment;
 import dev.tidemark.server.ServerSettings;
+import dev.tidemark.server.commit.ClientClocks;
 import dev.tidemark.server.commit.PrimaryRouter;
 import dev.tidemark.server.state.ChangeTail;
 import dev.tidemark.server.state.ReplicatedState;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** What all the sessions of a server share. Every part is thread-safe. */
@@ -29,6 +31,8 @@ public record SessionContext(
     BooleanSupplier draining,
     SessionBudgets budgets,
     SuccessorTable successors,
+    ClientClocks clientClocks,
+    LongSupplier claimedOid,
     AtomicInteger clientCount,
     ServerCounters counters) {
   Identity createIdentity() {

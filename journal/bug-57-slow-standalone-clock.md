@@ -1,0 +1,16 @@
+# Bug 57: `restore --to TIME` gave a later state after a slow clock
+
+- **Found by** an independent model-written test of the documented limits. Partly fixed.
+- **Symptom.** A standalone server started with a clock 10 s slow, and the restore included a commit from 4 s after its target.
+- **Cause.** Nothing compared that server's clock with another.
+- **Fix.** It asks each client for its wall clock before a pong, at most every second. The round trip bounds the reading, so a delay
+  cannot pass for a wrong clock. If a client differs by more than 1 s, commits record its time as their alternative, and a restore
+  refuses a target between the two. A client never changes a TID or the first time. One client on another machine that agrees with the
+  server overrules all others for 25 hours; one on the server's machine reads the same clock, and does not.
+- **Rejected.** A field in `Ping` makes servers of 0.2 close the connection, so the server asks under a request ID that clients of 0.2
+  ignore. The backup's clock alone dates only the periods in which a backup ran.
+- **Cost.** Two small messages a second for each client of a standalone server. If its only other machine has a wrong clock, nothing
+  tells which is right, and a restore to a time near a commit is refused; a TID still works.
+- **Tests.** `RestoreTest.slowClockDoesNotSelectALaterCommit`, `ClientClocksTest`.
+- **What remains.** If every client shares the server's clock or runs 0.2, all inputs equal those of a correct clock at an earlier time,
+  so no rule can tell the two apart. Expected failure: `RestoreTest.slowClockWithoutASecondClockDoesNotSelectALaterCommit`.

@@ -1,0 +1,14 @@
+# Bug 74: other clients allocated OIDs below a claim
+
+- **Found by** an independent model-written test of commits. Partly fixed.
+- **Symptom.** After one client's `claimOids(5000)`, another created OID 2. A collision with the claimer's object is a conflict, and
+  overwrites nothing.
+- **Cause.** Only the claimer dropped its block of OIDs.
+- **Fix.** Every claim is logged, also one of issued OIDs. A server announces the highest that it has applied before the next pong, and
+  a client uses its block only under a lease. A claim so reaches other clients as a commit does: within a lease, or at `beginLatest`.
+- **Cost.** One more log entry for a claim of issued OIDs, which now needs the `write` role too.
+- **Test.** `ClaimedOidsTest.claimReachesOtherClientsWithTheirNextLease`.
+- **What remains.** The notice does not make the claim immediate. A client behind a silent partition cannot learn of it, and allocates
+  until its lease ends. So either each create takes a round trip, or each claim waits for the longest lease, which servers do not know;
+  the agent claims in every vote that creates chosen OIDs. A ZODB worker also keeps its own block of 64, and clients of 0.2 ignore
+  the notice. Expected failure: `ClaimedOidsTest.noClientAllocatesAnOidBelowAClaim`.

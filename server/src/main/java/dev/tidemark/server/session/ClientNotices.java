@@ -1,0 +1,64 @@
+package dev.tidemark.server.session;
+
+import dev.tidemark.protocol.Message.ClockReading;
+import dev.tidemark.protocol.Message.KeepAlive;
+import dev.tidemark.protocol.Message.OidBlock;
+import dev.tidemark.protocol.ReservedRequestIds;
+import dev.tidemark.protocol.transport.Connection;
+import dev.tidemark.replication.ClusterKind;
+import dev.tidemark.server.commit.ClientClocks;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Sends one client the messages of {@link ReservedRequestIds}. They precede a pong, so the client
+ * handles them before it uses that lease. The connection's scheduler owns it.
+ */
+final class ClientNotices {
+  private static final long CLOCK_QUERY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final Connection connection;
+  private final SessionContext context;
+  private final boolean standalone;
+  private long notifiedOid;
+  private long clockQueryNanos;
+  private boolean clockQueryOpen;
+
+  ClientNotices(Connection connection, SessionContext context) {
+    this.connection = connection;
+    this.context = context;
+    this.standalone = context.environment().log().getClusterKind() == ClusterKind.STANDALONE;
+    this.notifiedOid = context.claimedOid().getAsLong();
+    this.clockQueryNanos = connection.getScheduler().getNanos() - CLOCK_QUERY_INTERVAL_NANOS;
+  }
+
+  /** Queues the notices in {@code stream} behind {@code tid}, as the next pong will be. */
+  void sendDueNotices(InvalidationCursor stream, long tid) {
+    long claimedOid = context.claimedOid().getAsLong();
+    if (claimedOid > notifiedOid) {
+      notifiedOid = claimedOid;
+      stream.sendAfter(tid, ReservedRequestIds.CLAIM_NOTICE, new OidBlock(claimedOid + 1, 0));
+    }
+    long nowNanos = connection.getScheduler().getNanos();
+    if (standalone && !clockQueryOpen && nowNanos - clockQueryNanos >= CLOCK_QUERY_INTERVAL_NANOS) {
+      clockQueryOpen = true;
+      clockQueryNanos = nowNanos;
+      stream.sendAfter(tid, ReservedRequestIds.CLOCK_QUERY, new KeepAlive());
+    }
+  }
+
+  /** Ignores a reading that was not asked for. */
+  void recordClockReading(ClockReading reading) {
+    if (clockQueryOpen) {
+      clockQueryOpen = false;
+      context
+          .clientClocks()
+          .recordReading(
+              connection.getRemoteAddress(),
+              new ClientClocks.Reading(
+                  reading.wallMicros(),
+                  clockQueryNanos,
+                  connection.getScheduler().getNanos(),
+                  connection.isFromSameHost()));
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package dev.tidemark.server.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ClientClocksTest {
+  private static final long START_MICROS = 1_800_000_000_000_000L;
+  private static final long HOUR_MICROS = 3_600_000_000L;
+
+  private final ClientClocks clocks = new ClientClocks();
+  private long nowNanos;
+
+  @ParameterizedTest
+  @ValueSource(longs = {2_000_000, -2_000_000, HOUR_MICROS})
+  void clientOnTheServersMachineDoesNotConfirmItsClock(long offsetMicros) {
+    recordReading("backup", 0, true);
+    recordReading("application", offsetMicros, false);
+    assertThat(findAlternativeOffset()).isEqualTo(offsetMicros);
+
+    advanceTime(Duration.ofSeconds(11));
+    assertThat(findAlternativeOffset()).isZero();
+  }
+
+  @Test
+  void oneAgreeingMachineOverrulesWrongClientsUntilTheNextNightlyBackup() {
+    recordReading("backup", 0, false);
+    advanceTime(Duration.ofHours(24));
+    recordReading("first", HOUR_MICROS, false);
+    recordReading("second", HOUR_MICROS, true);
+    assertThat(findAlternativeOffset()).isZero();
+
+    advanceTime(Duration.ofHours(2));
+    recordReading("first", HOUR_MICROS, false);
+    assertThat(findAlternativeOffset()).isEqualTo(HOUR_MICROS);
+  }
+
+  @Test
+  void clientsBehindOneProxyOverruleEachOther() {
+    recordReading("first", HOUR_MICROS, true);
+    assertThat(findAlternativeOffset()).isEqualTo(HOUR_MICROS);
+
+    recordReading("second", 0, true);
+    assertThat(findAlternativeOffset()).isZero();
+  }
+
+  @Test
+  void delayedReplyNeitherDisputesNorConfirms() {
+    advanceTime(Duration.ofSeconds(5));
+    clocks.recordReading("delayed", new ClientClocks.Reading(START_MICROS, 0, nowNanos, false));
+    assertThat(findAlternativeOffset()).isZero();
+
+    recordReading("prompt", 5_000_000, false);
+    assertThat(findAlternativeOffset()).isEqualTo(5_000_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {Long.MIN_VALUE, 0, HOUR_MICROS, Long.MAX_VALUE})
+  void implausibleReadingIsIgnored(long wallMicros) {
+    clocks.recordReading("unset", new ClientClocks.Reading(wallMicros, 0, 0, false));
+    assertThat(findAlternativeOffset()).isZero();
+  }
+
+  private void recordReading(String address, long offsetMicros, boolean sameHost) {
+    clocks.recordReading(
+        address,
+        new ClientClocks.Reading(getServerMicros() + offsetMicros, nowNanos, nowNanos, sameHost));
+  }
+
+  private long findAlternativeOffset() {
+    return clocks.findAlternativeMicros(getServerMicros(), nowNanos) - getServerMicros();
+  }
+
+  private long getServerMicros() {
+    return START_MICROS + nowNanos / 1000;
+  }
+
+  private void advanceTime(Duration duration) {
+    nowNanos += duration.toNanos();
+  }
+}
