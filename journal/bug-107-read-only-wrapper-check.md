@@ -8,8 +8,13 @@
 
 **Fix.** A read-only storage accepts the probe, which never reaches the agent.
 
-**Limit.** A read-only wrapper that refuses or drops the probe itself is not checked.
+If a read-only wrapper refuses or drops the probe itself, the check only loads. It serves sample records to the whole stack and to the
+connection, and compares the results. The samples are the stored root, and the probe as the wrappers on the load's call stack transform it.
+
+**Limit.** That misses a bypassed wrapper that has left the root unchanged, if it has no working `transform_record_data`.
+Loads of its records then raise `UnpicklingError`.
 
 **Cost.** One probe when a read-only database opens.
 
-**Test.** `test_wrappers.py`: `test_read_only_storage_refuses_only_a_bypassed_wrapper`.
+**Test.** `test_wrappers.py`: `test_read_only_storage_refuses_only_a_bypassed_wrapper`, `TestWrapperThatRefusesTheProbe` and
+`test_transformed_root_shows_a_bypassed_read_only_wrapper`.

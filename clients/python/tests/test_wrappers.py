@@ -123,6 +123,77 @@ def test_read_only_storage_refuses_only_a_bypassed_wrapper(deployment):
             manager.abort()
 
 
+class ReadOnlyWrapper(HexStorage):
+    """Transforms nothing, and refuses every commit."""
+
+    def __init__(self, base):
+        self.base = base
+        directlyProvides(self, providedBy(base))
+
+    def registerDB(self, database):
+        self.base.registerDB(database)
+
+    def loadBefore(self, oid, tid):
+        return self.base.loadBefore(oid, tid)
+
+    def transform_record_data(self, data):
+        return data
+
+    untransform_record_data = transform_record_data
+
+    def isReadOnly(self):
+        return True
+
+    def tpc_begin(self, transaction):
+        raise ReadOnlyError()
+
+
+class UntransformingStorage(UnregisteredStorage):
+    """Only decodes records, like a wrapper without the key to write them."""
+
+    def transform_record_data(self, data):
+        raise ReadOnlyError()
+
+
+def open_read_only(deployment, wrap):
+    return ZODB.DB(ReadOnlyWrapper(wrap(TidemarkStorage(deployment.socket_path))))
+
+
+class TestWrapperThatRefusesTheProbe:
+    @pytest.fixture(autouse=True)
+    def _create_untransformed_root(self, shared_deployment):
+        ZODB.DB(TidemarkStorage(shared_deployment.socket_path)).close()
+
+    @pytest.mark.parametrize(
+        "wrap",
+        [
+            UnregisteredStorage,
+            lambda storage: HexStorage(InstanceWrappingStorage(storage)),
+            lambda storage: UnregisteredStorage(HexStorage(storage)),
+            lambda storage: HexStorage(UnregisteredStorage(storage)),
+        ],
+    )
+    def test_bypassed_wrapper_is_refused(self, shared_deployment, wrap):
+        with pytest.raises(Unsupported, match="bypass"):
+            open_read_only(shared_deployment, wrap)
+
+    def test_stack_without_transformation_is_accepted(self, shared_deployment):
+        open_read_only(shared_deployment, lambda storage: storage).close()
+
+
+@pytest.mark.parametrize("wrap", [HexStorage, lambda storage: HexStorage(HexStorage(storage))])
+def test_applied_wrapper_is_accepted_behind_a_read_only_one(deployment, wrap):
+    ZODB.DB(wrap(TidemarkStorage(deployment.socket_path))).close()
+    with closing(open_read_only(deployment, wrap)) as database:
+        assert dict(open_connection(database)[1]) == {}
+
+
+def test_transformed_root_shows_a_bypassed_read_only_wrapper(deployment):
+    ZODB.DB(HexStorage(TidemarkStorage(deployment.socket_path))).close()
+    with pytest.raises(Unsupported, match="bypass"):
+        open_read_only(deployment, UntransformingStorage)
+
+
 def test_unregistered_wrapper_with_instances_is_accepted(deployment):
     storage = TidemarkStorage(deployment.socket_path)
     with closing(ZODB.DB(UnregisteredInstanceWrappingStorage(storage))):

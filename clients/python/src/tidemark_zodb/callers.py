@@ -5,8 +5,9 @@ may lie in between. Only the call stack identifies them.
 """
 
 import sys
+from collections.abc import Callable
 from types import FrameType
-from typing import TypeVar
+from typing import Any, TypeVar
 
 _Caller = TypeVar("_Caller")
 
@@ -24,3 +25,14 @@ def find_calling_frame(caller_type: type, method_name: str) -> FrameType | None:
 def find_caller(caller_type: type[_Caller], method_name: str) -> _Caller | None:
     frame = find_calling_frame(caller_type, method_name)
     return None if frame is None else frame.f_locals["self"]
+
+
+def list_callers_with(method_name: str, below: Callable[..., object]) -> list[Any]:
+    """Return the callers within ``below`` whose class defines ``method_name``, outermost first."""
+    callers_by_id = {}
+    frame: FrameType | None = sys._getframe(1)
+    while frame is not None and frame.f_code is not below.__code__:
+        if hasattr(type(caller := frame.f_locals.get("self")), method_name):
+            callers_by_id[id(caller)] = caller
+        frame = frame.f_back
+    return list(reversed(callers_by_id.values()))

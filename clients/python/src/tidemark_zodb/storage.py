@@ -47,6 +47,7 @@ from tidemark_zodb.wrapper_checks import (
     ProbeTransaction,
     check_connection_is_wrapped,
     check_snapshots_are_exposed,
+    find_probe_record,
 )
 from tidemark_zodb.wrappers import Wrapping
 
@@ -78,7 +79,6 @@ class TidemarkStorage:
         self._snapshots = SnapshotTracker(self._pool, server_sync)
         self._oids = OidAllocator(self._pool)
         self._wrapping = Wrapping()
-        self._probe_record: bytes | None = None
         self._reads_snapshots = False
         self._is_explicit_begin = True
         # The server orders concurrent commits, so there is no commit lock to be left held.
@@ -125,11 +125,12 @@ class TidemarkStorage:
         self._abort_commits()
         connection = find_caller(Connection, "newTransaction")
         if connection is not None and not self._snapshots.was_polled:
-            check_connection_is_wrapped(connection, self._set_probe_record)
+            check_connection_is_wrapped(connection, self._load_stored_root)
         return self._snapshots.advance(self._is_explicit_begin, connection)
 
-    def _set_probe_record(self, record: bytes | None) -> None:
-        self._probe_record = record
+    def _load_stored_root(self) -> bytes | None:
+        revision = RevisionReader(self._pool).find_at(z64, MAX_TID)
+        return None if revision is None else revision.record
 
     def _require_snapshot(self) -> bytes:
         return self._snapshots.require_snapshot() if self._reads_snapshots else NO_SNAPSHOT
@@ -169,8 +170,8 @@ class TidemarkStorage:
         return self._wrapping.applied.untransform(record), stale_class._p_serial
 
     def _load_record(self, oid: bytes) -> tuple[bytes, bytes]:
-        if self._probe_record is not None and oid == PROBE_OID:
-            record, serial = self._probe_record, z64
+        if oid == PROBE_OID and (probe_record := find_probe_record()) is not None:
+            record, serial = probe_record, z64
         elif self._reads_snapshots:
             stored_bytes, start_tid, _ = self._snapshots.load(oid)
             if stored_bytes is None:
@@ -182,7 +183,7 @@ class TidemarkStorage:
 
     def loadBefore(self, oid: bytes, tid: bytes) -> tuple[bytes, bytes, bytes | None] | None:
         try:
-            if tid == maxtid and self._reads_snapshots:
+            if tid == maxtid and (self._reads_snapshots or oid == PROBE_OID):
                 # ZODB.utils.load_current, which wrappers use as their load, must read the snapshot.
                 return *self._load_record(oid), None
             found = self._revisions.load_with_end(oid, to_tid(p64(max(u64(tid) - 1, 0))))

@@ -3,8 +3,11 @@
 A wrapper need not call ``registerDB``, so these checks observe what the whole stack does.
 """
 
+import contextlib
 import pickle
 from collections.abc import Callable
+from contextvars import ContextVar
+from dataclasses import dataclass, field
 
 from persistent.mapping import PersistentMapping
 from ZODB.Connection import Connection, TransactionMetaData
@@ -15,13 +18,25 @@ from ZODB.mvccadapter import MVCCAdapterInstance
 from ZODB.POSException import Unsupported
 from ZODB.utils import z64
 
-from tidemark_zodb.callers import find_caller
+from tidemark_zodb.callers import find_caller, list_callers_with
+from tidemark_zodb.errors import UnavailableError
 
 # Above every valid OID. The probe record never reaches the agent.
 PROBE_OID = b"tidemark"
 
 # Compressible, because a compressing wrapper leaves other records unchanged.
 _PROBE_PICKLES = pickle.dumps(PersistentMapping, 3) + pickle.dumps({"data": {0: "0" * 4096}}, 3)
+
+
+@dataclass
+class _Probe:
+    """The record that a load of ``PROBE_OID`` returns, and the wrappers that the load passed."""
+
+    record: bytes
+    wrappers: list[IStorageWrapper] = field(default_factory=list)
+
+
+_current_probe: ContextVar[_Probe | None] = ContextVar("probe", default=None)
 
 
 class ProbeTransaction(TransactionMetaData):  # type: ignore[misc,unused-ignore]
@@ -53,8 +68,17 @@ def check_snapshots_are_exposed(registered_wrapper: IStorageWrapper | None) -> N
         )
 
 
+def find_probe_record() -> bytes | None:
+    """Return the record of ``PROBE_OID`` during a check, and note the wrappers that load it."""
+    probe = _current_probe.get()
+    if probe is None:
+        return None
+    probe.wrappers = list_callers_with("transform_record_data", below=_load_probe)
+    return probe.record
+
+
 def check_connection_is_wrapped(
-    connection: Connection, set_probe_record: Callable[[bytes | None], None]
+    connection: Connection, load_stored_root: Callable[[], bytes | None]
 ) -> None:
     """Refuse a new database unless ``connection`` reads what all of its wrappers would store."""
     database = find_caller(DB, "__init__")
@@ -67,16 +91,55 @@ def check_connection_is_wrapped(
     )
     try:
         record = _store_probe(database.storage)
-        if record is None and database.storage.isReadOnly():
-            return
-        set_probe_record(record)
-        pickles, _ = connection._storage.load(PROBE_OID)
+        if record is not None:
+            expected_pickles = {record: _PROBE_PICKLES}
+        elif database.storage.isReadOnly():
+            expected_pickles = _untransform_samples(database.storage, load_stored_root())
+        else:
+            raise Unsupported("A wrapper dropped the probe record")
+        is_bypassed = any(
+            _load_probe(connection._storage, _Probe(record)) != pickles
+            for record, pickles in expected_pickles.items()
+        )
+    except UnavailableError:
+        raise
     except Exception as error:
         raise refusal from error
-    finally:
-        set_probe_record(None)
-    if pickles != _PROBE_PICKLES:
+    if is_bypassed:
         raise refusal
+
+
+def _untransform_samples(storage: IStorage, stored_root: bytes | None) -> dict[bytes, bytes]:
+    """Return the records that a load through ``storage`` changes, each with its result.
+
+    This needs no commit, which a read-only wrapper may refuse. The samples are ``stored_root`` and
+    what the wrappers make of the probe. One that the wrappers reject proves nothing.
+    """
+    plain_probe = _Probe(_PROBE_PICKLES)
+    with contextlib.suppress(Exception):
+        _load_probe(storage, plain_probe)
+    # A registered wrapper's transformation includes those above it, so every subset is tried.
+    records = {_PROBE_PICKLES}
+    for wrapper in plain_probe.wrappers:
+        with contextlib.suppress(Exception):
+            records |= {wrapper.transform_record_data(record) for record in records}
+    if stored_root is not None:
+        records.add(stored_root)
+    pickles_by_record = {}
+    for record in records:
+        with contextlib.suppress(Exception):
+            if (pickles := _load_probe(storage, _Probe(record))) != record:
+                pickles_by_record[record] = pickles
+    return pickles_by_record
+
+
+def _load_probe(storage: IStorage, probe: _Probe) -> bytes:
+    token = _current_probe.set(probe)
+    try:
+        pickles: bytes = storage.load(PROBE_OID)[0]
+        return pickles
+    finally:
+        _current_probe.reset(token)
 
 
 def _store_probe(storage: IStorage) -> bytes | None:
