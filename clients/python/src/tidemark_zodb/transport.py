@@ -105,7 +105,7 @@ class Transport:
         return True
 
     def _receive_reply(self) -> tuple[int, bytes]:
-        first_chunk = self._socket.recv(_RECEIVE_BYTES)
+        first_chunk = self._receive_chunk()
         while len(first_chunk) < _HEADER.size:
             first_chunk += self._receive_chunk()
         length, status = _HEADER.unpack_from(first_chunk)
