@@ -24,5 +24,6 @@ normalizes stored values now makes them unreadable until it is changed. A handle
 
 **Remainder.** `adoptKeyType` (bug 56) names the enums of an old handle, after which `String` keys are refused
 (`SchemaMismatchTest.adoptedEnumNameRefusesStringKeys`). Before that, a set of the enum constant `NEWS` and a set of the string "NEWS"
-have identical bytes. Refusing both would stop every program of 0.2 that writes string keys, to prevent an exception that loses
+have identical bytes in the handle and the nodes, except for the root's OID (compared on data that 0.2.0 wrote). So code that declares
+`String` cannot distinguish them, and must accept or refuse both. Refusing both would stop every program of 0.2 that writes string keys, to prevent an exception that loses
 nothing. Expected failure: `handleWithoutEnumNameRefusesWritesOfStrings`.

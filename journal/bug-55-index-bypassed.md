@@ -23,12 +23,26 @@ access refuses its own byte-level writes of members. No format changed, and stor
 **Cost.** If object 0 is typed, each commit that writes objects is validated on a load thread, and reads and expands the objects that
 it replaces. The time was not measured. Other databases read object 0 once after each change of it.
 
-**Open.** A commit that checks the definitions for another reason, as a serializable one that loaded them does, looks like a typed one.
+**Commits that check the definitions.** A serializable transaction that loaded them looked like a typed one. The client now refuses a
+member's data from a byte-level write in such a commit. The primary refuses the other cases, which no typed writer sends: data without
+the membership, and a delete that does not remove the member's key. A byte-level commit that writes the definitions themselves is
+taken to copy or remove the collection. A client of 0.2 can still store a member's data beside a check of them.
 
-Changed functions have no complete fix. Take two runs in which a process inserts `v` into the same stored state. In one, all writers
-have its function `f`. In the other, a concurrent writer of `v` has `g`, which differs from `f` only at `v`. The process reads the same
-bytes in both. The servers see different keys for equal values, but `g` may equally differ at another value with the same `f` key.
-Only a comparison of the functions separates the runs, and their equality is undecidable.
+**Partial fix of changed functions.** `IndexProbes` applies the functions to five generated values of each member type, and the
+definitions store a checksum for each. Another result for an equal encoded value is refused, from `openCollection` on. That needs no
+member, so it also covers an empty collection and concurrent inserts. It refuses no equal function: equal bytes must give equal entries.
+It misses a function that changes together with the type's components, and a type whose constructor rejects all five values.
+Storing the values would cover the first, but refuse code that has migrated every member to other components. The cost is 40 bytes
+or so for each value and index, and one commit of the definitions for each declaration of the type.
 
-**Tests.** `IndexedCollectionTest.serversRefuseByteLevelWritesOfMembers`, `byteLevelWriteBesideATypedOneIsRefused` and
-`byteLevelWriteKeepsUniqueKeys`. Expected failures: `byteLevelWriteThatChecksTheDefinitionsIsRefused` and `changedFunctionKeepsUniqueKeys`.
+**Open.** No check can prevent the remaining duplicates. Process A has the function `f` and inserts `u`. Process B then inserts `v`,
+where `f(u) = f(v)`. B's function `g` equals `f` except at `v`, so it takes another key, and A finds two members with one key. Compare
+this with the run in which A has `g` too, and both inserts must be saved. A stores results for finitely many values; choose `v` outside
+them. Then B and the servers see the same bytes in both runs, so they decide alike. Only the code differs, but its equivalence is
+undecidable, and a comparison of its hash would refuse every new build. A could detect the damage afterwards, by reading every member
+that others write; `checkIndexes` does that.
+
+**Tests.** `IndexedCollectionTest.serversRefuseByteLevelWritesOfMembers`, `byteLevelWriteBesideATypedOneIsRefused`,
+`byteLevelWriteKeepsUniqueKeys`, `byteLevelWriteThatChecksTheDefinitionsIsRefused`,
+`serializableByteLevelWriteThatReadTheDefinitionsIsRefused` and `changedFunctionKeepsUniqueKeys`; `IndexProbesTest`. Expected failure:
+`IndexProbesTest.functionThatDiffersForOneValueKeepsUniqueKeys`.

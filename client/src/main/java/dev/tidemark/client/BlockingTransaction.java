@@ -5,8 +5,12 @@ import dev.tidemark.client.core.WritableSnapshot;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Limits;
+import dev.tidemark.protocol.TypedObjects;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.tree.NodeLimits;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -27,7 +31,11 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
   private final List<LongConsumer> afterCommitHooks = new ArrayList<>();
   private @Nullable Throwable doomCause;
   private @Nullable RuntimeException commitFailure;
-  private LongConsumer writeGuard = _ -> {};
+  private @Nullable WriteGuard writeGuard;
+
+  /** By the OID of a collection's definitions, a member whose data was written without a guard. */
+  private final Long2LongMap unguardedMembers = new Long2LongOpenHashMap(0);
+
   private boolean voted;
   private boolean saved;
   private boolean aborted;
@@ -42,12 +50,14 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
     snapshot.checkWritable();
     byte[] envelope = encode(data, references);
     long oid = allocateOids(1);
+    checkData(oid, data);
     snapshot.write(oid, Write.CREATE, envelope);
     return oid;
   }
 
   @Override
   public Transaction create(long oid, byte[] data, References references) {
+    checkData(oid, data);
     snapshot.write(oid, Write.CREATE, encode(data, references));
     return this;
   }
@@ -59,14 +69,16 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
 
   @Override
   public Transaction store(long oid, byte[] data, References references) {
-    writeGuard.accept(oid);
+    checkReplacement(oid);
+    checkData(oid, data);
     snapshot.write(oid, WritableSnapshot.AS_READ, encode(data, references));
     return this;
   }
 
   @Override
   public Transaction storeIfCurrent(long oid, long readTid, byte[] data, References references) {
-    writeGuard.accept(oid);
+    checkReplacement(oid);
+    checkData(oid, data);
     snapshot.write(
         oid, readTid == 0 ? Write.CREATE : checkReadTid(readTid), encode(data, references));
     return this;
@@ -74,14 +86,14 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
 
   @Override
   public Transaction delete(long oid) {
-    writeGuard.accept(oid);
+    checkReplacement(oid);
     snapshot.write(oid, WritableSnapshot.AS_READ, null);
     return this;
   }
 
   @Override
   public Transaction deleteIfCurrent(long oid, long readTid) {
-    writeGuard.accept(oid);
+    checkReplacement(oid);
     snapshot.write(oid, checkReadTid(readTid), null);
     return this;
   }
@@ -105,14 +117,16 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
   }
 
   @Override
-  public Transaction setWriteGuard(LongConsumer guard) {
-    writeGuard = guard;
-    return this;
+  public WriteGuard getOrCreateWriteGuard(Supplier<WriteGuard> factory) {
+    if (writeGuard == null) {
+      writeGuard = factory.get();
+    }
+    return writeGuard;
   }
 
   @Override
   public Transaction replaceWithMap(MapHandle handle) {
-    writeGuard.accept(handle.rootOid());
+    checkReplacement(handle.rootOid());
     snapshot.createMap(handle, WritableSnapshot.AS_READ);
     return this;
   }
@@ -249,6 +263,33 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
     }
   }
 
+  private void checkReplacement(long oid) {
+    if (writeGuard != null) {
+      writeGuard.checkReplacement(oid);
+    }
+  }
+
+  private void checkData(long oid, byte[] data) {
+    if (writeGuard != null) {
+      writeGuard.checkData(oid, data);
+      return;
+    }
+    long collectionOid = TypedObjects.findCollectionOid(ByteBuffer.wrap(data));
+    if (collectionOid != TypedObjects.NO_COLLECTION) {
+      unguardedMembers.put(collectionOid, oid);
+    }
+  }
+
+  /** Servers accept a member's data from any commit that checks the collection's definitions. */
+  private void checkUnguardedMembers() {
+    unguardedMembers.forEach(
+        (collectionOid, oid) -> {
+          if (snapshot.checksObject(collectionOid)) {
+            throw new IllegalArgumentException(TypedObjects.describeBypass(oid, collectionOid));
+          }
+        });
+  }
+
   private long finishVote(Supplier<CompletableFuture<Long>> phase) {
     if (!voted || snapshot.isClosed()) {
       throw new IllegalStateException("finish() needs an open transaction that has voted");
@@ -266,6 +307,7 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
       if (doomCause != null) {
         throw new TidemarkException("The transaction is doomed; nothing was saved", doomCause);
       }
+      checkUnguardedMembers();
       return Futures.awaitUninterruptibly(phase.get());
     } catch (Throwable e) {
       commitFailure =

@@ -4,6 +4,7 @@ import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Limits;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 
 /**
  * A snapshot plus buffered writes, which its own reads see. Nothing reaches a server before {@link
@@ -103,11 +104,10 @@ public interface Transaction extends ReadTransaction {
   Transaction setMetadata(byte[] metadata);
 
   /**
-   * Passes {@code guard} the OID of each object before it is replaced or deleted, in place of any
-   * earlier guard. If it throws, that write has no effect. The typed layer protects indexes with
-   * it.
+   * Returns the guard of the further writes, after creating it with {@code factory} if there is
+   * none.
    */
-  Transaction setWriteGuard(LongConsumer guard);
+  WriteGuard getOrCreateWriteGuard(Supplier<WriteGuard> factory);
 
   /** Runs {@code hook} at the start of {@link #commit} or {@link #vote}. It may read and write. */
   Transaction beforeCommit(Runnable hook);

@@ -21,13 +21,9 @@ import org.jspecify.annotations.Nullable;
  * effect.
  */
 public final class ObjectTransaction extends ObjectSnapshot {
-  /**
-   * Bound during a write of this class. Static, because several instances may wrap one transaction.
-   */
-  private static final ScopedValue<Boolean> TYPED_WRITE = ScopedValue.newInstance();
-
   final FieldLossCheck fieldLossCheck;
   private final Transaction transaction;
+  private final TypedWriteGuard guard;
   private final LongOpenHashSet allocatedOids = new LongOpenHashSet(0);
   private boolean allocationCheckScheduled;
   private int writeCount;
@@ -36,8 +32,8 @@ public final class ObjectTransaction extends ObjectSnapshot {
   ObjectTransaction(ObjectDatabase database, Transaction transaction) {
     super(database, transaction);
     this.transaction = transaction;
-    fieldLossCheck = new FieldLossCheck(database, transaction);
-    transaction.setWriteGuard(oid -> checkByteLevelWrite(transaction, oid));
+    guard = TypedWriteGuard.getOrCreateGuard(database, transaction);
+    fieldLossCheck = guard.fieldLossCheck;
   }
 
   @Override
@@ -117,10 +113,11 @@ public final class ObjectTransaction extends ObjectSnapshot {
             ? database.codec.decodeObject(oid, data)
             : cached;
     if (stored == null || stored.membership() == null) {
-      runTypedWrite(() -> transaction.delete(oid));
+      guard.runTypedWrite(() -> transaction.delete(oid));
     } else {
       getWriter(stored)
-          .writeMember(this, oid, stored, null, _ -> runTypedWrite(() -> transaction.delete(oid)));
+          .writeMember(
+              this, oid, stored, null, _ -> guard.runTypedWrite(() -> transaction.delete(oid)));
     }
     if (stored != null) {
       fieldLossCheck.recordRemoval(stored);
@@ -215,7 +212,8 @@ public final class ObjectTransaction extends ObjectSnapshot {
     RecordChanges changes = fieldLossCheck.createChanges();
     Encoded encoded = database.codec.encodeObject(value, null, membership, changes);
     writtenObjectBytes += encoded.data().length;
-    transaction.create(oid, encoded.data(), References.of(encoded.referencedOids()));
+    guard.runTypedWrite(
+        () -> transaction.create(oid, encoded.data(), References.of(encoded.referencedOids())));
     fieldLossCheck.recordWrite(changes, encoded.data().length, null);
     writeCount++;
   }
@@ -225,7 +223,7 @@ public final class ObjectTransaction extends ObjectSnapshot {
     RecordChanges changes = fieldLossCheck.createChanges();
     Encoded encoded = database.codec.encodeObject(value, previous, membership, changes);
     writtenObjectBytes += encoded.data().length;
-    runTypedWrite(
+    guard.runTypedWrite(
         () -> transaction.store(oid, encoded.data(), References.of(encoded.referencedOids())));
     fieldLossCheck.recordWrite(changes, encoded.data().length, previous);
     writeCount++;
@@ -238,22 +236,6 @@ public final class ObjectTransaction extends ObjectSnapshot {
     } catch (RuntimeException | Error e) {
       transaction.doom(e);
       throw e;
-    }
-  }
-
-  private static void runTypedWrite(Runnable write) {
-    ScopedValue.where(TYPED_WRITE, true).run(write);
-  }
-
-  /**
-   * Servers cannot detect such a write in a commit that also checks the collection's definitions.
-   */
-  private static void checkByteLevelWrite(Transaction transaction, long oid) {
-    byte[] data = TYPED_WRITE.isBound() ? null : transaction.loadVersion(oid).data();
-    if (data != null && ObjectHeader.isMember(data)) {
-      throw new SchemaException(
-          "Object %s is a member of an indexed collection, whose indexes a byte-level write bypasses. Call set or delete with its Ref"
-              .formatted(oid));
     }
   }
 

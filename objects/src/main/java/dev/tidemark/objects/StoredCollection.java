@@ -2,6 +2,7 @@ package dev.tidemark.objects;
 
 import dev.tidemark.client.FetchHint;
 import dev.tidemark.client.MapHandle;
+import dev.tidemark.protocol.TypedObjects;
 import dev.tidemark.tree.EntryCursor;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.NodeLimits;
@@ -12,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param nextIndexId no ID is used twice, so the mark of a dropped index matches no later one
  * @param verifiedIndexIds see {@link #isVerified}. Version 0.2 keeps this field when it changes the
  *     definitions, and adds no ID to it
+ * @param probeResults those of {@link IndexProbes}, oldest first
  */
 @StoredType(name = "tidemark.Collection")
 record StoredCollection(
@@ -29,8 +32,12 @@ record StoredCollection(
     Ref<?> members,
     int nextIndexId,
     List<StoredIndex> indexes,
-    @StoredField(defaultToEmpty = true) Set<Integer> verifiedIndexIds) {
+    @StoredField(defaultToEmpty = true) Set<Integer> verifiedIndexIds,
+    @StoredField(defaultToEmpty = true) List<ProbeResult> probeResults) {
   private static final int NODE_BYTES = NodeLimits.DEFAULT_NODE_BYTES;
+
+  /** The results for earlier declarations of the member type are dropped beyond this count. */
+  private static final int MAX_EARLIER_RESULTS = 512;
 
   enum State {
     /** Writers maintain it, and queries refuse it. */
@@ -72,16 +79,18 @@ record StoredCollection(
   @StoredType(name = "tidemark.IndexBuild")
   record BuildProgress(long nextOid) {}
 
+  /** The {@linkplain MemberEntries#getChecksum checksum} of one generated value's entries. */
+  @StoredType(name = "tidemark.IndexProbe")
+  record ProbeResult(int indexId, long valueHash, int checksum) {}
+
   static StoredCollection createEmpty(ObjectTransaction transaction, String name) {
     MapHandle members = transaction.unwrap().createMap(NODE_BYTES);
-    return new StoredCollection(name, new Ref<>(members.rootOid()), 0, List.of(), Set.of());
+    return new StoredCollection(
+        name, new Ref<>(members.rootOid()), 0, List.of(), Set.of(), List.of());
   }
 
   static TreeEntry createMemberEntry(long oid) {
-    KeyWriter key = new KeyWriter();
-    key.writeReference(oid);
-    Encoded encoded = key.toEncoded();
-    return new TreeEntry(encoded.data(), Encoded.NO_DATA, encoded.referencedOids());
+    return new TreeEntry(TypedObjects.encodeMemberKey(oid), Encoded.NO_DATA, new long[] {oid});
   }
 
   MapHandle getMembersHandle() {
@@ -131,7 +140,19 @@ record StoredCollection(
   StoredCollection markVerified(int indexId) {
     Set<Integer> ids = new TreeSet<>(verifiedIndexIds);
     ids.add(indexId);
-    return new StoredCollection(name, members, nextIndexId, indexes, ids);
+    return new StoredCollection(name, members, nextIndexId, indexes, ids, probeResults);
+  }
+
+  StoredCollection addProbeResults(List<ProbeResult> addedResults) {
+    if (addedResults.isEmpty()) {
+      return this;
+    }
+    List<ProbeResult> results =
+        Stream.concat(
+                probeResults.stream().skip(Math.max(0, probeResults.size() - MAX_EARLIER_RESULTS)),
+                addedResults.stream())
+            .toList();
+    return new StoredCollection(name, members, nextIndexId, indexes, verifiedIndexIds, results);
   }
 
   /** Creates the empty map of {@code index}, and returns the definitions that have it. */
@@ -154,7 +175,8 @@ record StoredCollection(
             index.isCached,
             state,
             progress));
-    return new StoredCollection(name, members, nextIndexId + 1, newIndexes, verifiedIndexIds)
+    return new StoredCollection(
+            name, members, nextIndexId + 1, newIndexes, verifiedIndexIds, probeResults)
         .markVerified(nextIndexId);
   }
 
@@ -166,6 +188,7 @@ record StoredCollection(
     } else {
       newIndexes.set(indexes.indexOf(index), replacement);
     }
-    return new StoredCollection(name, members, nextIndexId, newIndexes, verifiedIndexIds);
+    return new StoredCollection(
+        name, members, nextIndexId, newIndexes, verifiedIndexIds, probeResults);
   }
 }

@@ -304,6 +304,15 @@ class FieldLossTest {
   }
 
   @Test
+  void wrappersOfOneTransactionShareItsCheck() {
+    assertRefused(
+        tx -> {
+          oldMap.remove(tx, 1);
+          oldMap.put(oldCode.wrap(tx.unwrap()), 3, new Old.Draft("High tide"));
+        });
+  }
+
+  @Test
   void overwrittenObjectCountsAsARemoval() {
     Ref<Old.Draft> first = createWithNewCode(TIDE);
     Ref<Old.Draft> second = createWithNewCode(GALE);

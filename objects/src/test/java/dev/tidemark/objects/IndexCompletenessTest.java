@@ -141,7 +141,8 @@ class IndexCompletenessTest {
                   stored.members(),
                   stored.nextIndexId(),
                   stored.indexes(),
-                  Set.of()));
+                  Set.of(),
+                  stored.probeResults()));
         });
     assertThatThrownBy(() -> database.read(tx -> listSlugs(posts, tx)))
         .isInstanceOf(IncompleteIndexException.class);

@@ -10,7 +10,6 @@ import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.objects.StoredCollection.StoredIndex;
-import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.tree.TreeEntry;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -232,9 +231,10 @@ class IndexedCollectionTest {
   @Test
   void anotherDefinitionOfOneNameIsRefused() {
     ObjectDatabase other = SERVER.openDatabase(Post.class);
+    // It agrees on the generated values, so only the members show the difference.
     var upperCase =
         Index.declareUnique(
-            "bySlug", Post.class, String.class, post -> post.slug().toUpperCase(Locale.ROOT));
+            "bySlug", Post.class, String.class, post -> post.slug().replaceFirst("^s", "S"));
     var early = other.openCollection(name, Post.class, upperCase, BY_SECTION, BY_WORD);
     Ref<Post> post = insertPosts(1).getFirst();
     TestDatabase.catchUp(other);
@@ -281,13 +281,42 @@ class IndexedCollectionTest {
   }
 
   @Test
-  @ExpectedFailure(bug = 55, message = "Expecting code to raise a throwable")
   void byteLevelWriteThatChecksTheDefinitionsIsRefused() {
     long oid = insertPosts(1).getFirst().oid();
     try (Transaction transaction = database.getClient().beginLatest()) {
       transaction.checkCurrent(posts.definitions.oid()).delete(oid);
       assertThatThrownBy(transaction::commit).isInstanceOf(RefusedException.class);
     }
+  }
+
+  @Test
+  void serializableByteLevelWriteThatReadTheDefinitionsIsRefused() {
+    Ref<Post> post = insertPosts(1).getFirst();
+    byte[] earlier = database.getClient().read(tx -> tx.load(post.oid()));
+    database.run(tx -> tx.set(post, createPost(1)));
+    List<Consumer<Transaction>> writes =
+        List.of(
+            tx -> tx.store(post.oid(), earlier),
+            tx -> tx.create(earlier),
+            tx -> tx.store(post.oid(), new byte[1]),
+            tx -> tx.delete(post.oid()));
+    for (Consumer<Transaction> write : writes) {
+      try (Transaction transaction = database.getClient().begin()) {
+        transaction.setIsolation(Isolation.SERIALIZABLE).load(posts.definitions.oid());
+        write.accept(transaction);
+        assertThatThrownBy(transaction::commit).hasMessageContaining("indexed collection");
+      }
+      try (Transaction transaction = database.getClient().begin()) {
+        write.accept(transaction);
+        posts.insert(database.wrap(transaction), createPost(2));
+        assertThatThrownBy(transaction::commit).hasMessageContaining("indexed collection");
+      }
+      try (ObjectTransaction transaction = database.begin()) {
+        assertThatThrownBy(() -> write.accept(transaction.unwrap()))
+            .hasMessageContaining("indexed collection");
+      }
+    }
+    assertThat(database.read(posts::checkIndexes).violations()).isEmpty();
   }
 
   @Test
@@ -314,7 +343,6 @@ class IndexedCollectionTest {
   }
 
   @Test
-  @ExpectedFailure(bug = 55, message = "Expecting code to raise a throwable")
   void changedFunctionKeepsUniqueKeys() {
     insertPosts(20);
     Post post = new Post("Tide", "news", 1, "t", "a");

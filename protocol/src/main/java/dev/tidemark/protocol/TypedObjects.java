@@ -19,6 +19,9 @@ public final class TypedObjects {
   private static final int LONG_PREFIX = 0xd9d9f785;
   private static final int MEMBER_PREFIX = 0xd9d9f786;
 
+  /** The first byte of a non-negative integer key is this plus the integer's length. */
+  private static final int ZERO_KEY = 0x20;
+
   private TypedObjects() {}
 
   public static boolean isTypedObject(ByteBuffer data) {
@@ -48,6 +51,23 @@ public final class TypedObjects {
     } catch (BufferUnderflowException | IllegalArgumentException | ArithmeticException _) {
       return NO_COLLECTION; // An application's own bytes may have the same prefix.
     }
+  }
+
+  /** Returns the reason for the refusal of a byte-level write of the member {@code oid}. */
+  public static String describeBypass(long oid, long collectionOid) {
+    return "Object %s is or would be a member of the indexed collection %s, whose indexes a byte-level write bypasses. Write or delete it through an ObjectTransaction"
+        .formatted(oid, collectionOid);
+  }
+
+  /** Returns the key of the member {@code oid} in its collection's map of members. */
+  public static byte[] encodeMemberKey(long oid) {
+    int length = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(oid), Byte.SIZE);
+    byte[] key = new byte[1 + length];
+    key[0] = (byte) (ZERO_KEY + length);
+    for (int index = 0; index < length; index++) {
+      key[length - index] = (byte) (oid >> (Byte.SIZE * index));
+    }
+    return key;
   }
 
   private static boolean hasPrefix(ByteBuffer data, int prefix) {

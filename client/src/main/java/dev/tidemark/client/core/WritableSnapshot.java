@@ -128,6 +128,11 @@ public final class WritableSnapshot extends Snapshot {
     }
   }
 
+  /** Returns whether the commit depends on the version of {@code oid} that was read or named. */
+  public boolean checksObject(long oid) {
+    return checkedTids.containsKey(oid) || (serializable && readTids.containsKey(oid));
+  }
+
   public void setSerializable(boolean enabled) {
     checkWritable();
     serializable = enabled;
