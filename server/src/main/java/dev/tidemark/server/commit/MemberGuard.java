@@ -10,16 +10,21 @@ import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.tree.KeyInterval;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a write of a collection's member that bypasses its indexes. A writer that maintains them
- * checks or writes the collection's definitions in the same commit (M7). Only a database whose root
- * is a typed object has collections, so the commits of any other read nothing more. Thread-safe.
+ * checks or writes the collection's definitions in the same commit (M7). A byte-level commit that
+ * does so too is left to its client, if it stores a member's data. Only a database whose root is a
+ * typed object has collections, so the commits of any other read nothing more. Thread-safe.
  */
 final class MemberGuard {
   private static final long ROOT_OID = 0;
@@ -47,24 +52,47 @@ final class MemberGuard {
     if (!needsCheck(footprint) || !mayHaveCollections(versions, publishedTid)) {
       return null;
     }
-    LongSet lockedOids = new LongOpenHashSet(footprint.vote().checkedOids());
-    footprint.objectWrites().forEach(write -> lockedOids.add(write.oid()));
+    LongSet checkedOids = new LongOpenHashSet(footprint.vote().checkedOids());
+    LongSet writtenOids = new LongOpenHashSet();
+    footprint.objectWrites().forEach(write -> writtenOids.add(write.oid()));
+    List<MapFootprint> maps = new ArrayList<>(footprint.maps());
     for (Write write : footprint.objectWrites()) {
+      long oid = write.oid();
+      long collectionOid = findCollectionOid(write.envelope());
       // An import creates members without their collection, in batches.
-      Refused refusal =
-          footprint.vote().danglingAllowed()
-              ? null
-              : findBypass(write.oid(), write.envelope(), lockedOids);
-      if (refusal == null && store.getCurrentTid(write.oid()) > 0) {
-        Version previous = findIntactVersion(versions, write.oid(), publishedTid);
-        refusal =
-            previous == null ? null : findBypass(write.oid(), previous.envelope(), lockedOids);
+      if (collectionOid != TypedObjects.NO_COLLECTION
+          && !footprint.vote().danglingAllowed()
+          && !checkedOids.contains(collectionOid)
+          && !writtenOids.contains(collectionOid)) {
+        return createRefusal(oid, collectionOid);
       }
-      if (refusal != null) {
-        return refusal;
+      Version previous =
+          store.getCurrentTid(oid) > 0 ? findIntactVersion(versions, oid, publishedTid) : null;
+      long previousOid = findCollectionOid(previous == null ? null : previous.envelope());
+      if (previousOid == TypedObjects.NO_COLLECTION || writtenOids.contains(previousOid)) {
+        continue;
+      }
+      // A typed write keeps the membership, and a typed delete removes the member's key.
+      if (!checkedOids.contains(previousOid)
+          || !(write.envelope() == null
+              ? writesMemberKey(maps, oid)
+              : collectionOid == previousOid)) {
+        return createRefusal(oid, previousOid);
       }
     }
     return null;
+  }
+
+  /** Moves the matching map to the front of {@code maps}, where the next member finds it. */
+  private static boolean writesMemberKey(List<MapFootprint> maps, long oid) {
+    KeyInterval key = KeyInterval.ofKey(TypedObjects.encodeMemberKey(oid));
+    for (int index = 0; index < maps.size(); index++) {
+      if (maps.get(index).write().operations().hasKeyIn(key)) {
+        Collections.rotate(maps.subList(0, index + 1), 1);
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean mayHaveCollections(ReplacedVersions versions, long publishedTid) {
@@ -93,15 +121,12 @@ final class MemberGuard {
     }
   }
 
-  private static @Nullable Refused findBypass(
-      long oid, byte @Nullable [] envelope, LongSet lockedOids) {
-    long collectionOid = TypedObjects.findCollectionOid(viewData(envelope));
-    return collectionOid == TypedObjects.NO_COLLECTION || lockedOids.contains(collectionOid)
-        ? null
-        : new Refused(
-            ErrorCode.INVALID_REQUEST,
-            "Object %s is or would be a member of the indexed collection %s. Write or delete it through an ObjectTransaction, which maintains the indexes"
-                .formatted(oid, collectionOid));
+  private static long findCollectionOid(byte @Nullable [] envelope) {
+    return TypedObjects.findCollectionOid(viewData(envelope));
+  }
+
+  private static Refused createRefusal(long oid, long collectionOid) {
+    return new Refused(ErrorCode.INVALID_REQUEST, TypedObjects.describeBypass(oid, collectionOid));
   }
 
   private static ByteBuffer viewData(byte @Nullable [] envelope) {
