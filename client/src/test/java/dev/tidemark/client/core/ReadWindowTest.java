@@ -66,19 +66,25 @@ class ReadWindowTest extends ScriptedSession {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void loadThatJoinsAPrefetchWaitsOnlyWhileThatIsAnswered(boolean answered) {
-    begin().prefetch(1, 2, 3, 4, 5);
+    long lastOid = 2 * UNAVAILABLE_TIMEOUT.toSeconds();
+    ScriptedConnection serving = server;
+    begin().prefetch(LongStream.rangeClosed(1, lastOid).toArray());
     Request<Load> request = server.expect(Load.class);
-    CompletableFuture<Version[]> load = begin().load(5);
+    CompletableFuture<Version[]> load = begin().load(lastOid);
 
-    for (long oid = 1; oid <= 5; oid++) {
-      idle(UNAVAILABLE_TIMEOUT.dividedBy(2));
+    for (long oid = 1; oid <= lastOid; oid++) {
+      scheduler.advance(Duration.ofSeconds(1));
+      // An overdue read makes the client probe another server, which never answers here.
+      server = serving;
+      server.answerLastPing();
       if (answered) {
         replyOpen(request, oid, 5);
       }
     }
 
+    assertThat(serving.isClosed()).isFalse();
     if (answered) {
-      assertLoaded(load, 5, 5);
+      assertLoaded(load, lastOid, 5);
     } else {
       assertThat(getFailure(load)).isInstanceOf(UnavailableException.class);
     }
