@@ -10,6 +10,7 @@ import dev.tidemark.protocol.AddedReferences;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.ImportMarker;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
@@ -314,9 +315,11 @@ public final class WritableSnapshot extends Snapshot {
   private CommitRequest startVote(boolean checksRequired) {
     checkWritable();
     long[] addedReferences =
-        maps.mergeAddedReferences(
-            AddedReferences.computeTargets(writes.values(), this::findPreviousReferences),
-            this::storesObject);
+        isImportBatch()
+            ? AddedReferences.NONE
+            : maps.mergeAddedReferences(
+                AddedReferences.computeTargets(writes.values(), this::findPreviousReferences),
+                this::storesObject);
     if (addedReferences.length > Limits.MAX_ADDED_REFERENCES) {
       throw new IllegalArgumentException(
           "The commit adds references to %s objects; the limit is %s. Use several commits"
@@ -353,6 +356,13 @@ public final class WritableSnapshot extends Snapshot {
             reservationId,
             isAdmittedToCache());
     return votedRequest;
+  }
+
+  /** The marker excludes every delete that could conflict with such a commit's references. */
+  private boolean isImportBatch() {
+    return danglingAllowed
+        && ImportMarker.isImportLabel(label)
+        && (checkedTids.containsKey(ImportMarker.OID) || writes.containsKey(ImportMarker.OID));
   }
 
   /**

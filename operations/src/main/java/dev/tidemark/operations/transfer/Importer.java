@@ -98,7 +98,7 @@ final class Importer {
         marker = target.createMarker(storedMarker.startTid(), listedTid, source);
       }
       if (marker != null) {
-        client.claimOids(manifest.nextOid() - 1);
+        client.claimOids(computeHighestClaimedOid());
         writeObjects(marker, deletedOids, resumed);
       }
     } catch (CommandException | RefusedException refusal) {
@@ -151,6 +151,13 @@ final class Importer {
         });
   }
 
+  /** Includes the missing targets that the source had not issued, up to the limit of claims. */
+  private long computeHighestClaimedOid() {
+    return Math.max(
+        manifest.nextOid() - 1,
+        referencedOids.stream().filter(oid -> oid <= Limits.MAX_CLAIMED_OID).max().orElse(0));
+  }
+
   private void checkAllocatedOidCount() {
     long allocatedCount =
         listAllocatedRanges(client.claimOids(0)).stream().mapToLong(OidRange::countOids).sum();
@@ -176,9 +183,10 @@ final class Importer {
     listAllocatedRanges(marker.allocatedEndOid())
         .forEach(range -> absentOids.addRange(range.firstOid(), range.endOidExclusive()));
     absentOids.andNot(exportedOids);
+    long highestOid = computeHighestClaimedOid();
     OidGaps gaps = client.getOidGaps();
     absentOids.stream()
-        .filter(oid -> oid != TidemarkClient.ROOT_OID && oid < manifest.nextOid())
+        .filter(oid -> oid != TidemarkClient.ROOT_OID && oid <= highestOid)
         .filter(oid -> !deletedOids.contains(oid) && !gaps.containsOid(oid))
         .boxed()
         .gather(Gatherers.windowFixed(ExportReader.BATCH_OBJECTS))

@@ -15,9 +15,11 @@ import dev.tidemark.client.Transaction;
 import dev.tidemark.client.UnavailableException;
 import dev.tidemark.operations.CommandOutcome;
 import dev.tidemark.operations.archive.Archive;
+import dev.tidemark.operations.archive.ArchivedObject;
 import dev.tidemark.operations.backup.BackupCommand;
 import dev.tidemark.operations.backup.RestoreCommand;
 import dev.tidemark.operations.inspect.VerifyCommand;
+import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.ImportMarker;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.server.command.ExitCode;
@@ -29,6 +31,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -313,8 +316,7 @@ class TransferTest {
     runExport().assertSuccess();
     long highOid = Limits.MAX_CLAIMED_OID + (1L << 36);
     assertThatThrownBy(() -> reader.claimOids(highOid)).isInstanceOf(RefusedException.class);
-    try (TidemarkClient application =
-        target.createClientBuilder().unavailableTimeout(Duration.ofSeconds(5)).connect()) {
+    try (TidemarkClient application = target.createClientBuilder().connect()) {
       storeMarker();
 
       reader.claimOids(highOid);
@@ -323,6 +325,43 @@ class TransferTest {
           .isInstanceOf(UnavailableException.class);
     }
     assertThat(reader.claimOids(0)).isGreaterThan(highOid);
+  }
+
+  @Test
+  void missingTargetThatTheSourceHadNotIssuedIsDeleted() {
+    long missingOid = writer.claimOids(0) + 500;
+    writer.run(transaction -> transaction.allowDanglingReferences().create(DATA, missingOid));
+    runExport().assertSuccess();
+
+    runImport().assertSuccess("1 referenced objects do not exist");
+
+    assertThat(reader.allocateOids(1)).isGreaterThan(missingOid);
+    assertThatThrownBy(() -> reader.beginLatest().create(missingOid, DATA).commit())
+        .isInstanceOf(ConflictException.class);
+  }
+
+  @Test
+  void importsAnObjectWithMoreReferencesThanOneCommitMayAdd() throws IOException {
+    // Targets above the limit of claims need neither objects nor tombstones.
+    long[] references =
+        LongStream.rangeClosed(1, Limits.MAX_ADDED_REFERENCES + 1)
+            .map(index -> Limits.MAX_CLAIMED_OID + index)
+            .toArray();
+    try (Archive archive = Archive.openForWriting(getExport())) {
+      var file =
+          archive.<ArchivedObject>writeRecords(
+              "part-0.cbor",
+              output -> output.accept(new ArchivedObject(1, DATA, references, true)));
+      var position = new HistoryPosition(UUID.randomUUID(), UUID.randomUUID(), 1);
+      archive.writeManifest(
+          new ExportManifest(
+              ExportManifest.FORMAT, position, 2, List.of(new ExportManifest.Part(1, 2, 1, file))));
+    }
+
+    runImport().assertSuccess("Imported 1 objects");
+
+    assertThat(Arrays.mismatch(reader.beginLatest().loadVersion(1).referencedOids(), references))
+        .isEqualTo(-1);
   }
 
   @Test
