@@ -4,6 +4,7 @@ import static dev.tidemark.replication.LogCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.replication.LogCluster.Node;
+import dev.tidemark.replication.MemoryTempDirFactory;
 import dev.tidemark.replication.microraft.FaultyCluster.Backup;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,7 +18,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A server moves to another machine, and later the old one starts with its disk and marker. */
 class DiskFenceTest {
-  @TempDir Path directory;
+  @TempDir(factory = MemoryTempDirFactory.class)
+  Path directory;
+
   private FaultyCluster cluster;
   private List<Node> nodes;
   private Node moved;

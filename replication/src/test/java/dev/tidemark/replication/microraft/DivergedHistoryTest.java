@@ -10,6 +10,7 @@ import dev.tidemark.replication.LogCluster.State;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
+import dev.tidemark.replication.MemoryTempDirFactory;
 import dev.tidemark.replication.microraft.FaultyCluster.Backup;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -26,7 +27,9 @@ import org.junit.jupiter.api.io.TempDir;
 class DivergedHistoryTest {
   private static final long NEW_HISTORY_VALUE = -1;
 
-  @TempDir Path directory;
+  @TempDir(factory = MemoryTempDirFactory.class)
+  Path directory;
+
   private final Map<Node, Backup> oldDisks = new HashMap<>();
   private FaultyCluster cluster;
   private Node witness;

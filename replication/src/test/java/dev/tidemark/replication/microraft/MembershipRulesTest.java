@@ -10,6 +10,7 @@ import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.MemberRemovedException;
+import dev.tidemark.replication.MemoryTempDirFactory;
 import dev.tidemark.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,7 +30,9 @@ class MembershipRulesTest {
   private static final String WRITE_FAILURE = "An injected write failure";
   private static final String OUTDATED_LEADER = "a server that lacks a commit leads";
 
-  @TempDir Path directory;
+  @TempDir(factory = MemoryTempDirFactory.class)
+  Path directory;
+
   private FaultyCluster cluster;
 
   @AfterEach

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.replication.LogCluster;
 import dev.tidemark.replication.LogCluster.Node;
 import dev.tidemark.replication.Member;
+import dev.tidemark.replication.MemoryTempDirFactory;
 import dev.tidemark.replication.microraft.FaultyCluster.Backup;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -28,7 +29,9 @@ class RejoinTest {
     DAMAGED
   }
 
-  @TempDir Path directory;
+  @TempDir(factory = MemoryTempDirFactory.class)
+  Path directory;
+
   private FaultyCluster cluster;
 
   @AfterEach

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.replication.LogCluster;
 import dev.tidemark.replication.LogCluster.Leadership;
 import dev.tidemark.replication.LogCluster.Node;
+import dev.tidemark.replication.MemoryTempDirFactory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -28,7 +29,9 @@ class SlowLeaderTest {
   /** A handover is due two to three election timeouts after a commit. */
   private static final long HANDOVER_MILLIS = 4_000;
 
-  @TempDir Path directory;
+  @TempDir(factory = MemoryTempDirFactory.class)
+  Path directory;
+
   private final AtomicLong nextValue = new AtomicLong();
   private LogCluster cluster;
   private Leadership leadership;
