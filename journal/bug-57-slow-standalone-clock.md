@@ -7,10 +7,14 @@
   cannot pass for a wrong clock. If a client differs by more than 1 s, commits record its time as their alternative, and a restore
   refuses a target between the two. A client never changes a TID or the first time. One client on another machine that agrees with the
   server overrules all others for 25 hours; one on the server's machine reads the same clock, and does not.
+- **Three gaps of the first version,** found by an independent model-written test of restores. A container's bridge address passed for
+  another machine: the reading now includes the monotonic clock, which all processes of a kernel share. A disagreement was forgotten
+  after 10 s, and now lasts 25 hours too. A restore with the same slow clock dropped the client's time as future, and now does so only
+  beyond a day.
 - **Rejected.** A field in `Ping` makes servers of 0.2 close the connection, so the server asks under a request ID that clients of 0.2
   ignore. The backup's clock alone dates only the periods in which a backup ran.
 - **Cost.** Two small messages a second for each client of a standalone server. If its only other machine has a wrong clock, nothing
   tells which is right, and a restore to a time near a commit is refused; a TID still works.
-- **Tests.** `RestoreTest.slowClockDoesNotSelectALaterCommit`, `ClientClocksTest`.
+- **Tests.** `RestoreTest.slowClockDoesNotSelectALaterCommit`, `ClientClocksTest`, `TimeTargetTest`.
 - **What remains.** If every client shares the server's clock or runs 0.2, all inputs equal those of a correct clock at an earlier time,
   so no rule can tell the two apart. Expected failure: `RestoreTest.slowClockWithoutASecondClockDoesNotSelectALaterCommit`.

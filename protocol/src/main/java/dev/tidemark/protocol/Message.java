@@ -109,8 +109,8 @@ public sealed interface Message {
    */
   record Pong(long sendNanos) implements Message {}
 
-  /** The client's wall clock, in answer to {@link ReservedRequestIds#CLOCK_QUERY}. */
-  record ClockReading(long wallMicros) implements Message {}
+  /** The client's clocks, in answer to {@link ReservedRequestIds#CLOCK_QUERY}. */
+  record ClockReading(long wallMicros, long monotonicNanos) implements Message {}
 
   /** Shows that a server which cannot answer a hello or ping yet is running. Renews no lease. */
   record KeepAlive() implements Message {}

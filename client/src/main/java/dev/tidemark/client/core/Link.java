@@ -128,7 +128,7 @@ final class Link {
 
   void deliverReply(long requestId, Message reply) {
     if (requestId == ReservedRequestIds.CLOCK_QUERY) {
-      send(new Message.ClockReading(session.scheduler.getWallNanos() / 1000));
+      send(new Message.ClockReading(session.scheduler.getWallNanos() / 1000, session.getNanos()));
     } else if (requestId == ReservedRequestIds.CLAIM_NOTICE
         && reply instanceof Message.OidBlock unclaimed) {
       session.oidPool.discardOidsBelow(unclaimed.firstOid());

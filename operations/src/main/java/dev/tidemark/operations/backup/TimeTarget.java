@@ -19,6 +19,9 @@ final class TimeTarget {
   /** Twice the difference that the servers tolerate between their clocks. */
   static final long TOLERANCE_MICROS = TimeUnit.SECONDS.toMicros(2);
 
+  /** This machine may have the server's wrong clock, so only a larger lead settles a dispute. */
+  private static final long MAX_DISPUTED_LEAD_MICROS = TimeUnit.DAYS.toMicros(1);
+
   private final long targetMicros;
   private final long nowMicros;
 
@@ -47,9 +50,10 @@ final class TimeTarget {
 
   /** Takes the commits in TID order. */
   void addCommit(long tid, CommitTime time) {
+    long maxMicros = nowMicros + (time.isDisputed() ? MAX_DISPUTED_LEAD_MICROS : TOLERANCE_MICROS);
     long[] candidates =
         LongStream.of(time.micros(), time.alternativeMicros())
-            .filter(micros -> time.isKnown() && micros <= nowMicros + TOLERANCE_MICROS)
+            .filter(micros -> time.isKnown() && micros <= maxMicros)
             .toArray();
     if (candidates.length == 0) {
       undecided |= firstAfterTid == 0;

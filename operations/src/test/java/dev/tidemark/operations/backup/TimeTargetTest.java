@@ -36,6 +36,7 @@ class TimeTargetTest {
           within a forward step             | 100 200/99999 300/99999 400 | 250 | 2
           within a small forward step       | 100 200/600 300/700 400     | 250 |
           after a small forward step        | 100 200/600 300 400         | 350 | 3
+          restore with the same slow clock  | 100 9900/10100 9990/10190   | 9950 |
           within a backward step            | 500 600/200 700/300 800     | 650 |
           before a backward step that ended | 100 500 600/200 700         | 250 | 1
           before a backward step that lasts | 100 500 600/200             | 250 |

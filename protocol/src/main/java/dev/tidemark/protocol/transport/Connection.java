@@ -8,11 +8,6 @@ public interface Connection {
 
   String getRemoteAddress();
 
-  /** Returns whether an accepted connection is known to come from this machine. */
-  default boolean isFromSameHost() {
-    return false;
-  }
-
   /** Returns the role in the remote certificate, or {@code SERVER} without TLS. */
   Role getRemoteRole();
 

@@ -7,7 +7,6 @@ import dev.tidemark.protocol.wire.Frames;
 import dev.tidemark.protocol.wire.ReassemblyBudget;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
@@ -200,9 +199,6 @@ public final class ServerTransport implements Connector, AutoCloseable {
               logRefusal(remoteAddress, reason);
             },
             admission.stallTimeout());
-    InetAddress remoteHost = channel.socket().getInetAddress();
-    connection.setFromSameHost(
-        remoteHost.isLoopbackAddress() || remoteHost.equals(channel.socket().getLocalAddress()));
     connection.setBudget(Objects.requireNonNull(bufferBudgets.get(loop)));
     TlsCredentials credentials = admission.credentials();
     try {

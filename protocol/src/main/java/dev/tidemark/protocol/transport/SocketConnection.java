@@ -64,7 +64,6 @@ public final class SocketConnection implements Connection {
 
   private final Scheduler scheduler;
   private final String remoteAddress;
-  private boolean fromSameHost;
   private final FrameReader reader;
   private final FrameWriter writer = new FrameWriter();
   private final Function<Connection, ConnectionHandler> acceptor;
@@ -189,16 +188,6 @@ public final class SocketConnection implements Connection {
   @Override
   public String getRemoteAddress() {
     return remoteAddress;
-  }
-
-  @Override
-  public boolean isFromSameHost() {
-    return fromSameHost;
-  }
-
-  /** Call it before {@link #start}. */
-  void setFromSameHost(boolean fromSameHost) {
-    this.fromSameHost = fromSameHost;
   }
 
   @Override

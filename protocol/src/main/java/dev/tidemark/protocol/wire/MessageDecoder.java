@@ -99,7 +99,7 @@ final class MessageDecoder {
               in.getLong(), in.getLong(), in.getUuid(), in.getBytes(), in.getBoolean());
       case PING -> new Ping(in.getLong(), in.getLong(), in.getLong(), in.getBoolean());
       case PONG -> new Pong(in.getLong());
-      case CLOCK_READING -> new Message.ClockReading(in.getLong());
+      case CLOCK_READING -> new Message.ClockReading(in.getLong(), in.getLong());
       case DEGRADED -> new Message.Degraded();
       case KEEP_ALIVE -> new KeepAlive();
       case LOAD -> new Load(in.getLong(), in.getLongs(MAX_ELEMENTS));

@@ -106,7 +106,10 @@ final class MessageEncoder {
               .putLong(m.watermark())
               .putLong(m.oldestSnapshotTid())
               .putBoolean(m.urgent());
-      case Message.ClockReading m -> out.putEnum(MessageType.CLOCK_READING).putLong(m.wallMicros());
+      case Message.ClockReading m ->
+          out.putEnum(MessageType.CLOCK_READING)
+              .putLong(m.wallMicros())
+              .putLong(m.monotonicNanos());
       case Pong m -> out.putEnum(MessageType.PONG).putLong(m.sendNanos());
       case Hello m -> encodeHello(m, out.putEnum(MessageType.HELLO));
       case ControlHello m ->

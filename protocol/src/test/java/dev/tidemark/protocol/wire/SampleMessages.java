@@ -81,7 +81,7 @@ public final class SampleMessages {
         new Message.Identify(),
         identity,
         new Message.FindTid(3),
-        new Message.ClockReading(5),
+        new Message.ClockReading(5, 6),
         new Message.FoundTid(4),
         new Welcome(Verdict.DIVERGED, position, identity, Duration.ofHours(6).toMillis()),
         new Goodbye(ErrorCode.OVERLOADED, "reason"),

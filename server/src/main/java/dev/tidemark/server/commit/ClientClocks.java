@@ -15,10 +15,10 @@ public final class ClientClocks {
   private static final int MAX_READING_COUNT = 1024;
 
   /** Covers the interval between nightly backups. */
-  private static final long AGREEMENT_LIFETIME_NANOS = TimeUnit.HOURS.toNanos(25);
+  private static final long READING_LIFETIME_NANOS = TimeUnit.HOURS.toNanos(25);
 
   /** A connected client is asked every second. */
-  private static final long DISAGREEMENT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long CONNECTED_READING_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** The year 2001. A lower reading comes from a clock that was never set. */
   private static final long MIN_WALL_MICROS = 1_000_000_000_000_000L;
@@ -26,12 +26,15 @@ public final class ClientClocks {
   private static final long MAX_WALL_MICROS = 100 * MIN_WALL_MICROS;
 
   /**
-   * A client's wall clock at some moment between the server's monotonic times {@code queryNanos}
-   * and {@code replyNanos}.
-   *
-   * @param sameHost whether the client presumably reads the server's own clock
+   * A client's clocks at some moment between the server's monotonic times {@code queryNanos} and
+   * {@code replyNanos}.
    */
-  public record Reading(long wallMicros, long queryNanos, long replyNanos, boolean sameHost) {}
+  public record Reading(long wallMicros, long monotonicNanos, long queryNanos, long replyNanos) {
+    /** The processes of one kernel share both clocks, also across containers. */
+    boolean sharesServerClock() {
+      return monotonicNanos - queryNanos >= 0 && replyNanos - monotonicNanos >= 0;
+    }
+  }
 
   private final SequencedMap<String, Reading> readingsByAddress = new LinkedHashMap<>();
 
@@ -44,33 +47,32 @@ public final class ClientClocks {
     }
   }
 
+  /** Keeps only the connected clients' readings, as a suspend makes the others appear behind. */
+  synchronized void discardOldReadings(long nowNanos) {
+    readingsByAddress
+        .values()
+        .removeIf(reading -> nowNanos - reading.replyNanos() > CONNECTED_READING_NANOS);
+  }
+
   /** Returns a client's time if that disputes {@code serverMicros}, and otherwise the latter. */
   synchronized long findAlternativeMicros(long serverMicros, long nowNanos) {
-    long remoteMicros = serverMicros;
-    long sameHostMicros = serverMicros;
-    boolean sameHostAgrees = false;
+    long alternativeMicros = serverMicros;
     for (Reading reading : readingsByAddress.values()) {
       long ageNanos = nowNanos - reading.replyNanos();
+      if (ageNanos >= READING_LIFETIME_NANOS) {
+        continue;
+      }
       long minMicros = reading.wallMicros() + ageNanos / 1000;
       long maxMicros = reading.wallMicros() + (nowNanos - reading.queryNanos()) / 1000;
-      if (minMicros >= serverMicros - TOLERANCE_MICROS
+      if (minMicros > serverMicros + TOLERANCE_MICROS
+          || maxMicros < serverMicros - TOLERANCE_MICROS) {
+        alternativeMicros = minMicros;
+      } else if (minMicros >= serverMicros - TOLERANCE_MICROS
           && maxMicros <= serverMicros + TOLERANCE_MICROS
-          && ageNanos < AGREEMENT_LIFETIME_NANOS) {
-        if (!reading.sameHost()) {
-          return serverMicros;
-        }
-        sameHostAgrees = true;
-      } else if ((minMicros > serverMicros + TOLERANCE_MICROS
-              || maxMicros < serverMicros - TOLERANCE_MICROS)
-          && ageNanos < DISAGREEMENT_LIFETIME_NANOS) {
-        if (reading.sameHost()) {
-          // Such a client is behind a proxy or tunnel.
-          sameHostMicros = minMicros;
-        } else {
-          remoteMicros = minMicros;
-        }
+          && !reading.sharesServerClock()) {
+        return serverMicros;
       }
     }
-    return remoteMicros != serverMicros || sameHostAgrees ? remoteMicros : sameHostMicros;
+    return alternativeMicros;
   }
 }

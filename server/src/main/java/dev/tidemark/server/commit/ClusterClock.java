@@ -94,6 +94,9 @@ public final class ClusterClock {
     long wallOffsetMicros = wallMicros - uptimeMicros;
     if ((known && isWithinTolerance(wallOffsetMicros, offsetMicros))
         || isStandaloneStepDue(uptimeMicros)) {
+      if (!isWithinTolerance(wallOffsetMicros, offsetMicros)) {
+        clientClocks.discardOldReadings(monotonicNanos.getAsLong());
+      }
       known = true;
       offsetMicros = wallOffsetMicros;
       lastAgreementMicros = uptimeMicros;

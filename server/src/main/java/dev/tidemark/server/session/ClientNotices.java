@@ -56,9 +56,9 @@ final class ClientNotices {
               connection.getRemoteAddress(),
               new ClientClocks.Reading(
                   reading.wallMicros(),
+                  reading.monotonicNanos(),
                   clockQueryNanos,
-                  connection.getScheduler().getNanos(),
-                  connection.isFromSameHost()));
+                  connection.getScheduler().getNanos()));
     }
   }
 }

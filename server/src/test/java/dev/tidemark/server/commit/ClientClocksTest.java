@@ -21,7 +21,11 @@ class ClientClocksTest {
     recordReading("application", offsetMicros, false);
     assertThat(findAlternativeOffset()).isEqualTo(offsetMicros);
 
-    advanceTime(Duration.ofSeconds(11));
+    advanceTime(Duration.ofHours(24));
+    recordReading("job", 0, true);
+    assertThat(findAlternativeOffset()).isEqualTo(offsetMicros);
+
+    advanceTime(Duration.ofHours(2));
     assertThat(findAlternativeOffset()).isZero();
   }
 
@@ -39,18 +43,17 @@ class ClientClocksTest {
   }
 
   @Test
-  void clientsBehindOneProxyOverruleEachOther() {
-    recordReading("first", HOUR_MICROS, true);
-    assertThat(findAlternativeOffset()).isEqualTo(HOUR_MICROS);
-
-    recordReading("second", 0, true);
+  void stepDiscardsTheReadingsOfClientsThatHaveLeft() {
+    recordReading("departed", -HOUR_MICROS, true);
+    advanceTime(Duration.ofMinutes(10));
+    clocks.discardOldReadings(nowNanos);
     assertThat(findAlternativeOffset()).isZero();
   }
 
   @Test
   void delayedReplyNeitherDisputesNorConfirms() {
     advanceTime(Duration.ofSeconds(5));
-    clocks.recordReading("delayed", new ClientClocks.Reading(START_MICROS, 0, nowNanos, false));
+    clocks.recordReading("delayed", new ClientClocks.Reading(START_MICROS, -1, 0, nowNanos));
     assertThat(findAlternativeOffset()).isZero();
 
     recordReading("prompt", 5_000_000, false);
@@ -60,14 +63,15 @@ class ClientClocksTest {
   @ParameterizedTest
   @ValueSource(longs = {Long.MIN_VALUE, 0, HOUR_MICROS, Long.MAX_VALUE})
   void implausibleReadingIsIgnored(long wallMicros) {
-    clocks.recordReading("unset", new ClientClocks.Reading(wallMicros, 0, 0, false));
+    clocks.recordReading("unset", new ClientClocks.Reading(wallMicros, -1, 0, 0));
     assertThat(findAlternativeOffset()).isZero();
   }
 
   private void recordReading(String address, long offsetMicros, boolean sameHost) {
     clocks.recordReading(
         address,
-        new ClientClocks.Reading(getServerMicros() + offsetMicros, nowNanos, nowNanos, sameHost));
+        new ClientClocks.Reading(
+            getServerMicros() + offsetMicros, sameHost ? nowNanos : -1, nowNanos, nowNanos));
   }
 
   private long findAlternativeOffset() {
