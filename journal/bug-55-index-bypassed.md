@@ -25,15 +25,13 @@ it replaces. The time was not measured. Other databases read object 0 once after
 
 **Commits that check the definitions.** A serializable transaction that loaded them looked like a typed one. The client now refuses a
 member's data from a byte-level write in such a commit. The primary refuses the other cases, which no typed writer sends: data without
-the membership, and a delete that does not remove the member's key. A byte-level commit that writes the definitions themselves is
+the membership, and a delete that does not remove the member's key (bug 137). A byte-level commit that writes the definitions themselves is
 taken to copy or remove the collection. A client of 0.2 can still store a member's data beside a check of them.
 
-**Partial fix of changed functions.** `IndexProbes` applies the functions to five generated values of each member type, and the
-definitions store a checksum for each. Another result for an equal encoded value is refused, from `openCollection` on. That needs no
-member, so it also covers an empty collection and concurrent inserts. It refuses no equal function: equal bytes must give equal entries.
-It misses a function that changes together with the type's components, and a type whose constructor rejects all five values.
-Storing the values would cover the first, but refuse code that has migrated every member to other components. The cost is 40 bytes
-or so for each value and index, and one commit of the definitions for each declaration of the type.
+**Failed attempt: generated values (bc00f27c, undone).** `openCollection` applied the functions to five generated values of each member
+type, and the definitions stored a checksum of each result. That refused an added normalization even in an empty collection, but broke
+correct programs of 0.2 (bug 135): a function need not terminate outside its domain, and the first opener's results bound all later
+code, whether or not it had written an entry.
 
 **Open.** No check can prevent the remaining duplicates. Process A has the function `f` and inserts `u`. Process B then inserts `v`,
 where `f(u) = f(v)`. B's function `g` equals `f` except at `v`, so it takes another key, and A finds two members with one key. Compare
@@ -43,6 +41,5 @@ undecidable, and a comparison of its hash would refuse every new build. A could 
 that others write; `checkIndexes` does that.
 
 **Tests.** `IndexedCollectionTest.serversRefuseByteLevelWritesOfMembers`, `byteLevelWriteBesideATypedOneIsRefused`,
-`byteLevelWriteKeepsUniqueKeys`, `byteLevelWriteThatChecksTheDefinitionsIsRefused`,
-`serializableByteLevelWriteThatReadTheDefinitionsIsRefused` and `changedFunctionKeepsUniqueKeys`; `IndexProbesTest`. Expected failure:
-`IndexProbesTest.functionThatDiffersForOneValueKeepsUniqueKeys`.
+`byteLevelWriteKeepsUniqueKeys`, `byteLevelWriteThatChecksTheDefinitionsIsRefused`
+and `serializableByteLevelWriteThatReadTheDefinitionsIsRefused`. Expected failure: `changedFunctionKeepsUniqueKeys`.

@@ -1,6 +1,5 @@
 package dev.tidemark.objects;
 
-import dev.tidemark.objects.StoredCollection.State;
 import dev.tidemark.objects.StoredCollection.StoredIndex;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Functions cannot be stored or compared, but their results can. Each member has a checksum of
  * its entries in each index. A write of a member first reproduces that checksum from the old value,
  * so it removes exactly the stored entries. Inserts and queries have no old value; before its first
- * ones, a process reproduces the checksums of a sample of the members, and of {@link IndexProbes}.
+ * ones, a process reproduces the checksums of a sample of the members.
  */
 final class Declarations<T> {
   /** A writer samples again until it has seen this many members, and a query until it saw one. */
@@ -31,11 +30,7 @@ final class Declarations<T> {
   /** The last sample of each index, by the OID of its root. */
   private final Map<Long, Sample> samples = new ConcurrentHashMap<>();
 
-  private final IndexProbes<T> probes;
-
-  Declarations(
-      ObjectCodec codec, String collectionName, Class<T> memberType, List<Index<T, ?, ?>> indexes) {
-    probes = new IndexProbes<>(codec, memberType);
+  Declarations(String collectionName, Class<T> memberType, List<Index<T, ?, ?>> indexes) {
     this.collectionName = collectionName;
     this.memberType = memberType;
     for (Index<T, ?, ?> index : indexes) {
@@ -86,32 +81,10 @@ final class Declarations<T> {
             && sample.snapshotTid() != snapshot.getSnapshotTid())) {
       // A snapshot of its own keeps these reads out of a serializable transaction's checks.
       try (ObjectSnapshot separate = snapshot.database.beginAt(snapshot.getSnapshotTid())) {
-        Sample checked = checkSample(separate, collection, stored);
-        if (sample == null) {
-          var _ = probes.compareResults(collection, stored, index);
-        }
-        samples.put(stored.root().oid(), checked);
+        samples.put(stored.root().oid(), checkSample(separate, collection, stored));
       }
     }
     return index;
-  }
-
-  /** Returns {@code collection} with the probe results of every index that this code declares. */
-  StoredCollection addProbeResults(StoredCollection collection) {
-    return collection.addProbeResults(
-        collection.indexes().stream()
-            .filter(stored -> stored.state() != State.DROPPING && declaresName(stored.name()))
-            .flatMap(
-                stored ->
-                    probes.compareResults(collection, stored, getDeclaration(stored)).stream())
-            .toList());
-  }
-
-  static SchemaException createMismatchException(
-      String collectionName, Index<?, ?, ?> index, String memberDescription) {
-    return new SchemaException(
-        "The functions of the index %s give other entries for %s than the collection %s has: another code version declares it differently, or a function depends on more than its argument. Give a changed index a new name, and drop this one"
-            .formatted(index.name, memberDescription, collectionName));
   }
 
   /**
@@ -128,7 +101,9 @@ final class Declarations<T> {
     }
     MemberEntries entries = MemberEntries.computeEntries(index, oid, castMember(member.value()));
     if (entries.getChecksum() != checksum.getAsInt()) {
-      throw createMismatchException(collectionName, index, "object " + oid);
+      throw new SchemaException(
+          "The functions of the index %s give other entries for object %s than the collection %s has: another code version declares it differently, or a function depends on more than its argument. Give a changed index a new name, and drop this one"
+              .formatted(index.name, oid, collectionName));
     }
     return entries;
   }

@@ -27,10 +27,7 @@ final class IndexLifecycle {
 
   private final Ref<StoredCollection> definitions;
 
-  private final Declarations<?> declarations;
-
-  IndexLifecycle(Ref<StoredCollection> definitions, Declarations<?> declarations) {
-    this.declarations = declarations;
+  IndexLifecycle(Ref<StoredCollection> definitions) {
     this.definitions = definitions;
   }
 
@@ -44,8 +41,7 @@ final class IndexLifecycle {
     if (stored != null) {
       return stored;
     }
-    StoredCollection extended =
-        declarations.addProbeResults(collection.addIndex(transaction, index, State.BUILDING));
+    StoredCollection extended = collection.addIndex(transaction, index, State.BUILDING);
     transaction.set(definitions, extended);
     StoredIndex started = extended.indexes().getLast();
     // The progress stays 0: a member that is added before this commit is not in this snapshot, and
@@ -91,7 +87,7 @@ final class IndexLifecycle {
   List<StoredIndex> recordVerification(
       ObjectTransaction transaction, Map<Integer, Boolean> isCompleteById, boolean canBuild) {
     StoredCollection previous = transaction.get(definitions);
-    StoredCollection collection = declarations.addProbeResults(previous);
+    StoredCollection collection = previous;
     List<StoredIndex> started = new ArrayList<>();
     for (StoredIndex stored : previous.indexes()) {
       Boolean isComplete = isCompleteById.get(stored.id());
@@ -107,15 +103,6 @@ final class IndexLifecycle {
       transaction.set(definitions, collection);
     }
     return started;
-  }
-
-  /** Stores the results of {@link IndexProbes} that the definitions lack. */
-  void recordProbeResults(ObjectTransaction transaction) {
-    StoredCollection previous = transaction.get(definitions);
-    StoredCollection collection = declarations.addProbeResults(previous);
-    if (!collection.equals(previous)) {
-      transaction.set(definitions, collection);
-    }
   }
 
   /** Ends all use of the index called {@code name}, and returns it, or null if there is none. */

@@ -1,6 +1,5 @@
 package dev.tidemark.objects;
 
-import dev.tidemark.client.TidemarkException;
 import dev.tidemark.objects.StoredCollection.State;
 import dev.tidemark.objects.StoredCollection.StoredIndex;
 import java.util.Collection;
@@ -38,19 +37,17 @@ public final class IndexedCollection<T> {
     this.declarations = declarations;
     verifier = new IndexVerifier(database, declarations.memberType);
     writer = new MemberWriter<>(definitions, declarations, verifier);
-    lifecycle = new IndexLifecycle(definitions, declarations);
+    lifecycle = new IndexLifecycle(definitions);
   }
 
   static <T> IndexedCollection<T> openOrCreate(
       ObjectDatabase database, String name, Class<T> memberType, List<Index<T, ?, ?>> indexes) {
-    Declarations<T> declarations = new Declarations<>(database.codec, name, memberType, indexes);
+    Declarations<T> declarations = new Declarations<>(name, memberType, indexes);
     Ref<StoredCollection> definitions =
         database.run(
             transaction ->
                 transaction.getOrCreateRoot(
-                    name,
-                    StoredCollection.class,
-                    () -> declarations.addProbeResults(createStored(transaction, name, indexes))));
+                    name, StoredCollection.class, () -> createStored(transaction, name, indexes)));
     database.read(
         snapshot -> {
           StoredCollection collection = snapshot.get(definitions);
@@ -199,7 +196,6 @@ public final class IndexedCollection<T> {
         .noneMatch(
             index ->
                 collection.needsVerification(index) && declarations.declaresName(index.name()))) {
-      storeProbeResults(); // Otherwise the verification's commit stores them.
       return;
     }
     boolean canBuild =
@@ -211,18 +207,6 @@ public final class IndexedCollection<T> {
         () ->
             verifyIndexes(collection, canBuild)
                 .forEach(index -> runOrLogFailure(() -> finishBuild(index))));
-  }
-
-  private void storeProbeResults() {
-    try {
-      database.execute(lifecycle::recordProbeResults);
-    } catch (SchemaException e) {
-      throw e; // Another code version has stored its results meanwhile.
-    } catch (TidemarkException e) {
-      // A reader cannot commit. The next writer that opens the collection stores them.
-      LOG.debug(
-          "The probe results of the collection {} were not stored", declarations.collectionName, e);
-    }
   }
 
   private void runOrLogFailure(Runnable repairStep) {

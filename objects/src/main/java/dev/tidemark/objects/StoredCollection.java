@@ -13,18 +13,17 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The stored definitions of an indexed collection. Every write of a member read-checks this object
  * (M7), so it changes only when an index changes its state.
  *
- * @param members the root of a map with one entry for each member, by OID
+ * @param members the root of a map with one entry for each member, by OID. The primary expects it
+ *     to be the first reference of this object
  * @param nextIndexId no ID is used twice, so the mark of a dropped index matches no later one
  * @param verifiedIndexIds see {@link #isVerified}. Version 0.2 keeps this field when it changes the
  *     definitions, and adds no ID to it
- * @param probeResults those of {@link IndexProbes}, oldest first
  */
 @StoredType(name = "tidemark.Collection")
 record StoredCollection(
@@ -32,12 +31,8 @@ record StoredCollection(
     Ref<?> members,
     int nextIndexId,
     List<StoredIndex> indexes,
-    @StoredField(defaultToEmpty = true) Set<Integer> verifiedIndexIds,
-    @StoredField(defaultToEmpty = true) List<ProbeResult> probeResults) {
+    @StoredField(defaultToEmpty = true) Set<Integer> verifiedIndexIds) {
   private static final int NODE_BYTES = NodeLimits.DEFAULT_NODE_BYTES;
-
-  /** The results for earlier declarations of the member type are dropped beyond this count. */
-  private static final int MAX_EARLIER_RESULTS = 512;
 
   enum State {
     /** Writers maintain it, and queries refuse it. */
@@ -79,14 +74,9 @@ record StoredCollection(
   @StoredType(name = "tidemark.IndexBuild")
   record BuildProgress(long nextOid) {}
 
-  /** The {@linkplain MemberEntries#getChecksum checksum} of one generated value's entries. */
-  @StoredType(name = "tidemark.IndexProbe")
-  record ProbeResult(int indexId, long valueHash, int checksum) {}
-
   static StoredCollection createEmpty(ObjectTransaction transaction, String name) {
     MapHandle members = transaction.unwrap().createMap(NODE_BYTES);
-    return new StoredCollection(
-        name, new Ref<>(members.rootOid()), 0, List.of(), Set.of(), List.of());
+    return new StoredCollection(name, new Ref<>(members.rootOid()), 0, List.of(), Set.of());
   }
 
   static TreeEntry createMemberEntry(long oid) {
@@ -140,19 +130,7 @@ record StoredCollection(
   StoredCollection markVerified(int indexId) {
     Set<Integer> ids = new TreeSet<>(verifiedIndexIds);
     ids.add(indexId);
-    return new StoredCollection(name, members, nextIndexId, indexes, ids, probeResults);
-  }
-
-  StoredCollection addProbeResults(List<ProbeResult> addedResults) {
-    if (addedResults.isEmpty()) {
-      return this;
-    }
-    List<ProbeResult> results =
-        Stream.concat(
-                probeResults.stream().skip(Math.max(0, probeResults.size() - MAX_EARLIER_RESULTS)),
-                addedResults.stream())
-            .toList();
-    return new StoredCollection(name, members, nextIndexId, indexes, verifiedIndexIds, results);
+    return new StoredCollection(name, members, nextIndexId, indexes, ids);
   }
 
   /** Creates the empty map of {@code index}, and returns the definitions that have it. */
@@ -175,8 +153,7 @@ record StoredCollection(
             index.isCached,
             state,
             progress));
-    return new StoredCollection(
-            name, members, nextIndexId + 1, newIndexes, verifiedIndexIds, probeResults)
+    return new StoredCollection(name, members, nextIndexId + 1, newIndexes, verifiedIndexIds)
         .markVerified(nextIndexId);
   }
 
@@ -188,7 +165,6 @@ record StoredCollection(
     } else {
       newIndexes.set(indexes.indexOf(index), replacement);
     }
-    return new StoredCollection(
-        name, members, nextIndexId, newIndexes, verifiedIndexIds, probeResults);
+    return new StoredCollection(name, members, nextIndexId, newIndexes, verifiedIndexIds);
   }
 }

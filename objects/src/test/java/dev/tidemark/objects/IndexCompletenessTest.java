@@ -141,8 +141,7 @@ class IndexCompletenessTest {
                   stored.members(),
                   stored.nextIndexId(),
                   stored.indexes(),
-                  Set.of(),
-                  stored.probeResults()));
+                  Set.of()));
         });
     assertThatThrownBy(() -> database.read(tx -> listSlugs(posts, tx)))
         .isInstanceOf(IncompleteIndexException.class);

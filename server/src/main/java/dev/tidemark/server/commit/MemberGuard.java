@@ -15,9 +15,10 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +56,7 @@ final class MemberGuard {
     LongSet checkedOids = new LongOpenHashSet(footprint.vote().checkedOids());
     LongSet writtenOids = new LongOpenHashSet();
     footprint.objectWrites().forEach(write -> writtenOids.add(write.oid()));
-    List<MapFootprint> maps = new ArrayList<>(footprint.maps());
+    Map<Long, List<MapFootprint>> memberMapsByCollection = new HashMap<>();
     for (Write write : footprint.objectWrites()) {
       long oid = write.oid();
       long collectionOid = findCollectionOid(write.envelope());
@@ -66,8 +67,7 @@ final class MemberGuard {
           && !writtenOids.contains(collectionOid)) {
         return createRefusal(oid, collectionOid);
       }
-      Version previous =
-          store.getCurrentTid(oid) > 0 ? findIntactVersion(versions, oid, publishedTid) : null;
+      Version previous = findIntactVersion(versions, oid, publishedTid);
       long previousOid = findCollectionOid(previous == null ? null : previous.envelope());
       if (previousOid == TypedObjects.NO_COLLECTION || writtenOids.contains(previousOid)) {
         continue;
@@ -75,7 +75,13 @@ final class MemberGuard {
       // A typed write keeps the membership, and a typed delete removes the member's key.
       if (!checkedOids.contains(previousOid)
           || !(write.envelope() == null
-              ? writesMemberKey(maps, oid)
+              ? writesMemberKey(
+                  memberMapsByCollection.computeIfAbsent(
+                      previousOid,
+                      _ ->
+                          selectMemberMaps(
+                              footprint, findIntactVersion(versions, previousOid, publishedTid))),
+                  oid)
               : collectionOid == previousOid)) {
         return createRefusal(oid, previousOid);
       }
@@ -83,16 +89,27 @@ final class MemberGuard {
     return null;
   }
 
-  /** Moves the matching map to the front of {@code maps}, where the next member finds it. */
+  /**
+   * Returns the vote's write of the map of members, which is the first reference of a collection's
+   * {@code definitions}. If they are unreadable or list no reference, it returns every map.
+   */
+  private static List<MapFootprint> selectMemberMaps(
+      Footprint footprint, @Nullable Version definitions) {
+    OptionalLong rootOid = findFirstReference(definitions == null ? null : definitions.envelope());
+    return footprint.maps().stream()
+        .filter(map -> rootOid.isEmpty() || map.rootOid() == rootOid.getAsLong())
+        .toList();
+  }
+
+  private static OptionalLong findFirstReference(byte @Nullable [] envelope) {
+    return envelope != null && TypedObjects.isTypedObject(viewData(envelope))
+        ? Envelope.streamReferencedOids(Compression.expand(envelope)).findFirst()
+        : OptionalLong.empty();
+  }
+
   private static boolean writesMemberKey(List<MapFootprint> maps, long oid) {
     KeyInterval key = KeyInterval.ofKey(TypedObjects.encodeMemberKey(oid));
-    for (int index = 0; index < maps.size(); index++) {
-      if (maps.get(index).write().operations().hasKeyIn(key)) {
-        Collections.rotate(maps.subList(0, index + 1), 1);
-        return true;
-      }
-    }
-    return false;
+    return maps.stream().anyMatch(map -> map.write().operations().hasKeyIn(key));
   }
 
   private boolean mayHaveCollections(ReplacedVersions versions, long publishedTid) {
@@ -111,11 +128,10 @@ final class MemberGuard {
     return false;
   }
 
-  /** Returns null for a damaged record, which only a byte-level write can replace. */
-  private static @Nullable Version findIntactVersion(
-      ReplacedVersions versions, long oid, long tid) {
+  /** Returns null for an absent or damaged record, which only a byte-level write can replace. */
+  private @Nullable Version findIntactVersion(ReplacedVersions versions, long oid, long tid) {
     try {
-      return versions.loadVersion(oid, tid);
+      return store.getCurrentTid(oid) > 0 ? versions.loadVersion(oid, tid) : null;
     } catch (DamagedRecordException _) {
       return null;
     }
