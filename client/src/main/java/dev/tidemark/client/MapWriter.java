@@ -100,7 +100,7 @@ public final class MapWriter extends MapReader {
 
   /**
    * Removes every entry, and conflicts with every concurrent write of the map. To detect a faulty
-   * cache, it first reads again from a server what this transaction's cursors have read of the map.
+   * cache, it first reads again from a server what this transaction has read of the map.
    */
   public void clear() {
     resetMap(Action.CLEAR);
@@ -123,6 +123,7 @@ public final class MapWriter extends MapReader {
 
   private void resetMap(Action action) {
     prepareWrite().verifyScans(stored::openServerCursor);
+    changes.verifyLookups(stored::fetchKeyPages);
     changes.reset(action);
   }
 

@@ -16,6 +16,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
@@ -23,6 +24,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -157,10 +159,14 @@ final class StoredEntries {
 
   private void rememberKeys(List<byte[]> keys) {
     forgetKeysIfFull();
+    fetchKeyPages(
+        keys.stream().filter(key -> !rememberedKeys.containsKey(key)).toList(), this::rememberKey);
+  }
+
+  /** Passes each storable key to {@code pageConsumer} with its page, which bypasses every cache. */
+  void fetchKeyPages(Collection<byte[]> keys, BiConsumer<byte[], TreeNode> pageConsumer) {
     TreeSet<byte[]> unknownKeys = new TreeSet<>(Arrays::compareUnsigned);
-    keys.stream()
-        .filter(key -> isStorable(key) && !rememberedKeys.containsKey(key))
-        .forEach(unknownKeys::add);
+    keys.stream().filter(StoredEntries::isStorable).forEach(unknownKeys::add);
     while (!unknownKeys.isEmpty()) {
       List<byte[]> batch = new ArrayList<>();
       int sizeBytes = 0;
@@ -174,7 +180,7 @@ final class StoredEntries {
       TreeNode page = fetchPage(new MapQuery.Keys(batch), 0);
       KeyInterval covered = new KeyInterval(page.lowKey(), page.highKey());
       while (!unknownKeys.isEmpty() && covered.contains(unknownKeys.first())) {
-        rememberKey(unknownKeys.removeFirst(), page);
+        pageConsumer.accept(unknownKeys.removeFirst(), page);
       }
     }
   }

@@ -7,6 +7,7 @@ import dev.tidemark.tree.MapWrite.KeyRead;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +47,7 @@ public final class MapChanges {
   private final ScannedEntries scannedEntries = new ScannedEntries();
   private Action action = Action.UPDATE;
   private long sizeBytes;
-  private boolean hasFaultyScan;
+  private boolean hasFaultyRead;
 
   public MapChanges(int maxNodeBytes) {
     this(maxNodeBytes, false);
@@ -97,8 +99,31 @@ public final class MapChanges {
    */
   public void verifyScans(Function<KeyInterval, EntryCursor> serverEntries) {
     if (showsStoredEntries() && !uncached) {
-      hasFaultyScan |= !scannedEntries.matchesEntries(listScannedIntervals(), serverEntries);
+      hasFaultyRead |= !scannedEntries.matchesEntries(listScannedIntervals(), serverEntries);
     }
+  }
+
+  /**
+   * Like {@link #verifyScans}, for lookups.
+   *
+   * @param serverPages passes each of the given keys to the consumer, with a page that covers it
+   */
+  public void verifyLookups(
+      BiConsumer<Collection<byte[]>, BiConsumer<byte[], TreeNode>> serverPages) {
+    if (!showsStoredEntries() || uncached) {
+      return;
+    }
+    Map<byte[], Integer> checksumsByKey = new TreeMap<>(Arrays::compareUnsigned);
+    for (StoredRead read : storedReads) {
+      int checksum = TreeEntry.computeChecksum(read.entry());
+      hasFaultyRead |= checksumsByKey.computeIfAbsent(read.key(), _ -> checksum) != checksum;
+    }
+    serverPages.accept(
+        checksumsByKey.keySet(),
+        (key, page) ->
+            hasFaultyRead |=
+                !Objects.equals(
+                    checksumsByKey.get(key), TreeEntry.computeChecksum(page.findEntry(key))));
   }
 
   /** Replaces the earlier operations with {@code newAction}, which writes every key. */
@@ -241,19 +266,16 @@ public final class MapChanges {
             }
           });
     }
-    if (hasFaultyScan) {
+    if (hasFaultyRead) {
       reads.addAll(CONTRADICTORY_READS);
     }
     return List.copyOf(reads);
   }
 
-  /** Returns whether the commit replaces the stored entry of {@code key}. */
+  /** Returns whether an operation replaces the stored entry of {@code key}. */
   private boolean overwritesKey(byte[] key) {
-    if (action != Action.UPDATE) {
-      return !action.isCreate();
-    }
     Operation operation = operations.get(key);
-    return operation != null && operation.kind() != Kind.ADD;
+    return showsStoredEntries() && operation != null && operation.kind() != Kind.ADD;
   }
 
   private List<KeyInterval> listScannedIntervals() {

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -243,6 +244,39 @@ class MapAccessTest {
           map.clear();
         });
     assertThat(readCounts(handle)).isEmpty();
+  }
+
+  @Test
+  void correctLookupsOfSeveralPagesCommitAfterAClear() {
+    MapHandle handle = createMap(false);
+    List<byte[]> keys =
+        IntStream.range(0, 3 * MapQuery.MAX_PAGE_ENTRIES)
+            .mapToObj(index -> new byte[] {4, (byte) (index >> 8), (byte) index})
+            .toList();
+    updateMap(handle, map -> keys.stream().skip(100).forEach(key -> map.add(key, 1)));
+    updateMap(
+        handle,
+        map -> {
+          map.loadPaths(keys);
+          keys.forEach(map::findEntry);
+          map.findEntry(keys.getLast());
+          map.findEntry(new byte[MapQuery.MAX_KEY_BYTES + 1]);
+          map.clear();
+        });
+    assertThat(readCounts(handle)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4})
+  void staleLookupConflictsAfterClearDespiteACorrectSecondRead(int key) {
+    assertCacheFault(
+        map -> changeKey(map, key),
+        (map, cache) -> {
+          map.findEntry(encodeKey(key));
+          cache.nodes.clear();
+          map.findEntry(encodeKey(key));
+          map.clear();
+        });
   }
 
   private void assertCacheFault(
