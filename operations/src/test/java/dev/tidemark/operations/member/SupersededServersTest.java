@@ -51,6 +51,23 @@ class SupersededServersTest {
   }
 
   @Test
+  void formerMajorityDoesNotServeAfterRecovery() throws IOException {
+    recoverServer();
+    TestCluster.restartServer(cluster, 0);
+    List<Integer> supersededIds = List.of(1, 2);
+
+    supersededIds.forEach(cluster::startServer);
+
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .failFast(SECOND_CLUSTER, () -> supersededIds.stream().anyMatch(this::isServing))
+        .until(() -> supersededIds.stream().allMatch(id -> cluster.getProcess(id).isEmpty()));
+    assertRetirementIsDurable(1);
+    assertRetirementIsDurable(2);
+    cluster.awaitServing(0);
+  }
+
+  @Test
   void startingServerRetiresIfItsSuccessorHasAMembersAddress() throws IOException {
     recoverServer();
     // The successor's requests go to its own address, which leaves only the query of a start.
@@ -137,9 +154,12 @@ class SupersededServersTest {
 
     await()
         .atMost(Duration.ofMinutes(2))
-        .failFast(
-            SECOND_CLUSTER, () -> cluster.findStatus(1).filter(ServerStatus::serving).isPresent())
+        .failFast(SECOND_CLUSTER, () -> isServing(1))
         .until(() -> cluster.getProcess(1).isEmpty());
+  }
+
+  private boolean isServing(int serverId) {
+    return cluster.findStatus(serverId).filter(ServerStatus::serving).isPresent();
   }
 
   private void recoverServer(Object... options) {

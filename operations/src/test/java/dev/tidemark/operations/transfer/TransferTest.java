@@ -3,6 +3,7 @@ package dev.tidemark.operations.transfer;
 import static dev.tidemark.operations.CommandOutcome.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.client.ConflictException;
 import dev.tidemark.client.ObjectVersion;
@@ -128,8 +129,7 @@ class TransferTest {
     assertThat(reader.listOids(partialTid, 0, ImportMarker.OID).count()).isBetween(1L, 4999L);
     target.restart();
 
-    try (TidemarkClient application =
-        target.createClientBuilder().unavailableTimeout(Duration.ofSeconds(2)).connect()) {
+    try (TidemarkClient application = connectToTarget(Duration.ofSeconds(2))) {
       assertThatThrownBy(() -> application.begin().preload(1, firstOid))
           .isInstanceOf(UnavailableException.class)
           .hasMessageContaining("import");
@@ -510,5 +510,15 @@ class TransferTest {
 
   private static CommandOutcome runVerify(EmbeddedServer server) {
     return runCommand(new VerifyCommand(), "--servers", server.getAddress());
+  }
+
+  /** Retries the handshake, which may exceed a short {@code unavailableTimeout} on a slow host. */
+  private TidemarkClient connectToTarget(Duration unavailableTimeout) {
+    return await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreException(UnavailableException.class)
+        .until(
+            () -> target.createClientBuilder().unavailableTimeout(unavailableTimeout).connect(),
+            _ -> true);
   }
 }

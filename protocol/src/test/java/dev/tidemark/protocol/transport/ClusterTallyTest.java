@@ -97,6 +97,8 @@ class ClusterTallyTest {
     ClusterTally tally = createTally(OWN, null, null, null, null, null, null);
     assertThat(tally.chooseCluster(null)).isEqualTo(new Chosen(OWN.cluster()));
     assertThat(tally.chooseCluster(FOREIGN.cluster().databaseId())).isInstanceOf(Rejected.class);
+    assertThat(createTally(null, null, null, COPY, COPY).chooseCluster(null))
+        .isInstanceOf(Rejected.class);
     Identity listedCopy = new Identity(COPY.cluster(), false, List.of("0", "1", "2"));
     assertThat(createTally(listedCopy, null, null, null, null, null, null).chooseCluster(null))
         .isInstanceOf(Rejected.class);

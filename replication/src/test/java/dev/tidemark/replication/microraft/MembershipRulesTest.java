@@ -136,6 +136,8 @@ class MembershipRulesTest {
     List<Member> members = new ArrayList<>(startCluster(4).stream().map(Node::getMember).toList());
     Member promoted = addReplica().toVoter();
     members.add(promoted);
+    // The promotion starts only if the leader knows that every voter is current.
+    cluster.changeMembers(cluster.waitForLeader().getLog().getMembers());
     List<Node> nodes = cluster.getNodesByRole();
     CountDownLatch stallEnd = new CountDownLatch(1);
     nodes.subList(2, 4).forEach(stalled -> cluster.setWriteHook(stalled, stallEnd::await));
@@ -200,6 +202,25 @@ class MembershipRulesTest {
     cluster.getFailures().removeIf(failure -> failure.toString().contains(WRITE_FAILURE));
   }
 
+  @Test
+  void removedServersWithOneOldAndTwoEmptyDisksElectNobody() throws IOException {
+    List<Node> founders = startCluster(3);
+    List<Member> members = new ArrayList<>(founders.stream().map(Node::getMember).toList());
+    for (Node replaced : founders.reversed()) {
+      members.add(addReplica().toVoter());
+      cluster.stop(replaced);
+      members.remove(replaced.getMember());
+      cluster.changeMembers(members);
+    }
+    cluster.commit();
+    cluster.getRunningNodes().forEach(cluster::stop);
+    for (Node wiped : founders.subList(0, 2)) {
+      cluster.restoreBackup(wiped, FaultyCluster.EMPTY_DISK);
+    }
+
+    startAndAssertNoLeader(founders, Duration.ofSeconds(30));
+  }
+
   /** Removed servers are in this state if one missed its removal, and the others were emptied. */
   @Test
   void oneOldAndTwoEmptyDisksElectNobody() throws IOException {
@@ -213,6 +234,25 @@ class MembershipRulesTest {
     }
 
     startAndAssertNoLeader(nodes, Duration.ofSeconds(3));
+  }
+
+  /** An election between the snapshot and the outage adds an entry, and the test then passes. */
+  @Test
+  @ExpectedFailure(bug = 59, message = OUTDATED_LEADER, race = true)
+  void serverThatIsRestoredToJustBeforeAnOutageElectsNobody() throws IOException {
+    List<Node> nodes = startCluster(3);
+    Node restored = nodes.get(1);
+    cluster.stop(restored);
+    FaultyCluster.Backup backup = cluster.takeBackup(restored);
+    byte[] marker = Files.readAllBytes(cluster.getMarkerFile(restored));
+    restored.start(false);
+    cluster.stop(nodes.getLast());
+    cluster.commit();
+    cluster.getRunningNodes().forEach(cluster::stop);
+    cluster.restoreBackup(restored, backup);
+    Files.write(cluster.getMarkerFile(restored), marker);
+
+    startAndAssertNoLeader(nodes.subList(1, 3), Duration.ofSeconds(30));
   }
 
   @Test
