@@ -7,7 +7,7 @@
 - **Fix:** A vote reply states whether the voter's log is empty, and such an election needs a majority of voters that have a log.
 - **Cost:** A cluster that has really lost half of its disks or more needs `member recover`; it used to continue, possibly without
   saved commits. The reply has one more byte, which 0.2 ignores and does not send, so the rule needs upgraded servers.
-- **Test:** `MembershipRulesTest.oneOldAndTwoEmptyDisksElectNobody`.
+- **Test:** `MembershipRulesTest`: `removedServersWithOneOldAndTwoEmptyDisksElectNobody` and `oneOldAndTwoEmptyDisksElectNobody`.
 
 ## After `member recover`
 

@@ -6,14 +6,14 @@
 - **Partial fix:** The other voters are witnesses of what happened before they stopped. The leader sends with each append the last
   committed index that every voter has acknowledged. A follower keeps it in its marker, and repeats it in its vote requests unless the membership
   has changed since. A verified voter whose log ends before that index was rolled back, and becomes unverified (`DiskFence`). That covers
-  every snapshot from before the outage of C, if C stayed for another heartbeat.
+  a snapshot if every voter acknowledged a later entry before the outage of C, and C stayed for another heartbeat.
 - **Why it is sound:** Becoming unverified is the `REBOOTS` step of `models/rejoin.pml`, which is safe with two of them and a loss (13.8 million states).
   The model has no rollback of a marker, so it does not check the detection. An intact voter never loses a committed entry: with the check turned
   into an error, 7,000 simulated runs with faults and membership changes raised none.
 - **Cost:** 8 bytes in each append and vote request, which 0.2 ignores and does not send, and one more write to the marker for each advance.
-- **No complete fix exists** if the snapshot is from the outage of C. Take a second execution, in which B only pauses at the snapshot, and A stops before any commit. B and C have the
+- **No complete fix exists** if the snapshot is from the outage of C, or from an idle period that lasted until it. Take a second execution, in which B only pauses at the snapshot, and A stops before any commit. B and C have the
   same disks, memory and messages in both. In the second they are a healthy majority and must elect a primary, so they do in the first.
 - **Rejected.** Only an input from outside the snapshot separates the two. A clock jump does not: a pause causes one too, and
   a clock step on two of three machines would stop commits while the third is down. A hypervisor's generation ID does, but needs a virtual machine to test.
 - **Test:** `DiskFenceTest.machineThatIsRestoredWithItsMarkerIsFencedByAnEntryThatItAcknowledged`. For the remainder,
-  `MembershipRulesTest.serverThatIsRestoredWithItsMarkerElectsNobody`, an expected failure.
+  the expected failures `serverThatIsRestoredWithItsMarkerElectsNobody` and `serverThatIsRestoredToJustBeforeAnOutageElectsNobody` in `MembershipRulesTest`.
