@@ -7,6 +7,8 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -30,31 +32,42 @@ public final class FreePorts {
   private FreePorts() {}
 
   /** Returns a port that is free now, and that this JVM has not been given recently. */
-  public static synchronized int findPort() {
-    for (int attempt = FIRST_PORT; attempt < END_PORT; attempt++) {
-      nextPort = nextPort + 1 == END_PORT ? FIRST_PORT : nextPort + 1;
-      try (ServerSocket socket = new ServerSocket(nextPort, 1, InetAddress.getLoopbackAddress())) {
-        reservations.add(new DatagramSocket(nextPort, InetAddress.getLoopbackAddress()));
-        if (reservations.size() > MAX_RESERVATIONS) {
-          reservations.remove().close();
-        }
-        return socket.getLocalPort();
-      } catch (IOException _) {
-        // In use; try the next.
-      }
-    }
-    throw new IllegalStateException("No free port from " + FIRST_PORT + " to " + END_PORT);
+  public static int findPort() {
+    return findRange(1);
   }
 
   /** Returns the first of {@code count} consecutive free ports. */
   public static synchronized int findRange(int count) {
-    int firstPort = findPort();
-    for (int lastPort = firstPort; lastPort - firstPort + 1 < count; ) {
-      int port = findPort();
-      firstPort = port == lastPort + 1 ? firstPort : port;
-      lastPort = port;
+    // An incomplete range must not evict the reservations of servers that are down.
+    List<DatagramSocket> range = new ArrayList<>();
+    for (int attempt = FIRST_PORT; attempt < END_PORT; attempt++) {
+      nextPort = nextPort + 1 == END_PORT ? FIRST_PORT : nextPort + 1;
+      if (nextPort == FIRST_PORT) {
+        releasePorts(range);
+      }
+      try {
+        // UDP first: a TCP probe of another JVM's port could fail the start of its server.
+        range.add(new DatagramSocket(nextPort, InetAddress.getLoopbackAddress()));
+        new ServerSocket(nextPort, 1, InetAddress.getLoopbackAddress()).close();
+      } catch (IOException _) {
+        releasePorts(range);
+      }
+      if (range.size() == count) {
+        reservations.addAll(range);
+        while (reservations.size() > MAX_RESERVATIONS) {
+          reservations.remove().close();
+        }
+        return nextPort - count + 1;
+      }
     }
-    return firstPort;
+    releasePorts(range);
+    throw new IllegalStateException(
+        "No " + count + " consecutive free ports from " + FIRST_PORT + " to " + END_PORT);
+  }
+
+  private static void releasePorts(List<DatagramSocket> range) {
+    range.forEach(DatagramSocket::close);
+    range.clear();
   }
 
   public static String findAddress() {
