@@ -38,16 +38,21 @@ final class Futures {
     try {
       return future.join();
     } catch (CompletionException e) {
-      throw unwrap(e);
+      throw unwrap(future, e);
     }
   }
 
   /** Returns the cause, which belongs to this one call, with the caller's stack trace. */
-  private static RuntimeException unwrap(Exception wrapper) {
+  private static RuntimeException unwrap(CompletableFuture<?> future, Exception wrapper) {
     if (wrapper.getCause() instanceof RuntimeException cause) {
       cause.fillInStackTrace();
       return cause;
     }
-    return new TidemarkException("Internal error", wrapper.getCause());
+    TidemarkException failure =
+        future instanceof ReplyFuture<?> reply
+            ? reply.createLostResultException("Internal error")
+            : new TidemarkException("Internal error");
+    failure.initCause(wrapper.getCause());
+    return failure;
   }
 }

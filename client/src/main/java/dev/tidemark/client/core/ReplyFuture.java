@@ -1,10 +1,14 @@
 package dev.tidemark.client.core;
 
+import dev.tidemark.client.CommitOutcomeUnknownException;
 import dev.tidemark.client.TidemarkException;
+import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.transport.CompletionWaiter;
 import dev.tidemark.protocol.transport.Scheduler;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A result that its waiter can read from the socket itself, as can those of dependent stages. */
 public final class ReplyFuture<T> extends CompletableFuture<T>
@@ -15,6 +19,7 @@ public final class ReplyFuture<T> extends CompletableFuture<T>
   // Confined to the waiter.
   private boolean heapErrorSeen;
   private long heapErrorNanos;
+  private @Nullable Supplier<@Nullable CommitId> lastCommitId;
 
   ReplyFuture(Session session) {
     this(session, session.heapErrors.getHandledCount());
@@ -28,6 +33,19 @@ public final class ReplyFuture<T> extends CompletableFuture<T>
   /** See {@link Scheduler#pollUntilDone}. */
   public void pollUntilDone(boolean durable) {
     session.scheduler.pollUntilDone(this, durable);
+  }
+
+  /** Makes this the result of a commit, whose latest attempt has the ID from {@code source}. */
+  void setCommitIdSource(Supplier<@Nullable CommitId> source) {
+    lastCommitId = source;
+  }
+
+  /** Returns the exception for a result that an {@link Error} has lost. It claims no outcome. */
+  public TidemarkException createLostResultException(String reason) {
+    CommitId commitId = lastCommitId == null ? null : lastCommitId.get();
+    return commitId == null
+        ? new TidemarkException(reason)
+        : new CommitOutcomeUnknownException(commitId, reason);
   }
 
   /**
@@ -44,8 +62,7 @@ public final class ReplyFuture<T> extends CompletableFuture<T>
     Duration timeout = session.options.unavailableTimeout().plus(session.options.commitTimeout());
     if (session.getNanos() - heapErrorNanos >= timeout.toNanos()) {
       completeExceptionally(
-          new TidemarkException(
-              "An OutOfMemoryError interrupted the call; its outcome is unknown"));
+          createLostResultException("An OutOfMemoryError has lost the result of the call"));
     }
   }
 

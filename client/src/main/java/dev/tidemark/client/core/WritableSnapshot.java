@@ -53,6 +53,7 @@ public final class WritableSnapshot extends Snapshot {
   private String label = "";
   private byte[] metadata = new byte[0];
   private Consumer<CommitId> commitIdObserver = _ -> {};
+  private volatile @Nullable CommitId lastCommitId;
   private long reservationId;
   private @Nullable CommitRequest votedRequest;
   private @Nullable GrantedVote grantedVote;
@@ -349,7 +350,7 @@ public final class WritableSnapshot extends Snapshot {
             resolvedTids,
             addedReferences,
             danglingAllowed,
-            commitIdObserver,
+            commitIdObserver.andThen(commitId -> lastCommitId = commitId),
             session.options.name(),
             label,
             metadata,
@@ -466,7 +467,12 @@ public final class WritableSnapshot extends Snapshot {
   }
 
   private CompletableFuture<Long> closeAfter(CompletableFuture<Long> tid) {
-    return (!hasWrites() ? tid.thenApply(_ -> point.tid()) : tid).whenComplete((_, _) -> close());
+    CompletableFuture<Long> result =
+        (!hasWrites() ? tid.thenApply(_ -> point.tid()) : tid).whenComplete((_, _) -> close());
+    if (result instanceof ReplyFuture<Long> reply) {
+      reply.setCommitIdSource(() -> lastCommitId);
+    }
+    return result;
   }
 
   private static long mergeConditions(long oid, long first, long second) {

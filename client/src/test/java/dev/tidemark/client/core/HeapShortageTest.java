@@ -3,9 +3,11 @@ package dev.tidemark.client.core;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.client.CommitOutcomeUnknownException;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.UnavailableException;
 import dev.tidemark.client.core.ScriptedConnection.Request;
+import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.Message.QueryOutcome;
@@ -13,6 +15,8 @@ import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.Saved;
 import dev.tidemark.protocol.Message.Verdict;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -114,6 +118,26 @@ class HeapShortageTest extends ScriptedSession {
     lost.failIfAbandoned();
 
     assertThat(lost.exceptionNow()).isExactlyInstanceOf(TidemarkException.class);
+  }
+
+  @Test
+  void lostResultOfCommitNamesItsId() {
+    WritableSnapshot transaction = begin();
+    List<CommitId> commitIds = new ArrayList<>();
+    transaction.setCommitIdObserver(commitIds::add);
+    transaction.write(X, WritableSnapshot.AS_READ, encodeVersion(X, 20));
+    ReplyFuture<Long> commit = (ReplyFuture<Long>) transaction.commit();
+    scheduler.runDueTasks();
+    failDuringInvalidation();
+
+    commit.failIfAbandoned();
+    scheduler.pause(UNAVAILABLE_TIMEOUT.plus(COMMIT_TIMEOUT));
+    commit.failIfAbandoned();
+
+    assertThat(commit.exceptionNow())
+        .isInstanceOfSatisfying(
+            CommitOutcomeUnknownException.class,
+            unknown -> assertThat(commitIds).containsExactly(unknown.getCommitId()));
   }
 
   private static void throwError() {

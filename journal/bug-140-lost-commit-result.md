@@ -1,0 +1,9 @@
+# Bug 140: a saved commit threw a plain exception after an `OutOfMemoryError`
+
+- **Found by** an independent model-written test of the fix of [bug 42](bug-42-heap-or-descriptor-shortage.md), in 5 of 30 runs.
+- **Symptom.** `commit` threw a `TidemarkException` without a commit ID, although it was saved. The manual says that such an exception
+  means that nothing was saved.
+- **Cause.** The future that the caller abandons, or whose stage fails with an `Error`, did not know that it belongs to a commit.
+- **Fix.** A transaction keeps the ID of its latest attempt, and both paths report it in a `CommitOutcomeUnknownException`.
+- **Cost.** One volatile write for each attempt.
+- **Test.** `HeapShortageTest.lostResultOfCommitNamesItsId` covers the abandoned future; the failed stage has no test.
