@@ -32,6 +32,9 @@ final class Heartbeat {
   /** A ping waits behind the bytes before it; this allows for a link of 1 MB/s. */
   private static final long NANOS_PER_QUEUED_BYTE = 1_000;
 
+  /** More unacknowledged bytes than this indicate an upload rather than pings and reads. */
+  private static final long MIN_UPLOAD_BYTES = 64 << 10;
+
   private static final long NO_UNANSWERED_PING = -1;
 
   private final long pingIntervalNanos;
@@ -42,6 +45,7 @@ final class Heartbeat {
   private long unansweredNanos = NO_UNANSWERED_PING;
   private long minPongDelayNanos;
   private boolean messageSinceTick;
+  private boolean receivingPartialMessage;
   private long receivedBytes;
   private long sentBytes;
   private long sentBytesAtLastPing;
@@ -99,13 +103,19 @@ final class Heartbeat {
 
   /** Notes the connection's totals before a tick. Part of a message is a sign of life. */
   void recordTraffic(long totalReceivedBytes, long totalSentBytes) {
-    if (totalReceivedBytes != receivedBytes && !messageSinceTick) {
+    receivingPartialMessage = totalReceivedBytes != receivedBytes && !messageSinceTick;
+    if (receivingPartialMessage) {
       silenceNanos = 0;
       unansweredNanos = NO_UNANSWERED_PING;
     }
     messageSinceTick = false;
     receivedBytes = totalReceivedBytes;
     sentBytes = totalSentBytes;
+  }
+
+  /** Returns whether the last tick saw an upload, or received only a part of a message. */
+  boolean isTransferInProgress() {
+    return receivingPartialMessage || sentBytes - acknowledgedBytes > MIN_UPLOAD_BYTES;
   }
 
   void recordPong(Pong pong, long nowNanos) {

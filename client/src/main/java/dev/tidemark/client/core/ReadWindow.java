@@ -4,7 +4,9 @@ import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Refused;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.SequencedMap;
+import java.util.Set;
 
 /**
  * Bounds the unanswered reads of one link. A server stops reading a connection that has more than
@@ -16,16 +18,22 @@ final class ReadWindow {
 
   private record QueuedRead(int oidCount, Runnable sender) {}
 
+  private static final class OpenRead {
+    long requestId;
+
+    /** The counted time since the request was sent or last answered. */
+    long waitNanos;
+  }
+
   private final Link link;
   private final int maxRequestCount;
   private final SequencedMap<Operation<?>, QueuedRead> queue = new LinkedHashMap<>();
+  private final Set<OpenRead> openReads = new LinkedHashSet<>();
 
-  /** The value of {@link #waitClockNanos} at which each open request was sent or last answered. */
-  private final SequencedMap<Link.ReplyHandler, Long> waitStartsByRequest = new LinkedHashMap<>();
+  /** The lowest ID among the link's reads that were answered since {@link #countWait}. */
+  private long minAnsweredRequestId = Long.MAX_VALUE;
 
-  private long waitClockNanos;
   private int openOidCount;
-  private int openRequestCount;
   private boolean answeredSinceTick;
 
   ReadWindow(Link link, int maxRequestCount) {
@@ -49,19 +57,20 @@ final class ReadWindow {
   /** Sends a request, which counts as {@code oidCount} OIDs until its last reply. */
   void sendRequest(Message request, int oidCount, Link.ReplyHandler handler) {
     openOidCount += oidCount;
-    openRequestCount++;
+    OpenRead read = new OpenRead();
+    openReads.add(read);
     Link.ReplyHandler countingHandler =
         new Link.ReplyHandler() {
           @Override
           public boolean onReply(Message reply) {
             answeredSinceTick |= !(reply instanceof Refused);
+            read.waitNanos = 0;
+            link.foregroundReads.recordReply(read.requestId);
+            link.bulkReads.recordReply(read.requestId);
             boolean complete = handler.onReply(reply);
             if (complete) {
               openOidCount -= oidCount;
-              openRequestCount--;
-              waitStartsByRequest.remove(this);
-            } else {
-              waitStartsByRequest.putLast(this, waitClockNanos);
+              openReads.remove(read);
             }
             return complete;
           }
@@ -71,20 +80,29 @@ final class ReadWindow {
             handler.onLinkLost();
           }
         };
-    waitStartsByRequest.put(countingHandler, waitClockNanos);
-    link.sendRequest(request, countingHandler);
+    read.requestId = link.sendRequest(request, countingHandler);
   }
 
-  /** Adds {@code nanos} to the wait of each open request. */
+  private void recordReply(long requestId) {
+    minAnsweredRequestId = Math.min(minAnsweredRequestId, requestId);
+  }
+
+  /**
+   * Adds {@code nanos} to the wait of each open request, unless an earlier read was answered since
+   * the last call: the request is then queued behind the client's own backlog.
+   */
   void countWait(long nanos) {
-    waitClockNanos += nanos;
+    for (OpenRead read : openReads) {
+      if (read.requestId <= minAnsweredRequestId) {
+        read.waitNanos += nanos;
+      }
+    }
+    minAnsweredRequestId = Long.MAX_VALUE;
   }
 
   /** Returns the longest time that an open request has waited for its next reply. */
   long getMaxWaitNanos() {
-    return waitStartsByRequest.isEmpty()
-        ? 0
-        : waitClockNanos - waitStartsByRequest.firstEntry().getValue();
+    return openReads.stream().mapToLong(read -> read.waitNanos).max().orElse(0);
   }
 
   void sendQueued() {
@@ -116,7 +134,7 @@ final class ReadWindow {
   }
 
   private boolean hasCapacity(int oidCount) {
-    return openOidCount + oidCount <= MAX_OID_COUNT && openRequestCount < maxRequestCount;
+    return openOidCount + oidCount <= MAX_OID_COUNT && openReads.size() < maxRequestCount;
   }
 
   /** Gives a read that has made progress another {@code unavailableTimeout}. */

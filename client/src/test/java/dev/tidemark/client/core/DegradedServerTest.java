@@ -9,6 +9,8 @@ import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.Message.Verdict;
 import dev.tidemark.protocol.Message.Welcome;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
@@ -101,6 +103,48 @@ class DegradedServerTest extends ScriptedSession {
     }
 
     assertThat(connections).hasSize(1);
+  }
+
+  @Test
+  void clientStaysWhileEarlierReadsAreAnswered() {
+    List<ScriptedConnection.Request<Load>> requests = new ArrayList<>();
+    for (int oid = 1; oid <= 50; oid++) {
+      var _ = begin().load(oid);
+      requests.add(server.expect(Load.class));
+    }
+
+    for (ScriptedConnection.Request<Load> request : requests) {
+      replyOpen(request, request.message().oids()[0], 5);
+      scheduler.advance(Duration.ofMillis(100));
+      assertThat(connections).hasSize(1);
+      server.answerLastPing();
+    }
+  }
+
+  @Test
+  void clientStaysWhileAnUnchunkedReplyArrives() {
+    var _ = begin().load(X);
+    for (int step = 0; step < 10; step++) {
+      for (int tick = 0; tick < 5; tick++) {
+        server.receivedBytes += 1000;
+        scheduler.advance(Duration.ofMillis(100));
+      }
+      assertThat(connections).hasSize(1);
+      server.answerLastPing();
+    }
+  }
+
+  @Test
+  void readWaitExcludesTheDurationOfAnUpload() {
+    var _ = begin().load(X);
+    for (int step = 0; step < 80; step++) {
+      server.sentBytes += 150_000;
+      scheduler.advance(Duration.ofMillis(100));
+      assertThat(connections).hasSize(1);
+      server.answerLastPing();
+    }
+
+    assertThat(answerPingsUntilProbe()).isBetween(Duration.ofSeconds(2), Duration.ofMillis(2500));
   }
 
   @Test

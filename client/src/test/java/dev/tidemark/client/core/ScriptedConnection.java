@@ -27,6 +27,11 @@ final class ScriptedConnection implements Connection {
   private boolean closed;
   private long receivedChunkCount;
 
+  /** The connection's byte counters, which only the test advances. */
+  long receivedBytes;
+
+  long sentBytes;
+
   /** Runs after each message has been queued. */
   Runnable afterSend = () -> {};
 
@@ -88,6 +93,16 @@ final class ScriptedConnection implements Connection {
   @Override
   public long getReceivedChunkCount() {
     return receivedChunkCount;
+  }
+
+  @Override
+  public long getReceivedBytes() {
+    return receivedBytes;
+  }
+
+  @Override
+  public long getSentBytes() {
+    return sentBytes;
   }
 
   boolean isClosed() {

@@ -110,6 +110,25 @@ class SupersededServersTest {
     }
   }
 
+  @Test
+  void servingMajorityRetiresAtTheAddressesOfItsSuccessorsMembers() throws IOException {
+    String addresses =
+        String.join(
+            ",", cluster.getServerIndexes().stream().map(cluster::getClientAddress).toList());
+    recoverServer("--directory", successorDirectory, "--servers", addresses);
+    List.of(1, 2).forEach(cluster::startServer);
+    List.of(1, 2).forEach(cluster::awaitServing);
+
+    try (LocalCluster successor = TestCluster.configure(successorDirectory).create()) {
+      successor.startServer(0);
+
+      assertRetirementIsDurable(1);
+      assertRetirementIsDurable(2);
+      List.of(1, 2).forEach(successor::startServer);
+      successor.getServerIndexes().forEach(successor::awaitServing);
+    }
+  }
+
   /** The manual's procedure for diverged commits makes both changes; either one suffices. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})

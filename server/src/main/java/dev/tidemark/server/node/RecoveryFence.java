@@ -100,11 +100,8 @@ final class RecoveryFence {
     }
   }
 
+  /** A superseded server may hold a member's address. The member itself refuses the cluster ID. */
   private void requestRetirement(SupersededServers.Server server) {
-    if (node.log().getMembers().stream()
-        .anyMatch(member -> member.clientAddress().equals(server.clientAddress()))) {
-      return;
-    }
     try (ControlClient client = connectServer(server.clientAddress(), server.clusterId())) {
       byte[] request = Json.encode(new RetirementRequest(server.clusterId(), clusterId));
       var _ = client.runCommand(RETIRE_COMMAND, request);

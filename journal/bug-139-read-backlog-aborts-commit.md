@@ -1,0 +1,10 @@
+# Bug 139: queued loads on a saturated link aborted a long commit
+
+- **Found by:** an independent model-written test of the fix for bug 98, which caused it. No release has it.
+- **Symptom:** With 150 loading threads on a 12 Mbit/s link, the client changed servers every 10 s. A commit that took 16 s failed as not saved.
+- **Cause:** The wait of a read included the time behind the client's own earlier replies, so a full link looked like a slow disk.
+- **Fix:** A tick does not count for a read if an earlier read was answered in it, if only a part of a message arrived, or if more than
+  64 KiB of sent bytes are unacknowledged. Replies to later reads still do not hide the wait.
+- **Cost:** A client notices a slow disk later, or not at all, while it uploads continuously or gets a reply to an earlier read in every tick.
+- **Test:** `DegradedServerTest`: `clientStaysWhileEarlierReadsAreAnswered`, `clientStaysWhileAnUnchunkedReplyArrives` and
+  `readWaitExcludesTheDurationOfAnUpload`.
