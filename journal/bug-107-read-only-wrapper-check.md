@@ -18,3 +18,4 @@ Loads of its records then raise `UnpicklingError`.
 
 **Test.** `test_wrappers.py`: `test_read_only_storage_refuses_only_a_bypassed_wrapper`, `TestWrapperThatRefusesTheProbe` and
 `test_transformed_root_shows_a_bypassed_read_only_wrapper`.
+The limit has an expected failure, `test_bypassed_read_only_wrapper_is_refused_with_an_untransformed_root`.

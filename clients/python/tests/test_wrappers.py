@@ -3,6 +3,7 @@ from contextlib import closing
 import pytest
 import ZODB
 from BTrees.Length import Length
+from expected_failures import expected_failure
 from helpers import open_connection
 from ZODB.blob import BlobStorage
 from ZODB.DemoStorage import DemoStorage
@@ -192,6 +193,38 @@ def test_transformed_root_shows_a_bypassed_read_only_wrapper(deployment):
     ZODB.DB(HexStorage(TidemarkStorage(deployment.socket_path))).close()
     with pytest.raises(Unsupported, match="bypass"):
         open_read_only(deployment, UntransformingStorage)
+
+
+class MixedRecordStorage(HexStorage):
+    """Also loads the records that were stored without this wrapper."""
+
+    def loadBefore(self, oid, tid):
+        record, *serials = self.base.loadBefore(oid, tid)
+        return self.untransform_record_data(record), *serials
+
+    def untransform_record_data(self, data):
+        return super().untransform_record_data(data) if data.startswith(b".h") else data
+
+
+@expected_failure(bug=107, message="UnpicklingError")
+def test_bypassed_read_only_wrapper_is_refused_with_an_untransformed_root(deployment):
+    with (
+        closing(ZODB.DB(TidemarkStorage(deployment.socket_path))) as database,
+        database.transaction() as connection,
+    ):
+        connection.root()["count"] = Length(1)
+    # This commit transforms the record of the counter, and does not write the root.
+    with (
+        closing(ZODB.DB(MixedRecordStorage(TidemarkStorage(deployment.socket_path)))) as database,
+        database.transaction() as connection,
+    ):
+        connection.root()["count"].change(1)
+
+    with (
+        pytest.raises(Unsupported, match="bypass"),
+        closing(open_read_only(deployment, UntransformingStorage)) as database,
+    ):
+        open_connection(database)[1]["count"]()
 
 
 def test_unregistered_wrapper_with_instances_is_accepted(deployment):
