@@ -43,3 +43,4 @@ of leaves. With four such writers and six writers of objects of up to 6 MB, at m
 
 **Tests.** `CommitShapesTest` shrinks commits until a server process with 256 MiB admits them; splits, counters and references
 ended that server before. `CommitAdmissionTest` covers the charges, concurrent commits and the new primary, and `LockSetTest` the locks.
+It also has the refusal of 140,000 counters as an expected failure.

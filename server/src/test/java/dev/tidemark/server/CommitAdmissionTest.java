@@ -92,6 +92,21 @@ class CommitAdmissionTest {
   }
 
   @Test
+  @ExpectedFailure(bug = 25, message = "a heap of 256MiB")
+  void newCountersWithinTheLimitsOfVersion02AreAdmitted() {
+    int counterCount = 140_000;
+    ScriptedServer.Client writer = new ScriptedServer(256 * MIB, MIB).connect();
+    writer.call(new AllocateOids(counterCount, 0));
+    Consumer<MapChanges> create = map -> map.reset(MapWrite.Action.CREATE);
+    Write[] counters =
+        IntStream.rangeClosed(1, counterCount)
+            .mapToObj(oid -> createWrite(oid, 256, create.andThen(map -> map.add(new byte[0], 1))))
+            .toArray(Write[]::new);
+
+    assertThat(writer.call(writer.createCommit(counters))).isInstanceOf(Saved.class);
+  }
+
+  @Test
   void voteWithAReservationIsRefusedBesideAVoteThatBorrows() {
     assertThat(client.call(client.createVote(false, 0, NO_OIDS, createMaps(1, 7_000))))
         .isInstanceOf(Voted.class);
