@@ -12,4 +12,4 @@
 - **Measured.** Six threads incremented counters while their JVM exhausted its 64 MiB heap 12 times. In four runs every thread resumed, and no count was wrong. Two calls waited for their 40 s timeout, and twice a thread waited for 58 s, probably behind a vote that it had failed to close.
 - **Limits.** The JVM never repeats a class initialization that ran out of heap; if the client needs that class, it stops. Other threads can take the 16 descriptors before the lookup.
 - **Cost.** The cache is discarded, also when the error left it intact. One more timer a second for each client.
-- **Tests.** `HeapShortageTest`, `TimerRetryTest`, `FailedDeliveryTest` and `DescriptorShortageTest`.
+- **Tests.** `HeapShortageTest`, `TimerRetryTest`, `FailedDeliveryTest` and `DescriptorShortageTest`. `ClassInitializationTest` injects the error into static initializers, and is an expected failure.
