@@ -11,10 +11,20 @@
   another machine: the reading now includes the monotonic clock, which all processes of a kernel share. A disagreement was forgotten
   after 10 s, and now lasts 25 hours too. A restore with the same slow clock dropped the client's time as future, and now does so only
   beyond a day.
+- **Two more gaps,** found by an independent model-written test of the operator's tools. A confirmation from before a pause of the
+  server's machine was extrapolated with the clock that had stopped, and overruled every later reading. It now overrules only the
+  connections that already differed when it arrived, so a wrong client that reconnects is believed until the next confirmation. And for
+  10 minutes after a step of the wall clock, the clients were not consulted. Of the wall clock and a client, the alternative is now the
+  one that is farther from the first time, or the later one if they lie on both sides.
 - **Rejected.** A field in `Ping` makes servers of 0.2 close the connection, so the server asks under a request ID that clients of 0.2
   ignore. The backup's clock alone dates only the periods in which a backup ran.
 - **Cost.** Two small messages a second for each client of a standalone server. If its only other machine has a wrong clock, nothing
   tells which is right, and a restore to a time near a commit is refused; a TID still works.
-- **Tests.** `RestoreTest.slowClockDoesNotSelectALaterCommit`, `ClientClocksTest`, `TimeTargetTest`.
+- **Tests.** `RestoreTest.slowClockDoesNotSelectALaterCommit`, `ClientClocksTest`, `ClusterClockTest`, `TimeTargetTest`.
 - **What remains.** If every client shares the server's clock or runs 0.2, all inputs equal those of a correct clock at an earlier time,
   so no rule can tell the two apart. Expected failure: `RestoreTest.slowClockWithoutASecondClockDoesNotSelectALaterCommit`.
+- **Failed attempt for a clock that is over a day slow.** A restore with that clock sees the clients' times as far in the future, and
+  drops them. Never dropping an alternative was tried. It refuses what 0.2 restores, a time during a forward step of the server's wall
+  clock: `BackupTest.restoresToATimeWhileTheClockIsAheadAndKeepsTidsNearIt` failed. Both cases record the same pair of times, so it was
+  undone. A record of which clock gave the alternative could separate them; that format change was not tried. Expected failure:
+  `TimeTargetTest.clockThatIsTwoDaysSlowDoesNotSelectALaterCommit`.

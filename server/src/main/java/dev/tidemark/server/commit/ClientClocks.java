@@ -9,7 +9,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * The last wall-clock reading of each connection to a standalone server, which has no other second
  * clock. A client can only add an alternative to a commit's time, and only while no client on
- * another machine confirms the server's clock. Thread-safe.
+ * another machine has confirmed the server's clock since they began to differ. An earlier
+ * confirmation proves nothing, because a pause of the machine stops all its clocks. Thread-safe.
  */
 public final class ClientClocks {
   private static final int MAX_READING_COUNT = 1024;
@@ -34,13 +35,36 @@ public final class ClientClocks {
     boolean sharesServerClock() {
       return monotonicNanos - queryNanos >= 0 && replyNanos - monotonicNanos >= 0;
     }
+
+    long computeMinMicros(long nowNanos) {
+      return wallMicros + (nowNanos - replyNanos) / 1000;
+    }
+
+    long computeMaxMicros(long nowNanos) {
+      return wallMicros + (nowNanos - queryNanos) / 1000;
+    }
+
+    /**
+     * Returns whether the offset from the server's monotonic clock certainly differs in {@code
+     * later}.
+     */
+    boolean hasOtherOffset(Reading later) {
+      return later.wallMicros > computeMaxMicros(later.replyNanos) + TOLERANCE_MICROS / 2
+          || later.wallMicros < computeMinMicros(later.queryNanos) - TOLERANCE_MICROS / 2;
+    }
   }
 
-  private final SequencedMap<String, Reading> readingsByAddress = new LinkedHashMap<>();
+  /** One connection's {@code last} reading, and the {@code first} that had the same offset. */
+  private record Readings(Reading first, Reading last) {}
+
+  private final SequencedMap<String, Readings> readingsByAddress = new LinkedHashMap<>();
 
   public synchronized void recordReading(String address, Reading reading) {
     if (reading.wallMicros() >= MIN_WALL_MICROS && reading.wallMicros() <= MAX_WALL_MICROS) {
-      readingsByAddress.putLast(address, reading);
+      Readings previous = readingsByAddress.get(address);
+      Reading first =
+          previous == null || previous.first().hasOtherOffset(reading) ? reading : previous.first();
+      readingsByAddress.putLast(address, new Readings(first, reading));
       if (readingsByAddress.size() > MAX_READING_COUNT) {
         readingsByAddress.pollFirstEntry();
       }
@@ -51,28 +75,35 @@ public final class ClientClocks {
   synchronized void discardOldReadings(long nowNanos) {
     readingsByAddress
         .values()
-        .removeIf(reading -> nowNanos - reading.replyNanos() > CONNECTED_READING_NANOS);
+        .removeIf(readings -> nowNanos - readings.last().replyNanos() > CONNECTED_READING_NANOS);
   }
 
   /** Returns a client's time if that disputes {@code serverMicros}, and otherwise the latter. */
   synchronized long findAlternativeMicros(long serverMicros, long nowNanos) {
     long alternativeMicros = serverMicros;
-    for (Reading reading : readingsByAddress.values()) {
+    long disputeAgeNanos = Long.MAX_VALUE;
+    long confirmationAgeNanos = Long.MAX_VALUE;
+    for (Readings readings : readingsByAddress.values()) {
+      Reading reading = readings.last();
       long ageNanos = nowNanos - reading.replyNanos();
       if (ageNanos >= READING_LIFETIME_NANOS) {
         continue;
       }
-      long minMicros = reading.wallMicros() + ageNanos / 1000;
-      long maxMicros = reading.wallMicros() + (nowNanos - reading.queryNanos()) / 1000;
+      long minMicros = reading.computeMinMicros(nowNanos);
+      long maxMicros = reading.computeMaxMicros(nowNanos);
       if (minMicros > serverMicros + TOLERANCE_MICROS
           || maxMicros < serverMicros - TOLERANCE_MICROS) {
-        alternativeMicros = minMicros;
+        long firstAgeNanos = nowNanos - readings.first().replyNanos();
+        if (firstAgeNanos <= disputeAgeNanos) {
+          disputeAgeNanos = firstAgeNanos;
+          alternativeMicros = minMicros;
+        }
       } else if (minMicros >= serverMicros - TOLERANCE_MICROS
           && maxMicros <= serverMicros + TOLERANCE_MICROS
           && !reading.sharesServerClock()) {
-        return serverMicros;
+        confirmationAgeNanos = Math.min(confirmationAgeNanos, ageNanos);
       }
     }
-    return alternativeMicros;
+    return confirmationAgeNanos <= disputeAgeNanos ? serverMicros : alternativeMicros;
   }
 }

@@ -31,6 +31,9 @@ class ClientClocksTest {
 
   @Test
   void oneAgreeingMachineOverrulesWrongClientsUntilTheNextNightlyBackup() {
+    recordReading("first", HOUR_MICROS, false);
+    recordReading("second", HOUR_MICROS, true);
+    advanceTime(Duration.ofSeconds(1));
     recordReading("backup", 0, false);
     advanceTime(Duration.ofHours(24));
     recordReading("first", HOUR_MICROS, false);
@@ -40,6 +43,19 @@ class ClientClocksTest {
     advanceTime(Duration.ofHours(2));
     recordReading("first", HOUR_MICROS, false);
     assertThat(findAlternativeOffset()).isEqualTo(HOUR_MICROS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"connected", "new"})
+  void confirmationBeforeAPauseDoesNotOverruleALaterReading(String address) {
+    recordReading("connected", 0, false);
+    advanceTime(Duration.ofSeconds(1));
+    recordReading("departed", 0, false);
+    advanceTime(Duration.ofSeconds(1));
+
+    recordReading(address, 12_000_000, false);
+
+    assertThat(findAlternativeOffset()).isEqualTo(12_000_000);
   }
 
   @Test

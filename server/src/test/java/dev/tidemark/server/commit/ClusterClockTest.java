@@ -112,6 +112,24 @@ class ClusterClockTest {
         .isEqualTo(CommitTime.createExact(getTrueMicros() + HOUR_MICROS));
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {-12_000_000, -30_000_000})
+  void standaloneServerRecordsAClientsTimeAfterAStep(long steppedErrorMicros) {
+    voterIds = List.of(0);
+    ClusterClock clock = clocks.getFirst();
+    wallErrorMicros[0] = -20_000_000;
+    var _ = clock.readCommitTime();
+    clock
+        .getClientClocks()
+        .recordReading(
+            "client", new ClientClocks.Reading(START_MICROS, -1, getNanos(), getNanos()));
+
+    wallErrorMicros[0] = steppedErrorMicros;
+
+    assertThat(clock.readCommitTime())
+        .isEqualTo(new CommitTime(START_MICROS - 20_000_000, START_MICROS));
+  }
+
   private ClusterClock createClock(int memberId) {
     return new ClusterClock(
         () -> Tids.toInstant(getTrueMicros() + wallErrorMicros[memberId]),
