@@ -18,11 +18,16 @@ and skips up to 2^36 more OIDs. The checkpoint has 8 more bytes, which 0.2 ignor
 
 ## What remains, and why
 
-**Claims.** A restore sees only the backup, which is the same whether or not its cluster later claimed OID x, for any x
-up to three quarters of the range. To avoid every such x, it must skip all of them. A skipped OID cannot be written, so
-`claimOids(x)` and a create of x would then fail on every restored, converted or recovered cluster, where they are
-promised too. The alternative, to refuse claims beyond the margin, refuses an import into a database that is being backed
-up. A random first OID only turns the failure into a probability, and gives up the certainty for ordinary allocation rates.
+**Claims: a failed attempt.** `DataEnd.computeFirstOid` was changed to count its margin from `Limits.MAX_CLAIMED_OID`. The test of a
+claim after the backup then passed. But the restored cluster refused the next test's claim, since every claimable OID was skipped, and
+the margin grew at a quarter of its documented rate. Three tests of `SuccessorTest` failed. The change was undone.
+
+**Claims: why no restore can fix it.** Take one backup, with the next OID n, and any claimable x from n on. In history A the old cluster
+stops after the backup. In history B it claims x and creates that object first. Then all its disks are lost, so `restore` has the same
+input in both, and the same result. For B, that result must never issue x: not by an allocation, and not by `claimOids(x)` with a create.
+That holds for every x, so in A too no claimed OID could be created, on any restored, converted or recovered cluster. But 0.2 documents
+such claims beyond a margin of at most half of the OIDs. One of the two promises fails in one of the histories, also with a random margin.
+Only the old cluster can tell them apart, by refusing claims beyond the margin of any backup, which 0.2 permits too.
 Expected failures: `RestoreTest.oidsClaimedAfterTheBackupAreNotIssued` and `twoRestoresIssueDifferentOids`.
 
 **Restores that cannot be counted.** Two restores from read-only or separate copies have the same input apart from the
@@ -31,3 +36,4 @@ clock. Disjoint ranges of 2^30 for each second would use up all OIDs in 17 minut
 **Residues.** There are four, so a third restore of one backup, or a great-grandparent, can share one. Each doubling of
 their number halves the commit rate up to which TIDs follow the clock. Servers of 0.2 use none, and a successor does not
 keep its ancestors' record of which TIDs had one.
+Expected failure: `RestoreTest.tidOfARestoreFromAnotherCopyIsRefused`.

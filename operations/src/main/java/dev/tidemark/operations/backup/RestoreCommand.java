@@ -7,6 +7,7 @@ import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.OutputOptions;
 import dev.tidemark.server.config.PrivateFiles;
 import dev.tidemark.server.node.ClusterDirectory;
+import dev.tidemark.server.node.DataDirectory;
 import dev.tidemark.server.node.DirectoryLock;
 import dev.tidemark.server.node.NewClusterOptions;
 import dev.tidemark.server.node.StagedCluster;
@@ -83,7 +84,7 @@ public final class RestoreCommand implements Callable<Integer> {
           if (cluster.hasServers()) {
             staged.createServers(manifest.position().databaseId());
           }
-          staged.installEntries(presentEntries);
+          staged.installEntries(staged.listStagedEntries(presentEntries), presentEntries);
         } catch (IOException | RuntimeException failure) {
           staged.discardStaging(failure);
           throw failure;
@@ -119,7 +120,8 @@ public final class RestoreCommand implements Callable<Integer> {
     for (Path entry : entries) {
       Path data =
           Objects.requireNonNullElse(
-              ClusterDirectory.findDataDirectory(entry), entry.resolve("data"));
+              ClusterDirectory.findDataDirectory(entry),
+              DataDirectory.hasStarted(entry) ? entry : entry.resolve("data"));
       if (Files.isDirectory(data)) {
         DirectoryLock.acquire(data).close();
       }

@@ -42,7 +42,10 @@ final class ConvertCommand extends OfflineCommand {
 
   @Override
   String execute(ServerConfig config, DataDirectory directory) throws IOException {
-    directory.getIdentity().checkNotRetired(directory.getPath());
+    if (!SuccessorCluster.formatInterruptionReason(targetDirectory)
+        .equals(directory.getIdentity().retirementReason())) {
+      directory.getIdentity().checkNotRetired(directory.getPath());
+    }
     checkNewMembers(config.getSelf());
     try (OfflineLog log = directory.openOfflineLog(config)) {
       checkSource(config, directory, log);

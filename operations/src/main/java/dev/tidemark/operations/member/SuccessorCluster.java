@@ -21,6 +21,12 @@ import java.util.List;
 record SuccessorCluster(Path path, NewClusterOptions options, boolean dataLossAccepted) {
   private static final String STAGING_DIRECTORY = ".converting";
 
+  /** Returns the source's retirement reason until the cluster in {@code target} is installed. */
+  static String formatInterruptionReason(Path target) {
+    return "the creation of a cluster in %s from it was interrupted; run that command again"
+        .formatted(new ClusterDirectory(target).path());
+  }
+
   /** Creates the cluster with the settings of {@code configFile}, and returns what to do next. */
   String createFrom(Path configFile, ServerConfig config, DataDirectory source, OfflineLog log)
       throws IOException {
@@ -41,15 +47,19 @@ record SuccessorCluster(Path path, NewClusterOptions options, boolean dataLossAc
             ExitCode.IN_USE, layout.path() + " already holds a cluster; nothing was changed");
       }
       long lastTid;
+      List<Path> stagedEntries;
       staged.beginStaging(/* keepMarker= */ false);
       try {
         lastTid = SuccessorState.build(config, source, log, staged.getState(), dataLossAccepted);
         staged.createServers(config.get(Settings.DATABASE_ID));
-        staged.installEntries(interruptedEntries);
+        stagedEntries = staged.listStagedEntries(interruptedEntries);
       } catch (IOException | RuntimeException failure) {
         staged.discardStaging(failure);
         throw failure;
       }
+      // The source is retired first, so that no crash leaves both clusters able to start.
+      source.retire(formatInterruptionReason(path));
+      staged.installEntries(stagedEntries, interruptedEntries);
       source.retire("the cluster in " + layout.path() + " was made from it");
       staged.completeStaging();
       return ("Created a cluster with the commits through TID %s in %s, and retired %s. Copy each"

@@ -3,6 +3,7 @@ package dev.tidemark.operations.backup;
 import static dev.tidemark.operations.CommandOutcome.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.client.HistoryDivergedException;
@@ -12,6 +13,7 @@ import dev.tidemark.operations.CommandOutcome;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.transport.Connection;
 import dev.tidemark.protocol.transport.ConnectionHandler;
+import dev.tidemark.protocol.transport.FreePorts;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.node.ClusterDirectory;
@@ -82,6 +84,44 @@ class RestoreTest {
   }
 
   @Test
+  void forceReplacesADataDirectoryBesideItsServer() {
+    createBackup();
+    String[] options = {
+      "--force",
+      "--servers=" + FreePorts.formatAddress(FreePorts.findRange(101)),
+      "--set=data_directory=../data"
+    };
+    runRestore(options).assertSuccess();
+    EmbeddedServer.start(restored, Map.of()).close();
+
+    runRestore(options).assertSuccess();
+
+    assertThat(restored).isDirectoryRecursivelyContaining("glob:**/replaced-*/data/log");
+    assertThat(restored.resolve("data/log")).doesNotExist();
+    try (EmbeddedServer server = EmbeddedServer.start(restored, Map.of());
+        TidemarkClient client = server.createClientBuilder().connect()) {
+      assertThat(client.<byte[]>read(transaction -> transaction.load(TidemarkClient.ROOT_OID)))
+          .hasSize(1);
+    }
+    assertThat(restored.resolve("data/log")).exists();
+  }
+
+  @Test
+  void forceRefusesTheDirectoryOfARunningServer(@TempDir Path original) {
+    try (EmbeddedServer server = EmbeddedServer.start(original, Map.of())) {
+      storeRoot(server);
+      runBackup(server);
+
+      runCommand(
+              new RestoreCommand(),
+              "--input=" + backup,
+              "--directory=" + original.resolve("server-0"),
+              "--force")
+          .assertFailure(ExitCode.IN_USE, "in use");
+    }
+  }
+
+  @Test
   void forceRefusesARunningServerWithAnExternalDataDirectory(@TempDir Path volume)
       throws IOException {
     createBackup();
@@ -133,10 +173,7 @@ class RestoreTest {
   @ExpectedFailure(bug = 57, message = "a restore to a time before the second commit")
   void slowClockWithoutASecondClockDoesNotSelectALaterCommit(@TempDir Path original)
       throws IOException {
-    TidemarkClientBuilder builder;
-    try (EmbeddedServer server = EmbeddedServer.start(original, Map.of())) {
-      builder = server.createClientBuilder();
-    }
+    TidemarkClientBuilder builder = createServer(original);
     Instant targetTime;
     long laterTid;
     try (TidemarkServer _ =
@@ -205,10 +242,7 @@ class RestoreTest {
       ancestorBuilder = server.createClientBuilder();
     }
     runRestore().assertSuccess();
-    TidemarkClientBuilder restoredBuilder;
-    try (EmbeddedServer server = EmbeddedServer.start(restored, Map.of())) {
-      restoredBuilder = server.createClientBuilder();
-    }
+    TidemarkClientBuilder restoredBuilder = createServer(restored);
     try (TidemarkServer _ = startServerWithCoarseClock(original);
         TidemarkServer _ = startServerWithCoarseClock(restored);
         TidemarkClient ancestorClient = ancestorBuilder.connect();
@@ -219,6 +253,38 @@ class RestoreTest {
         assertThatThrownBy(() -> client.beginAt(ancestorTid).close())
             .isInstanceOf(HistoryDivergedException.class);
       }
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = 54, message = "the TID of the other restore")
+  void tidOfARestoreFromAnotherCopyIsRefused(@TempDir Path otherCluster) throws IOException {
+    createBackup();
+    runCommand(new RestoreCommand(), "--input=" + backup, "--directory=" + otherCluster)
+        .assertSuccess();
+    // A separate copy of the backup lacks the record of that restore.
+    Files.delete(backup.resolve("restore-0"));
+    runRestore().assertSuccess();
+    TidemarkClientBuilder otherBuilder = createServer(otherCluster);
+    TidemarkClientBuilder builder = createServer(restored);
+    InstantSource clock = InstantSource.fixed(Instant.now().plus(Duration.ofHours(1)));
+
+    try (TidemarkServer _ = startServerWithoutClockReadings(otherCluster, clock);
+        TidemarkServer _ = startServerWithoutClockReadings(restored, clock);
+        TidemarkClient otherClient = otherBuilder.connect();
+        TidemarkClient client = builder.connect()) {
+      long otherTid = storeRoot(otherClient);
+      storeRoot(client);
+
+      assertThat(catchThrowable(() -> client.beginAt(otherTid).close()))
+          .as("the TID of the other restore")
+          .isInstanceOf(HistoryDivergedException.class);
+    }
+  }
+
+  private static TidemarkClientBuilder createServer(Path directory) {
+    try (EmbeddedServer server = EmbeddedServer.start(directory, Map.of())) {
+      return server.createClientBuilder();
     }
   }
 

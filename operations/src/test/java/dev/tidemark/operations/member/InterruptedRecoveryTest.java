@@ -9,6 +9,9 @@ import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.operations.CommandOutcome;
 import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.server.config.ServerConfig;
+import dev.tidemark.server.node.ClusterDirectory;
+import dev.tidemark.server.node.DataDirectory;
 import dev.tidemark.server.node.InitCommand;
 import dev.tidemark.testkit.EmbeddedServer;
 import java.io.IOException;
@@ -20,6 +23,8 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Commands that meet the files of an earlier or interrupted command lose nothing. */
 class InterruptedRecoveryTest {
@@ -94,6 +99,79 @@ class InterruptedRecoveryTest {
 
     recoverIntoTarget().assertSuccess();
     checkValue(target);
+  }
+
+  @Test
+  void conversionInstallsNoServerBeforeItsSourceIsRetired() throws IOException {
+    createSource();
+    Path obstacle = source.resolve("server-0/data/identity.toml.tmp");
+    Files.createDirectories(obstacle.resolve("file"));
+
+    runConvert(target).assertFailure(ExitCode.FAILURE);
+
+    assertThat(new ClusterDirectory(target).listMemberIds()).isEmpty();
+    FileTrees.deleteTree(obstacle);
+    checkValue(source);
+    runConvert(target).assertSuccess();
+  }
+
+  @Test
+  void interruptedConversionCanBeRepeatedOnlyIntoItsTarget(@TempDir Path otherTarget)
+      throws IOException {
+    createSource();
+    ServerConfig config =
+        ServerConfig.read(new ClusterDirectory(source).getConfigFile(0), Map.of());
+    try (DataDirectory directory = DataDirectory.open(config)) {
+      directory.retire(SuccessorCluster.formatInterruptionReason(target));
+    }
+
+    runConvert(otherTarget).assertFailure(ExitCode.USAGE, "retired", target.toString());
+    runConvert(target).assertSuccess();
+
+    FileTrees.listEntries(target).forEach(FileTrees::deleteTree);
+    runConvert(target).assertFailure(ExitCode.USAGE, "was made from it");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"(?s).+,''", "=,?", "cluster_id = \".,cluster_id = \"x", "standalone,standalonf"})
+  void recoveryReplacesADamagedIdentityFile(String pattern, String replacement) throws IOException {
+    createSource();
+    Path file = source.resolve("server-0/data/identity.toml");
+    Files.writeString(file, Files.readString(file).replaceFirst(pattern, replacement));
+    runConvert(target).assertFailure(ExitCode.USAGE);
+
+    runRecover().assertSuccess();
+
+    checkValue(source);
+  }
+
+  @Test
+  void recoveryReplacesAMissingIdentityFile() throws IOException {
+    createSource();
+    Files.delete(source.resolve("server-0/data/identity.toml"));
+
+    recoverIntoTarget().assertSuccess();
+
+    checkValue(target);
+    assertThatThrownBy(() -> checkValue(source)).hasMessageContaining("is retired");
+  }
+
+  @Test
+  void recoveryRefusesAnotherClusterAndANewerFormat() throws IOException {
+    createSource();
+    Path configFile = new ClusterDirectory(source).getConfigFile(0);
+    String ancestorConfig = Files.readString(configFile);
+    runRecover().assertSuccess();
+    checkValue(source);
+    Path identityFile = source.resolve("server-0/data/identity.toml");
+    String identity = Files.readString(identityFile);
+
+    Files.writeString(identityFile, identity.replace("format_version = 2", "format_version = 3"));
+    runRecover().assertFailure(ExitCode.USAGE, "has format_version = 3");
+
+    Files.writeString(identityFile, identity);
+    Files.writeString(configFile, ancestorConfig);
+    runRecover().assertFailure(ExitCode.USAGE, "has cluster_id");
   }
 
   @Test
@@ -217,6 +295,15 @@ class InterruptedRecoveryTest {
       arguments.add("--directory=" + target);
     }
     return runRecover(arguments.toArray());
+  }
+
+  private CommandOutcome runConvert(Path targetDirectory) {
+    return runCommand(
+        new MemberCommand(),
+        "convert",
+        "--config=" + source.resolve("server-0"),
+        "--directory=" + targetDirectory,
+        "--servers=" + SuccessorClusterTest.findAddresses(3));
   }
 
   private CommandOutcome runRecover(Object... options) {

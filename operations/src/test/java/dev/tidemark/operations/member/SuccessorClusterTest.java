@@ -154,6 +154,32 @@ class SuccessorClusterTest {
     }
   }
 
+  @Test
+  void recoveryRefusesToDropALogWhoseCheckpointIsMissing() throws IOException {
+    try (LocalCluster source = startSource(1)) {
+      long storedOid = createObject(source.getServers());
+      source.stop();
+      Object[] arguments = {
+        "recover", "--config", source.getDirectory().getConfigFile(0), "--accept-data-loss"
+      };
+      // A successor's log begins above index 1, like a purged log.
+      runMember(SUCCESS, arguments);
+      createObject(source.start().getServers());
+      source.killServer(0);
+      Path data = source.getDataDirectory(0);
+      Files.delete(data.resolve("state/checkpoint"));
+      Files.delete(data.resolve("state/mirror-checkpoint"));
+      Map<Path, ByteBuffer> formerFiles = readFiles(data);
+
+      assertThat(runMember(ExitCode.CORRUPTION, arguments)).contains("cannot be replayed");
+
+      assertThat(readFiles(data)).isEqualTo(formerFiles);
+      Files.move(data.resolve("log"), targetDirectory.resolve("log"));
+      runMember(SUCCESS, arguments);
+      checkObject(source.start().getServers(), storedOid);
+    }
+  }
+
   /** A file that the running server renames meanwhile counts as a match. */
   private static boolean containsText(Path root, String text) {
     try {

@@ -97,6 +97,15 @@ public final class MicroRaftLog implements ReplicatedLog {
     }
   }
 
+  /** Refuses a log on which a standalone server cannot {@link #start} again, and writes nothing. */
+  public static void checkStandaloneLog(LogSettings settings, LogPosition checkpoint)
+      throws IOException {
+    try (DurableLog log =
+        new DurableLog(settings, getDefaultMarkerDirectory(), new DurableLog.Listener() {})) {
+      log.checkIsComplete(checkpoint);
+    }
+  }
+
   /**
    * {@inheritDoc}
    *

@@ -51,6 +51,11 @@ public final class OfflineLog implements AutoCloseable {
     return inspection.complete();
   }
 
+  /** Returns whether intact entries follow a missing segment, at which the replay ends. */
+  public boolean hasEntriesAfterGap() {
+    return inspection.lastPoint().index() > log.getTail().getLastIndex();
+  }
+
   /** Returns whether the log was empty at some start, and has not caught up since. */
   public boolean isJoining() {
     return log.getStateFile().getDiskStatus() == DiskStatus.JOINING;

@@ -4,6 +4,7 @@ import dev.tidemark.protocol.io.DurableFiles;
 import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.MemberRemovedException;
+import dev.tidemark.replication.microraft.MicroRaftLog;
 import dev.tidemark.replication.microraft.OfflineLog;
 import dev.tidemark.server.DiskSpace;
 import dev.tidemark.server.command.CommandException;
@@ -12,7 +13,10 @@ import dev.tidemark.server.config.PrivateFiles;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.copy.CopyDirectories;
+import dev.tidemark.server.state.ReplicatedState;
+import dev.tidemark.storage.DamagedRecordException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -94,16 +98,51 @@ public final class DataDirectory implements AutoCloseable {
     }
     DirectoryLock lock = DirectoryLock.acquire(path);
     try {
-      if (!Files.exists(path.resolve(DirectoryIdentity.FILE_NAME))) {
-        checkCanJoin(config);
-        DirectoryIdentity.create(config, ClusterKind.REPLICATED).writeTo(path);
-      }
-      DirectoryIdentity identity = DirectoryIdentity.read(config);
+      DirectoryIdentity identity = loadIdentity(config);
       PrivateFiles.createDirectory(path);
       return new DataDirectory(path, lock, identity);
     } catch (IOException | RuntimeException failure) {
       lock.close();
       throw failure;
+    }
+  }
+
+  /** A damaged file may have recorded a retirement, so its directory counts as retired. */
+  private static DirectoryIdentity loadIdentity(ServerConfig config) throws IOException {
+    Path path = config.getDataDirectory();
+    try {
+      if (!Files.exists(path.resolve(DirectoryIdentity.FILE_NAME))) {
+        checkCanJoin(config);
+        DirectoryIdentity.create(config, ClusterKind.REPLICATED).writeTo(path);
+      }
+      return DirectoryIdentity.read(config);
+    } catch (CommandException | UncheckedIOException failure) {
+      if (DirectoryIdentity.hasNewerFormat(path) || !matchesCheckpointAndLog(config)) {
+        throw failure;
+      }
+      return DirectoryIdentity.create(config, null)
+          .withRetirement(
+              "its %s is missing or damaged (%s). Put an intact copy back. Without one, a standalone server needs 'tidemark member recover', and any other an empty data directory"
+                  .formatted(DirectoryIdentity.FILE_NAME, failure.getMessage()));
+    }
+  }
+
+  /** Returns whether the checkpoint has the cluster of {@code config}, and the log its member. */
+  private static boolean matchesCheckpointAndLog(ServerConfig config) {
+    Path path = config.getDataDirectory();
+    if (!Files.isDirectory(path.resolve(LOG_DIRECTORY))
+        || !Files.isDirectory(getState(path).getObjectsDirectory())) {
+      return false;
+    }
+    try {
+      ReplicatedState checkpoint = getState(path).readCheckpoint(config.get(Settings.DATABASE_ID));
+      // The log of another database or member does not open.
+      try (OfflineLog log = openOfflineLog(config, checkpoint)) {
+        return !log.isJoining()
+            && checkpoint.getClusterIdentity().clusterId().equals(config.getClusterId());
+      }
+    } catch (IOException | DamagedRecordException _) {
+      return false;
     }
   }
 
@@ -152,9 +191,24 @@ public final class DataDirectory implements AutoCloseable {
   public OfflineLog openOfflineLog(ServerConfig config) throws IOException {
     checkNoInterruptedRecovery();
     getCopyDirectories().finishInstallation();
+    return openOfflineLog(config, getState().readCheckpoint(config.get(Settings.DATABASE_ID)));
+  }
+
+  private static OfflineLog openOfflineLog(ServerConfig config, ReplicatedState checkpoint)
+      throws IOException {
     return new OfflineLog(
-        config.createLogSettings(getLogDirectory(), ClusterKind.REPLICATED, false, null),
-        getState().readCheckpoint(config.get(Settings.DATABASE_ID)).getPosition());
+        config.createLogSettings(
+            config.getDataDirectory().resolve(LOG_DIRECTORY), ClusterKind.REPLICATED, false, null),
+        checkpoint.getPosition());
+  }
+
+  /** Refuses a standalone server's incomplete log. Call it before the store opens. */
+  void checkStandaloneLog(ServerConfig config, ReplicatedState checkpoint) throws IOException {
+    if (getClusterKind() == ClusterKind.STANDALONE && !isBootstrapPending()) {
+      MicroRaftLog.checkStandaloneLog(
+          config.createLogSettings(getLogDirectory(), ClusterKind.STANDALONE, false, null),
+          checkpoint.getPosition());
+    }
   }
 
   public boolean hasInterruptedRecovery() {
@@ -221,7 +275,7 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   /** Returns whether a server has run on {@code directory} since its creation. */
-  static boolean hasStarted(Path directory) {
+  public static boolean hasStarted(Path directory) {
     return Files.exists(directory.resolve(LOG_DIRECTORY))
         || (Files.exists(directory.resolve(DirectoryIdentity.FILE_NAME))
             && !Files.exists(directory.resolve(BOOTSTRAP_FILE)));

@@ -9,6 +9,7 @@ import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Setting;
 import dev.tidemark.server.config.Settings;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -38,7 +39,7 @@ public record DirectoryIdentity(
   private static final String KIND_KEY = "cluster_kind";
   private static final String RETIRED_KEY = "retired";
 
-  static DirectoryIdentity create(ServerConfig config, ClusterKind kind) {
+  static DirectoryIdentity create(ServerConfig config, @Nullable ClusterKind kind) {
     return new DirectoryIdentity(
         config.get(Settings.DATABASE_ID),
         config.getClusterId(),
@@ -74,6 +75,17 @@ public record DirectoryIdentity(
     }
     return new DirectoryIdentity(
         databaseId, config.getClusterId(), memberId, kind, retirementReason);
+  }
+
+  /** Returns whether the file in {@code directory} is readable and has a later format version. */
+  static boolean hasNewerFormat(Path directory) {
+    try {
+      Map<String, String> stored = ConfigFile.read(directory.resolve(FILE_NAME)).settings();
+      return Integer.parseInt(stored.getOrDefault(FORMAT_KEY, FORMAT_VERSION))
+          > Integer.parseInt(FORMAT_VERSION);
+    } catch (CommandException | UncheckedIOException | NumberFormatException _) {
+      return false;
+    }
   }
 
   DirectoryIdentity withRetirement(String reason) {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -103,15 +104,15 @@ public final class NewClusterOptions {
 
   /**
    * Makes the data directory of a single server independent of where its files are built: relative
-   * inside {@code serverDirectory}, and otherwise absolute. Returns it in the second case.
+   * if {@code isStaged} accepts it, and otherwise absolute. Returns it in the second case.
    */
-  @Nullable Path resolveExternalDataDirectory(Path serverDirectory) {
+  @Nullable Path resolveExternalDataDirectory(Path serverDirectory, Predicate<Path> isStaged) {
     Path externalPath = null;
     for (Map.Entry<String, String> setting : settings.entrySet()) {
       if (setting.getKey().strip().equals(Settings.DATA_DIRECTORY.name())
           && createMembers().size() == 1) {
         Path path = serverDirectory.resolve(setting.getValue().strip()).normalize();
-        externalPath = path.startsWith(serverDirectory) ? null : path;
+        externalPath = isStaged.test(path) ? null : path;
         setting.setValue(
             (externalPath == null ? serverDirectory.relativize(path) : path).toString());
       }

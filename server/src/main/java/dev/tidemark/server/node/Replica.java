@@ -44,6 +44,8 @@ public final class Replica implements AutoCloseable {
     try {
       DurableFiles.createDirectories(state.path());
       ReplicatedState checkpoint = state.readCheckpoint(config.get(Settings.DATABASE_ID));
+      // Opening the store discards its records after the manifest, which only the log can restore.
+      node.directory().checkStandaloneLog(config, checkpoint);
       state.repairCheckpoint();
       store = resources.add(SegmentObjectStore.open(state.getObjectsDirectory()));
       // The core refuses a change log that is missing and so ends before the checkpoint.

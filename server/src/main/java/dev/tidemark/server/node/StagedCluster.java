@@ -7,6 +7,7 @@ import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.config.PrivateFiles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -36,9 +37,27 @@ public final class StagedCluster {
     this.target = target;
     this.staging = new ClusterDirectory(stagingPath);
     this.options = options;
-    Path externalPath = options.resolveExternalDataDirectory(target.getServerDirectory(0));
+    Path externalPath =
+        options.resolveExternalDataDirectory(
+            target.getServerDirectory(0), path -> isStagedData(target, path));
     this.externalData =
         externalPath == null ? null : new ExternalDataDirectory(externalPath, target);
+  }
+
+  /**
+   * Returns whether the data directory {@code path} is installed by a rename: with its server, or
+   * over a used data directory in {@code target} that is neither a link nor a mount point.
+   */
+  private static boolean isStagedData(ClusterDirectory target, Path path) {
+    try {
+      return path.startsWith(target.getServerDirectory(0))
+          || (target.path().equals(path.getParent())
+              && DataDirectory.hasStarted(path)
+              && !Files.isSymbolicLink(path)
+              && Files.getFileStore(path).equals(Files.getFileStore(target.path())));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   /** Returns where the caller builds the new cluster's first state. */
@@ -94,8 +113,8 @@ public final class StagedCluster {
     options.initialize(staging, databaseId);
   }
 
-  /** Moves {@code replacedEntries} of the target aside, and the staged entries into it. */
-  public void installEntries(List<Path> replacedEntries) throws IOException {
+  /** Returns the entries to install, and refuses one whose destination would still exist. */
+  public List<Path> listStagedEntries(List<Path> replacedEntries) throws IOException {
     List<Path> stagedEntries = new ArrayList<>(FileTrees.listEntries(staging.path()));
     Path certificates = target.getCertificatesDirectory();
     if (Files.isDirectory(certificates)
@@ -111,6 +130,12 @@ public final class StagedCluster {
             ExitCode.IN_USE, destination + " already exists; nothing was changed");
       }
     }
+    return stagedEntries;
+  }
+
+  /** Moves {@code replacedEntries} of the target aside, and {@code stagedEntries} into it. */
+  public void installEntries(List<Path> stagedEntries, List<Path> replacedEntries)
+      throws IOException {
     markerNeeded = true;
     Path replaced = target.path().resolve(REPLACED_PREFIX + Tids.fromInstant(Instant.now()));
     moveEntries(replacedEntries, target.path(), replaced);

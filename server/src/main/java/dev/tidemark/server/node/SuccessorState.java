@@ -69,6 +69,9 @@ public final class SuccessorState {
     DataEnd end;
     try (ObjectStore store = SegmentObjectStore.open(target.getObjectsDirectory())) {
       state = replayLog(checkpoint, log, store, dataLossAccepted);
+      if (state.getLastTid() < store.getLastTid()) {
+        checkLogNeedsNoCheckpoint(source, log, store.getLastTid());
+      }
       store.sync();
       // The store may hold commits whose entries the log has lost, with OIDs that those issued.
       long lastTid = Math.max(state.getLastTid(), store.getLastTid());
@@ -85,6 +88,20 @@ public final class SuccessorState {
     reportDamagedObjects(target);
     target.startNewCluster(state, end);
     return end.lastSharedTid();
+  }
+
+  /** Only the checkpoint has the next OID and the fences that the entries of a purged log need. */
+  private static void checkLogNeedsNoCheckpoint(
+      DataDirectory source, OfflineLog log, long storedTid) throws IOException {
+    if (!source.getState().hasCheckpoint() && log.hasEntriesAfterGap()) {
+      throw new CommandException(
+          ExitCode.CORRUPTION,
+          ("%s and its mirror are missing, so the log cannot be replayed; nothing was changed. Put"
+                  + " one of them back, or use another server or 'tidemark restore'. To drop all"
+                  + " commits after TID %s instead, move %s aside and repeat this command")
+              .formatted(
+                  source.getState().getCheckpointFile(), storedTid, source.getLogDirectory()));
+    }
   }
 
   /** Returns the lowest OID from {@code firstOid} on above which {@code store} has no object. */

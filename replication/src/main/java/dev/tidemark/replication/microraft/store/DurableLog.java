@@ -100,15 +100,8 @@ public final class DurableLog implements AutoCloseable {
       diskStatus = DiskStatus.MEMBER;
     }
     boolean isFirstStart = isNew && settings.bootstrap() && !isRolledBack(scan);
-    if (standalone && !isFirstStart && !isComplete(scan, checkpoint)) {
-      throw new IOException(
-          ("The log in %s is rolled back, missing or damaged after index %s (the checkpoint is at"
-                  + " index %s), and a standalone server has no peer to repair it. Restore a backup, or run"
-                  + " 'tidemark member recover' to continue without the later commits")
-              .formatted(
-                  settings.directory(),
-                  beginsAfter(checkpoint) ? checkpoint.index() : tail.getLastIndex(),
-                  checkpoint.index()));
+    if (standalone && !isFirstStart) {
+      checkIsComplete(scan, checkpoint);
     }
     if (!scan.intact() && !isNew) {
       LOG.warn(
@@ -142,6 +135,24 @@ public final class DurableLog implements AutoCloseable {
     openForAppends(isEmpty);
     if (verifiedAtStart) {
       markVerified();
+    }
+  }
+
+  /** Throws what {@link #recover} would on a standalone server's restart, and writes nothing. */
+  public void checkIsComplete(LogPosition checkpoint) throws IOException {
+    checkIsComplete(scanSegments(checkpoint, _ -> true), checkpoint);
+  }
+
+  private void checkIsComplete(LogScan scan, LogPosition checkpoint) throws IOException {
+    if (!isComplete(scan, checkpoint)) {
+      throw new IOException(
+          ("The log in %s is rolled back, missing or damaged after index %s (the checkpoint is at"
+                  + " index %s), and a standalone server has no peer to repair it. Restore a backup, or run"
+                  + " 'tidemark member recover' to continue without the later commits")
+              .formatted(
+                  settings.directory(),
+                  beginsAfter(checkpoint) ? checkpoint.index() : tail.getLastIndex(),
+                  checkpoint.index()));
     }
   }
 
