@@ -4,6 +4,7 @@ import dev.tidemark.protocol.transport.Addresses;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.server.config.CertificateAuthority;
 import dev.tidemark.server.node.ClusterDirectory;
 import dev.tidemark.server.node.DirectoryLock;
 import dev.tidemark.server.node.NewClusterOptions;
@@ -57,6 +58,10 @@ final class AddCommand extends OnlineCommand {
       throws IOException {
     if (!Files.isDirectory(directory)) {
       throw new CommandException(ExitCode.USAGE, "--directory: " + directory + " does not exist");
+    }
+    Path certificates = getCertificates();
+    if (certificates != null) {
+      new CertificateAuthority(layout.getAuthorityDirectory()).checkIsTrustedBy(certificates);
     }
     UUID clusterId = fetchClusterId();
     // The lock keeps concurrent commands from choosing one ID.

@@ -13,6 +13,7 @@ import dev.tidemark.server.command.OutputOptions;
 import dev.tidemark.server.node.MemberRequests;
 import dev.tidemark.server.node.ServerStatus;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -86,6 +88,10 @@ abstract class OnlineCommand implements Callable<Integer> {
     try (ControlClient client = connection.connect(member.clientAddress())) {
       client.runCommand(command, Json.encode(request));
     }
+  }
+
+  final @Nullable Path getCertificates() {
+    return connection.getCertificates();
   }
 
   final UUID fetchClusterId() {

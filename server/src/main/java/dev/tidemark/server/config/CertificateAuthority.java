@@ -20,6 +20,7 @@ import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.Date;
 import java.util.List;
 import java.util.UUID;
@@ -88,6 +89,26 @@ public final class CertificateAuthority {
     PrivateFiles.writeText(targetDirectory.resolve(TlsCredentials.AUTHORITIES_FILE), certificate);
     PrivateFiles.writeText(targetDirectory.resolve(KEY_FILE), key);
     return new CertificateAuthority(targetDirectory);
+  }
+
+  /** Refuses this authority unless {@code ca.crt} in {@code certificateDirectory} lists it. */
+  public void checkIsTrustedBy(Path certificateDirectory) throws IOException {
+    Path authorityFile = directory.resolve(TlsCredentials.AUTHORITIES_FILE);
+    Path trustedFile = certificateDirectory.resolve(TlsCredentials.AUTHORITIES_FILE);
+    if (Collections.disjoint(readCertificates(authorityFile), readCertificates(trustedFile))) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "%s does not list the authority in %s. Put the cluster's current authority there; nothing was changed"
+              .formatted(trustedFile, directory));
+    }
+  }
+
+  private static List<X509Certificate> readCertificates(Path file) throws IOException {
+    try {
+      return List.of(Pem.parseCertificates(Files.readString(file)));
+    } catch (GeneralSecurityException invalid) {
+      throw new CommandException(ExitCode.USAGE, file + ": " + invalid.getMessage(), invalid);
+    }
   }
 
   private static void checkNoAuthority(Path directory) {
