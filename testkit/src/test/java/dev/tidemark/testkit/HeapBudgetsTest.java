@@ -1,7 +1,6 @@
 package dev.tidemark.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -39,6 +38,8 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -133,16 +134,22 @@ class HeapBudgetsTest {
     await().atMost(TIMEOUT).until(() -> cluster.findStatus(0).isPresent());
   }
 
+  /**
+   * With a full receive buffer, Linux occasionally drops the server's window updates too. No
+   * further key update then reaches the server, so the test continues on another connection.
+   */
   @Test
-  void unreadKeyUpdatesCloseTheirConnection() throws IOException {
-    SSLSocket socket = new Reader().socket;
-    assertThatIOException()
-        .isThrownBy(
-            () -> {
-              for (int count = 0; count < 10_000_000; count++) {
-                socket.startHandshake();
-              }
-            });
+  void unreadKeyUpdatesCloseTheirConnection() throws Exception {
+    Future<?> updates;
+    int connectionCount = 0;
+    do {
+      updates = sendKeyUpdates(new Reader().socket);
+    } while (!updates.isDone() && ++connectionCount < 3);
+
+    assertThat(updates)
+        .failsWithin(Duration.ZERO)
+        .withThrowableThat()
+        .withCauseInstanceOf(IOException.class);
   }
 
   @Test
@@ -192,6 +199,25 @@ class HeapBudgetsTest {
       results.forEach(result -> assertThat(result).succeedsWithin(TIMEOUT));
       return results.stream().map(Future::resultNow).toList();
     }
+  }
+
+  /** Returns when the sender has ended, or when one write has blocked for {@link #TIMEOUT}. */
+  private static Future<?> sendKeyUpdates(SSLSocket socket) throws InterruptedException {
+    AtomicInteger updateCount = new AtomicInteger();
+    FutureTask<?> updates =
+        new FutureTask<>(
+            () -> {
+              while (updateCount.getAndIncrement() < 10_000_000) {
+                socket.startHandshake();
+              }
+              return null;
+            });
+    Thread sender = Thread.ofPlatform().daemon().start(updates);
+    int previousCount;
+    do {
+      previousCount = updateCount.get();
+    } while (!sender.join(TIMEOUT) && updateCount.get() > previousCount);
+    return updates;
   }
 
   private static boolean hasEnded(TlsStream stream) {
