@@ -58,9 +58,8 @@ class MembershipTest {
 
       addServer(cluster, servers, 3);
       assertThat(runMember(USAGE, "transfer-primary", 3, servers)).contains("read replica");
-      assertThat(runMember(UNAVAILABLE, "promote", 3, servers)).contains("voters [0] do not serve");
-      assertThat(runMember(UNAVAILABLE, "replace", 1, "--with", 3, servers))
-          .contains("voters [0] do not serve");
+      waitForRefusal("voters [0] do not serve", "promote", 3, servers);
+      waitForRefusal("voters [0] do not serve", "replace", 1, "--with", 3, servers);
       runMember(SUCCESS, "replace", 0, "--with", 3, servers);
       load.waitForCommits(20);
 
@@ -110,6 +109,13 @@ class MembershipTest {
       load.checkServer(cluster.getClientAddress(0));
       assertThat(cluster.findStatus(0).orElseThrow().members()).hasSize(1);
     }
+  }
+
+  /** Every attempt must be refused. During a disk stall, the refusal also lists running voters. */
+  private static void waitForRefusal(String expectedText, Object... arguments) {
+    TestCluster.waitUntil(
+        "a refusal with '" + expectedText + "'",
+        () -> runMember(UNAVAILABLE, arguments).contains(expectedText));
   }
 
   private void addServer(LocalCluster cluster, String servers, int expectedId) {
