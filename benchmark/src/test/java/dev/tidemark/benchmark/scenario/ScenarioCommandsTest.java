@@ -1,18 +1,34 @@
 package dev.tidemark.benchmark.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.client.Transaction;
+import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.server.command.Commands;
 import dev.tidemark.server.command.Json;
+import dev.tidemark.server.node.ServerStatus;
+import dev.tidemark.testkit.LocalCluster;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Runs each scenario at a tiny size, and checks that it really meets its failure. */
 class ScenarioCommandsTest {
   private static final String COMMON_OPTIONS =
       " --objects=5000 --scale=0.02 --warm-up=1 --format=json";
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   @Test
   void delayedRepliesCrossInvalidationsWithoutAStaleRead() {
@@ -60,6 +76,44 @@ class ScenarioCommandsTest {
     assertThat(getFigure(report, "period 3: clients of server 2 at the end")).isPositive();
   }
 
+  /** The copy rate makes the backlog last for ten health checks on any host. */
+  @Test
+  void restartedServerIsNotDegradedForItsBacklog(@TempDir Path directory) {
+    try (LocalCluster cluster =
+        LocalCluster.builder(directory)
+            .jvmOptions(_ -> List.of("-Xmx384m", "-XX:+UseSerialGC"))
+            .setting("network.event_loops", "1")
+            .setting("storage.min_free_space", "16MiB")
+            .setting("storage.checkpoint_interval", "200ms")
+            .setting("replication.retained_size", "256KiB")
+            .setting("replication.copy_rate", "1MiB")
+            .create()
+            .start()) {
+      writeAndPurgeObjects(cluster, 2, 4 << 20);
+      cluster.stop();
+      FileTrees.deleteTree(cluster.getDataDirectory(2).resolve("state"));
+      // A new primary has no health checks of server 2 from before its restart.
+      List.of(0, 1).forEach(cluster::startServer);
+      List.of(0, 1).forEach(cluster::awaitServing);
+
+      cluster.startServer(2);
+      List<ServerStatus> statuses = new CopyOnWriteArrayList<>();
+      await("server 2 serves")
+          .atMost(TIMEOUT)
+          .until(
+              () -> {
+                cluster.findStatus(2).ifPresent(statuses::add);
+                return statuses.stream().anyMatch(ServerStatus::serving);
+              });
+
+      assertThat(statuses)
+          .filteredOn(status -> status.verified() && status.lastTid() == 0)
+          .extracting(ServerStatus::degraded)
+          .as("whether server 2 was degraded before it had applied its backlog")
+          .containsOnly(false);
+    }
+  }
+
   @Test
   void standbysClientsReadWhileThePrimaryFails() {
     ScenarioReport report =
@@ -69,6 +123,42 @@ class ScenarioCommandsTest {
     assertThat(getFigure(report, "kill 1: probe reads by the standbys' clients")).isPositive();
     assertThat(getFigure(report, "pause 1: probe reads by the standbys' clients")).isPositive();
     assertThat(getFigure(report, "store copy: seconds until serving")).isPositive();
+  }
+
+  /** Creates {@code totalBytes} of objects that the server cannot replay from its log files. */
+  private static void writeAndPurgeObjects(LocalCluster cluster, int serverIndex, int totalBytes) {
+    SplittableRandom random = new SplittableRandom(1);
+    byte[] data = new byte[64 << 10];
+    random.nextBytes(data);
+    String firstData = new String(data, 1000, 32, StandardCharsets.ISO_8859_1);
+    try (TidemarkClient client =
+        TidemarkClient.builder().servers(cluster.getServers()).inMemoryCache().connect()) {
+      for (int writtenBytes = 0; writtenBytes < totalBytes; writtenBytes += data.length) {
+        long _ = client.run((Transaction transaction) -> transaction.create(data.clone()));
+        random.nextBytes(data);
+      }
+      Path logDirectory = cluster.getDataDirectory(serverIndex).resolve("log");
+      await("the first object is overwritten in the log")
+          .atMost(TIMEOUT)
+          .ignoreException(NoSuchFileException.class)
+          .until(
+              () -> {
+                client.run(
+                    (Transaction transaction) -> {
+                      transaction.store(TidemarkClient.ROOT_OID, data.clone());
+                    });
+                return !containsText(logDirectory, firstData);
+              });
+    }
+  }
+
+  private static boolean containsText(Path directory, String text) throws IOException {
+    for (Path file : FileTrees.listEntries(directory)) {
+      if (Files.readString(file, StandardCharsets.ISO_8859_1).contains(text)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static ScenarioReport runScenario(ScenarioCommand command, String options) {
