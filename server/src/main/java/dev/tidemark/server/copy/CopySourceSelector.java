@@ -102,8 +102,9 @@ final class CopySourceSelector {
 
   private Optional<Member> findLeastDamagedSource(CopyPeers peers) {
     return peers.members().stream()
-        .filter(member -> peers.hasQuorum(answeredIds) && getDamageTid(member) != UNUSABLE)
-        .min(Comparator.comparingLong(this::getDamageTid));
+        .filter(member -> getDamageTid(member) != UNUSABLE)
+        .min(Comparator.comparingLong(this::getDamageTid))
+        .filter(_ -> peers.hasQuorum(answeredIds));
   }
 
   private long getDamageTid(Member member) {

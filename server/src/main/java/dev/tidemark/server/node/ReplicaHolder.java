@@ -192,7 +192,13 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
     return new CopyPeers(
         Stream.concat(Stream.of(primary), others).toList(),
         members.stream().anyMatch(member -> member.id() == selfId && member.voter()),
-        node.log().isVerified());
+        node.log().isVerified(),
+        this::isPeerVerified);
+  }
+
+  private boolean isPeerVerified(Member peer) {
+    return node.fetchStatuses(List.of(peer), COPY_REQUEST_TIMEOUT).stream()
+        .anyMatch(ServerStatus::verified);
   }
 
   private void replaceReplica() throws IOException {

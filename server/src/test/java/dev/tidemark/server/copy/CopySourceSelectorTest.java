@@ -16,7 +16,7 @@ class CopySourceSelectorTest {
 
   private final CopySourceSelector selector = new CopySourceSelector();
   private long nowNanos;
-  private CopyPeers peers = new CopyPeers(MEMBERS, false, false);
+  private CopyPeers peers = new CopyPeers(MEMBERS, false, false, _ -> true);
 
   @Test
   void keepsThePrimaryUnlessItIsDamagedAndThenTriesEveryPeer() {
@@ -44,7 +44,7 @@ class CopySourceSelectorTest {
 
   @Test
   void unverifiedReceiverWaitsForSilentVoter() {
-    peers = new CopyPeers(MEMBERS.subList(0, 2), true, false);
+    peers = new CopyPeers(MEMBERS.subList(0, 2), true, false, _ -> true);
     assertThat(acceptCopy(0, 10)).isFalse();
     for (int attempt = 0; attempt < 3; attempt++) {
       assertThat(selectSourceId()).isEqualTo(1);
@@ -53,6 +53,17 @@ class CopySourceSelectorTest {
 
     selector.recordUnavailableExport(MEMBERS.get(1), true);
     assertThat(acceptCopy(0, 10)).isTrue();
+  }
+
+  @Test
+  void answerOfUnverifiedVoterDoesNotEndTheWaitForSilentVoter() {
+    peers = new CopyPeers(MEMBERS, false, false, peer -> peer.id() != 2);
+    assertThat(acceptCopy(0, 10)).isFalse();
+    selector.recordUnavailableExport(MEMBERS.get(1), false);
+    selector.recordUnavailableExport(MEMBERS.get(2), true);
+
+    assertThat(selector.acceptCopy(MEMBERS.get(0), 10, peers)).isFalse();
+    assertThat(acceptCopy(1, 0)).isTrue();
   }
 
   @Test
@@ -66,7 +77,7 @@ class CopySourceSelectorTest {
   @CsvSource({"40, 10", "3600, 60"})
   void waitsForFormerPrimaryUntilTimeout(long transferSeconds, long expectedTimeoutSeconds) {
     selector.recordInterruption(MEMBERS.get(0), TimeUnit.SECONDS.toNanos(transferSeconds), 0);
-    peers = new CopyPeers(MEMBERS.reversed(), false, false);
+    peers = new CopyPeers(MEMBERS.reversed(), false, false, _ -> true);
     selector.recordUnavailableExport(MEMBERS.get(0), false);
 
     nowNanos = TimeUnit.SECONDS.toNanos(expectedTimeoutSeconds) - 1;

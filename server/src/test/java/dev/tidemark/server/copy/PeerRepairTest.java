@@ -189,8 +189,9 @@ class PeerRepairTest {
           throw new ControlException(ErrorCode.DAMAGED_RECORD, "damaged");
         };
     CopyRepair unverified =
-        new CopyRepair(store, source, receiver, new CopyPeers(PEERS, true, false));
-    CopyRepair verified = new CopyRepair(store, source, receiver, new CopyPeers(PEERS, true, true));
+        new CopyRepair(store, source, receiver, new CopyPeers(PEERS, true, false, _ -> true));
+    CopyRepair verified =
+        new CopyRepair(store, source, receiver, new CopyPeers(PEERS, true, true, _ -> true));
 
     try {
       assertThatThrownBy(() -> unverified.repairObject(OID))
