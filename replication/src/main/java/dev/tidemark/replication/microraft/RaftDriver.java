@@ -215,8 +215,13 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
   private void checkHistory(Append append) throws IOException {
     CommitPoint point = log.getTail().getCommitPoint();
     // The state may be ahead of the log: entries are applied before they are durable, or copied.
+    LogPosition statePosition = applier.getInitialPosition();
+    if (statePosition.term() > consensus.getTerm()) {
+      // A leader of an earlier term is deposed, and its uncommitted entries may differ.
+      consensus.stepDown(Math.toIntExact(statePosition.term()));
+    }
     for (LogPosition committed :
-        List.of(new LogPosition(point.term(), point.index()), applier.getInitialPosition())) {
+        List.of(new LogPosition(point.term(), point.index()), statePosition)) {
       if (append.term() >= consensus.getTerm() && append.batch().contradictsEntry(committed)) {
         throw new DivergedLogException(committed.index());
       }

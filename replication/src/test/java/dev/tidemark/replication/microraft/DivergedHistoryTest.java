@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -112,6 +113,39 @@ class DivergedHistoryTest {
     others.getFirst().stop();
     cluster.restoreBackup(others.getFirst(), currentDisk);
     others.getFirst().start(false);
+    cluster.commit();
+    cluster.waitUntilCaughtUp();
+  }
+
+  @Test
+  void deposedLeaderDoesNotStopAServerThatLostItsLog() throws IOException {
+    cluster = new FaultyCluster(directory, 3, FaultyCluster.ELECTION_TIMEOUT.multipliedBy(4));
+    cluster.commit();
+    cluster.waitUntilCaughtUp();
+    List<Node> nodes = cluster.getNodesByRole();
+    Node deposed = nodes.getFirst();
+    witness = nodes.get(1);
+    cluster.partition(List.of(deposed));
+    for (int entryCount = 0; entryCount < 20; entryCount++) {
+      cluster.propose(16);
+    }
+    CompletableFuture<Void> resumption = cluster.pauseRaftThread(deposed);
+    try {
+      long value = cluster.commit();
+      waitUntil("the value is applied", () -> witness.getState().values().contains(value));
+      nodes.subList(1, 3).forEach(cluster::stop);
+      cluster.restoreBackup(witness, new Backup(Map.of(), witness.getState()));
+      witness.start(false);
+      cluster.closeConnectionsTo(deposed);
+      cluster.partition(List.of());
+    } finally {
+      resumption.complete(null);
+    }
+
+    waitUntil("the deposed leader steps down", () -> deposed.getLedTerm() < 0);
+
+    assertThat(cluster.getFailures()).isEmpty();
+    nodes.getLast().start(false);
     cluster.commit();
     cluster.waitUntilCaughtUp();
   }

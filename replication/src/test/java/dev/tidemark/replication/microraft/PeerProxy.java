@@ -86,6 +86,9 @@ final class PeerProxy implements AutoCloseable {
         while (isSenderCutOff.test(senderId) && !server.isClosed()) {
           Thread.sleep(5);
         }
+        if (source.isClosed()) {
+          return;
+        }
         sink.getOutputStream().write(buffer, 0, Math.max(count, 0));
       } while (count >= 0);
     } catch (IOException | InterruptedException _) {
@@ -96,6 +99,11 @@ final class PeerProxy implements AutoCloseable {
   @Override
   public void close() throws IOException {
     server.close();
+    closeConnections();
+  }
+
+  /** Discards the bytes that a partition holds back. */
+  void closeConnections() throws IOException {
     for (Socket socket : sockets) {
       socket.close();
     }
