@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * acknowledgments the {@link Consensus} may count. It belongs to the Raft thread.
  */
 final class Leadership {
+  private static final long UNLOGGED = Long.MAX_VALUE;
+
   private final RaftContext context;
   private final Consensus consensus;
   private final int selfId;
@@ -40,6 +42,10 @@ final class Leadership {
   private long streamsMembersIndex = -1;
   private @Nullable MembershipChange change;
   private long changeStartNanos;
+
+  /** The entry that every voter must hold to complete {@link #change}, or 0 if it needs none. */
+  private long completionIndex;
+
   private @Nullable LeadershipTransfer transfer;
   private boolean resigned;
 
@@ -75,6 +81,7 @@ final class Leadership {
     }
     change = next;
     changeStartNanos = context.getNanos();
+    completionIndex = PendingPromotion.needsDurableCommitPoint(members) ? UNLOGGED : 0;
     // A voter that has just died or is paused still looks connected.
     streams.values().forEach(FollowerStream::requestAcknowledgment);
   }
@@ -118,12 +125,15 @@ final class Leadership {
 
   /** Returns whether the member is verified, caught up and durably holds the last membership. */
   private boolean isMemberCurrent(int memberId) {
-    long membersIndex = consensus.getMembersIndex();
+    return isCurrentThrough(memberId, consensus.getMembersIndex());
+  }
+
+  private boolean isCurrentThrough(int memberId, long index) {
     if (memberId == selfId) {
-      return context.getLog().getDurableIndex() >= membersIndex;
+      return context.getLog().getDurableIndex() >= index;
     }
     FollowerStream stream = streams.get(memberId);
-    return stream != null && stream.isCaughtUp() && stream.getAcknowledgedIndex() >= membersIndex;
+    return stream != null && stream.isCaughtUp() && stream.getAcknowledgedIndex() >= index;
   }
 
   /** A member that stopped just before the change was requested still looks current. */
@@ -219,6 +229,12 @@ final class Leadership {
     if (committed.membersIndex() != consensus.getMembersIndex()) {
       return;
     }
+    // The record of a later entry stores a commit point that covers the membership.
+    if (completionIndex == UNLOGGED
+        && pending.isReached(committed.members())
+        && consensus.tryAppend(Entry.Kind.BARRIER, RejoinNonces.EMPTY.encodeNonces())) {
+      completionIndex = consensus.getLastIndex();
+    }
     List<Member> step = pending.findNextStep(committed.members(), this::isMemberStillCurrent);
     if (step != null && consensus.tryAppend(Entry.Kind.MEMBERS, MemberCodec.encodeMembers(step))) {
       // A read replica's replies are not counted, so the leader could find its enlarged quorum
@@ -231,7 +247,10 @@ final class Leadership {
 
   /** Completes a finished membership change, once its result is visible to the caller. */
   void reportChange(List<Member> committedMembers) {
-    if (change != null && change.tryToComplete(committedMembers, this::isMemberStillCurrent)) {
+    if (change != null
+        && change.tryToComplete(
+            committedMembers,
+            id -> isMemberStillCurrent(id) && isCurrentThrough(id, completionIndex))) {
       change = null;
     }
   }

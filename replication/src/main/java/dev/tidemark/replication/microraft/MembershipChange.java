@@ -128,7 +128,7 @@ final class MembershipChange {
     return listVoters(target).stream().mapToInt(Member::id).allMatch(isCurrent);
   }
 
-  private boolean isReached(List<Member> committed) {
+  boolean isReached(List<Member> committed) {
     return Set.copyOf(committed).equals(Set.copyOf(target));
   }
 

@@ -1,6 +1,9 @@
 package dev.tidemark.replication.microraft;
 
+import dev.tidemark.replication.ClusterKind;
+import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.store.CommitPoint;
+import java.util.List;
 
 /**
  * A promotion commits only on a majority of the old voters too. A majority of the new voters
@@ -10,6 +13,12 @@ import dev.tidemark.replication.microraft.store.CommitPoint;
  */
 final class PendingPromotion {
   private PendingPromotion() {}
+
+  /** Returns whether a restart could otherwise exclude one of the committed {@code members}. */
+  static boolean needsDurableCommitPoint(List<Member> members) {
+    long voterCount = members.stream().filter(Member::voter).count();
+    return voterCount > ClusterKind.MIN_VOTER_COUNT && voterCount % 2 == 1;
+  }
 
   /** Returns whether {@code voterId} counts toward no majority until its promotion is committed. */
   static boolean excludesVoter(RaftContext context, int voterId) {

@@ -203,6 +203,18 @@ class MembershipRulesTest {
   }
 
   @Test
+  void promotedVoterCountsAfterARestartThatFollowsItsPromotionAtOnce() {
+    List<Member> members = new ArrayList<>(startCluster(4).stream().map(Node::getMember).toList());
+    members.add(addReplica().toVoter());
+    cluster.changeMembers(members);
+    cluster.getNodesByRole().reversed().forEach(cluster::stop);
+
+    cluster.getNodes().subList(2, 5).forEach(node -> node.start(false));
+
+    cluster.commit();
+  }
+
+  @Test
   void removedServersWithOneOldAndTwoEmptyDisksElectNobody() throws IOException {
     List<Node> founders = startCluster(3);
     List<Member> members = new ArrayList<>(founders.stream().map(Node::getMember).toList());
