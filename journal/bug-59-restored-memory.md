@@ -11,6 +11,12 @@
   The model has no rollback of a marker, so it does not check the detection. An intact voter never loses a committed entry: with the check turned
   into an error, 7,000 simulated runs with faults and membership changes raised none.
 - **Cost:** 8 bytes in each append and vote request, which 0.2 ignores and does not send, and one more write to the marker for each advance.
+- **Five voters had two more escapes.** The candidate might not know the index, although the third voter of its majority did. And it withheld the
+  index after any membership change, such as a read replica added while a voter was down. Now a granted pre-vote carries the voter's index, which
+  the candidate repeats in its vote requests. After a change it sends the index with a flag, and a receiver checks it if its own log makes it a voter.
+  That costs 8 bytes in a vote reply and one in a request. With the check turned into an error, 10,000 simulated runs raised none.
+  The tests are `restoredMachineIsFencedByAnIndexThatOnlyAnotherVoterKnows` and `restoredMachineIsFencedAfterAReadReplicaWasAddedWithoutAVoter` in `DiskFenceTest`.
+- **Not covered, by reading:** the check compares indexes and not terms, so uncommitted entries in the snapshot hide as many later ones.
 - **No complete fix exists** if the snapshot is from the outage of C, or from an idle period that lasted until it. Take a second execution, in which B only pauses at the snapshot, and A stops before any commit. B and C have the
   same disks, memory and messages in both. In the second they are a healthy majority and must elect a primary, so they do in the first.
 - **Rejected.** Only an input from outside the snapshot separates the two. A clock jump does not: a pause causes one too, and

@@ -14,6 +14,7 @@ import dev.tidemark.operations.inspect.ChangesCommand;
 import dev.tidemark.operations.inspect.InspectCommand;
 import dev.tidemark.operations.transfer.ExportCommand;
 import dev.tidemark.protocol.io.FileTrees;
+import dev.tidemark.server.node.StateDirectory;
 import dev.tidemark.testkit.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -34,9 +36,7 @@ class DivergedMemberTest {
     try (LocalCluster cluster = TestCluster.configure(directory).create().start()) {
       cluster.stop();
       for (int index : List.of(0, 1)) {
-        String source = cluster.getDataDirectory(index).toString();
-        Process copy = new ProcessBuilder("cp", "-a", source, snapshots + "/" + index).start();
-        assertThat(copy.waitFor()).isZero();
+        copyDirectory(cluster.getDataDirectory(index), snapshots.resolve("" + index));
       }
       byte[] value = {1, 2, 3};
       long oid;
@@ -71,6 +71,45 @@ class DivergedMemberTest {
         assertCommandsShowCommit(cluster.getClientAddress(2), oid, tx.getStartTid(oid));
       }
     }
+  }
+
+  @Test
+  void logThatEndsBeforeTheStateSuggestsRecoveryOnlyAfterATimeout()
+      throws IOException, InterruptedException {
+    try (LocalCluster cluster = TestCluster.configure(directory).create().start()) {
+      cluster.stop();
+      Path logDirectory = cluster.getDataDirectory(2).resolve("log");
+      copyDirectory(logDirectory, snapshots.resolve("log"));
+      long lastTid;
+      try (TidemarkClient client = connectClient(cluster.start().getServers())) {
+        lastTid = client.run((Transaction transaction) -> transaction.getSnapshotTid());
+      }
+      StateDirectory state = new StateDirectory(cluster.getDataDirectory(2).resolve("state"));
+      TestCluster.waitUntil(
+          "the checkpoint is in the new term",
+          () -> state.readCheckpoint(new UUID(0, 0)).getLastTid() >= lastTid);
+      cluster.stop();
+      FileTrees.deleteTree(logDirectory);
+      Files.move(snapshots.resolve("log"), logDirectory);
+      Files.delete(cluster.getLogFile(2));
+
+      long startNanos = System.nanoTime();
+      cluster.startServer(2);
+      TestCluster.waitUntil(
+          "the server suggests a recovery",
+          () -> TestCluster.readLog(cluster, 2).contains("member recover"));
+
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isGreaterThan(Duration.ofSeconds(10));
+      assertThat(TestCluster.readLog(cluster, 2)).contains("Start the other voters");
+      cluster.start();
+    }
+  }
+
+  private static void copyDirectory(Path source, Path target)
+      throws IOException, InterruptedException {
+    Process copy = new ProcessBuilder("cp", "-a", source.toString(), target.toString()).start();
+    assertThat(copy.waitFor()).isZero();
   }
 
   @Test

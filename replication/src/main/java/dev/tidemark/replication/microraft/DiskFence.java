@@ -74,7 +74,10 @@ final class DiskFence {
     if (request.loggedNonce() != RejoinNonces.NO_NONCE) {
       checkNonce(request.loggedNonce());
     }
-    checkAcknowledgedIndex(request.unanimousIndex());
+    // A voter that was promoted after that index need not have acknowledged it.
+    if (!request.membersChanged() || context.getConsensus().isVoter(selfId)) {
+      checkAcknowledgedIndex(request.unanimousIndex());
+    }
     if (request.assignedNonce() != PeerMessage.VERIFIED && context.getGate().isVerified()) {
       LOG.info("Member {} is unverified until an election by every voter has ended", selfId);
       revokeVerification(selectVoteNonce(request, processId, createNonce()));

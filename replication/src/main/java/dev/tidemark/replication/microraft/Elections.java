@@ -6,11 +6,13 @@ import dev.tidemark.replication.microraft.Consensus.Role;
 import dev.tidemark.replication.microraft.peer.PeerMessage;
 import dev.tidemark.replication.microraft.peer.PeerMessage.VoteReply;
 import dev.tidemark.replication.microraft.peer.PeerMessage.VoteRequest;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,6 +33,9 @@ final class Elections {
    */
   private static final int TRANSFER_TIMEOUTS = 3;
 
+  /** Ten seconds, with the default election timeout. */
+  private static final int SHORT_LOG_TIMEOUTS = 25;
+
   private final RaftContext context;
   private final int selfId;
   private final long baseTimeoutNanos;
@@ -48,6 +53,9 @@ final class Elections {
   private long transferEndNanos;
   private boolean reportedShortLog;
   private boolean reportedEmptyLogs;
+
+  /** When a candidate's log first ended before the state, since this server last knew a leader. */
+  private @Nullable Long shortLogStartNanos;
 
   /** Whether this server, being degraded, has delayed its pre-vote since it last knew a leader. */
   private boolean deferredCandidacy;
@@ -76,6 +84,8 @@ final class Elections {
   void onLeaderKnown() {
     undecidedElectionCount = 0;
     deferredCandidacy = false;
+    shortLogStartNanos = null;
+    reportedShortLog = false;
     quietUntilNanos = context.getNanos();
     transferEndNanos = quietUntilNanos;
   }
@@ -132,13 +142,11 @@ final class Elections {
         request.preVote() ? PeerMessage.VERIFIED : context.getGate().getAssignedNonce();
     long processId = processIdsByVoter.getOrDefault(target.id(), 0L);
     VoteRequest identified = request.withNonces(loggedNonce, assignedNonce, processId);
-    // A voter that was promoted after that index need not have acknowledged it.
     long unanimousIndex = context.getLog().getUnanimousIndex();
-    boolean hasSameVoters = unanimousIndex >= context.getConsensus().getMembersIndex();
+    long membersIndex = context.getConsensus().getMembersIndex();
     context
         .getNetwork()
-        .sendMessage(
-            target, hasSameVoters ? identified.withUnanimousIndex(unanimousIndex) : identified);
+        .sendMessage(target, identified.withUnanimousIndex(unanimousIndex, membersIndex));
   }
 
   /**
@@ -151,15 +159,29 @@ final class Elections {
     boolean isShort =
         request.lastTerm() < position.term()
             || (request.lastTerm() == position.term() && request.lastIndex() < position.index());
-    if (isShort && !reportedShortLog) {
-      reportedShortLog = true;
-      LOG.warn(
-          "Member {} has applied index {}, and waits for a candidate whose log has it. If no"
-              + " such log is left, run 'tidemark member recover' on this server",
-          selfId,
-          position.index());
+    if (isShort && context.getConsensus().findLeader() == null) {
+      reportShortLog(position);
     }
     return isShort;
+  }
+
+  /** Waits for {@link #SHORT_LOG_TIMEOUTS}, since an ordinary failover elects a longer log. */
+  private void reportShortLog(LogPosition position) {
+    if (shortLogStartNanos == null) {
+      shortLogStartNanos = context.getNanos();
+    }
+    long elapsedNanos = context.getNanos() - shortLogStartNanos;
+    if (!reportedShortLog
+        && elapsedNanos >= SHORT_LOG_TIMEOUTS * context.getElectionTimeoutNanos()) {
+      reportedShortLog = true;
+      LOG.warn(
+          "Member {} has applied index {}, and has waited {} s for a candidate whose log has it."
+              + " Start the other voters. Only if a majority of the disks is lost for good, run"
+              + " 'tidemark member recover' on this server, which can lose commits",
+          selfId,
+          position.index(),
+          TimeUnit.NANOSECONDS.toSeconds(elapsedNanos));
+    }
   }
 
   void sendReply(Member target, int term, boolean preVote, boolean granted) {
@@ -182,10 +204,11 @@ final class Elections {
     }
     long nonce = context.getGate().getNonce();
     boolean emptyLog = context.getLog().getTail().getLastIndex() == 0;
-    context
-        .getNetwork()
-        .sendMessage(
-            target, new VoteReply(term, preVote, granted, nonce, fence.getProcessId(), emptyLog));
+    long unanimousIndex = context.getLog().getUnanimousIndex();
+    VoteReply reply =
+        new VoteReply(
+            term, preVote, granted, nonce, fence.getProcessId(), emptyLog, unanimousIndex);
+    context.getNetwork().sendMessage(target, reply);
   }
 
   private void onVoteCast() {
@@ -222,7 +245,7 @@ final class Elections {
     }
   }
 
-  void onReply(Member sender, VoteReply reply) {
+  void onReply(Member sender, VoteReply reply) throws IOException {
     Consensus consensus = context.getConsensus();
     int requestTerm = reply.preVote() ? consensus.getTerm() + 1 : consensus.getTerm();
     if (reply.term() > requestTerm && consensus.findLeader() == null) {
@@ -240,6 +263,10 @@ final class Elections {
     int id = sender.id();
     if (reply.preVote()) {
       processIdsByVoter.put(id, reply.processId());
+      // The vote requests then carry it to a restored machine that has granted this pre-vote.
+      if (reply.unanimousIndex() <= consensus.getLastIndex()) {
+        context.getLog().recordUnanimousIndex(reply.unanimousIndex());
+      }
       if (reply.emptyLog()) {
         recordEmptyLog(id, voterIds);
       }

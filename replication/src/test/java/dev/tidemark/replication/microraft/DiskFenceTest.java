@@ -4,11 +4,15 @@ import static dev.tidemark.replication.LogCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.replication.LogCluster.Node;
+import dev.tidemark.replication.Member;
 import dev.tidemark.replication.MemoryTempDirFactory;
 import dev.tidemark.replication.microraft.FaultyCluster.Backup;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -18,6 +22,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A server moves to another machine, and later the old one starts with its disk and marker. */
 class DiskFenceTest {
+  private static final int MARKER_INDEX_OFFSET = 32;
+
   @TempDir(factory = MemoryTempDirFactory.class)
   Path directory;
 
@@ -125,6 +131,72 @@ class DiskFenceTest {
   void machineThatIsRestoredWithItsMarkerIsFencedByAnEntryThatItAcknowledged(int voterCount)
       throws IOException {
     startCluster(voterCount);
+    commitAfterSnapshotWithMarker();
+
+    assertOldDiskLosesNoCommit();
+  }
+
+  @Test
+  void restoredMachineIsFencedByAnIndexThatOnlyAnotherVoterKnows() throws IOException {
+    startCluster(5);
+    commitAfterSnapshotWithMarker();
+    Node candidate = nodes.get(2);
+    Node witness = nodes.get(3);
+    cluster.stop(witness);
+    cluster.stop(candidate);
+    // The candidate has missed the heartbeats with a unanimous index.
+    Path marker = cluster.getMarkerFile(candidate);
+    Files.write(
+        marker,
+        ByteBuffer.wrap(Files.readAllBytes(marker)).putLong(MARKER_INDEX_OFFSET, 0).array());
+
+    assertCandidateFencesOldDisk(candidate, witness);
+  }
+
+  @Test
+  void restoredMachineIsFencedAfterAReadReplicaWasAddedWithoutAVoter() throws IOException {
+    startCluster(5);
+    commitAfterSnapshotWithMarker();
+    Node candidate = nodes.get(2);
+    Node witness = nodes.get(3);
+    cluster.stop(witness);
+    List<Member> members = new ArrayList<>(cluster.waitForLeader().getLog().getMembers());
+    Node replica = cluster.addNode(false);
+    members.add(replica.getMember());
+    cluster.changeMembers(members);
+    cluster.commit();
+    cluster.waitUntilCaughtUp();
+    cluster.waitUntilDurable(candidate);
+    cluster.stop(replica);
+    cluster.stop(candidate);
+
+    assertCandidateFencesOldDisk(candidate, witness);
+  }
+
+  /** Both are stopped and miss the last commits. {@code witness} votes, but requests no vote. */
+  private void assertCandidateFencesOldDisk(Node candidate, Node witness) throws IOException {
+    cluster.commit();
+    nodes.subList(0, 2).forEach(cluster::stop);
+    returnToOldMachine();
+    cluster.setElectionTimeout(witness, Duration.ofHours(1));
+    witness.start(false);
+    candidate.start(false);
+    cluster.assertNoLeaderIsElected();
+
+    moved.start(false);
+    waitUntil(
+        "the old disk is fenced or elects a leader",
+        () -> !moved.getLog().isVerified() || candidate.getLedTerm() >= 0);
+    assertThat(moved.getLog().isVerified()).as("the old disk is verified").isFalse();
+    cluster.assertNoLeaderIsElected();
+
+    cluster.stop(witness);
+    nodes.subList(0, 2).forEach(node -> node.start(false));
+    cluster.commit();
+    cluster.waitUntilCaughtUp();
+  }
+
+  private void commitAfterSnapshotWithMarker() throws IOException {
     cluster.stop(moved);
     oldDisk = cluster.takeBackup(moved);
     oldMarker = Files.readAllBytes(cluster.getMarkerFile(moved));
@@ -140,8 +212,6 @@ class DiskFenceTest {
           "every voter is known to hold an entry after the snapshot",
           () -> ((MicroRaftLog) node.getLog()).getDurableLog().getUnanimousIndex() >= laterIndex);
     }
-
-    assertOldDiskLosesNoCommit();
   }
 
   private void startCluster(int voterCount) {

@@ -123,7 +123,7 @@ final class LibraryNode implements RaftNodeExecutor, Transport, StateMachine {
 
   private void receiveGrants(int term, boolean preVote) {
     for (int id = 1; id < node.state().votingMemberCount(); id++) {
-      receive(id, new VoteReply(term, preVote, true, 0, 0, false));
+      receive(id, new VoteReply(term, preVote, true, 0, 0, false, 0));
     }
   }
 

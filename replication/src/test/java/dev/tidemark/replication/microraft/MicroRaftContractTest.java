@@ -176,7 +176,7 @@ class MicroRaftContractTest {
   /** {@link Elections#onReply}. */
   @Test
   void ignoresTheTermOfARefusedPreVote() {
-    library.receive(1, new VoteReply(9, true, false, 0, 0, false));
+    library.receive(1, new VoteReply(9, true, false, 0, 0, false, 0));
     assertThat(state.preCandidateState()).isNotNull();
     assertThat(state.term()).isZero();
   }
@@ -252,7 +252,7 @@ class MicroRaftContractTest {
     List<Member> others = LibraryNode.createMembers(4, 0).subList(1, 4);
     library.receiveBatch(1, new Batch(0, 0, 0, List.of(Entry.createMembers(1, 1, others))));
     library.receive(1, new TimeoutNow(1, 1, 1));
-    library.receive(2, new VoteReply(2, false, true, 0, 0, false));
+    library.receive(2, new VoteReply(2, false, true, 0, 0, false, 0));
     assertThat(state.role()).isEqualTo(RaftRole.LEADER);
   }
 

@@ -149,6 +149,7 @@ final class PeerCodec {
         frame.writeInt(request.lastTerm()).writeLong(request.lastIndex());
         frame.writeLong(request.loggedNonce()).writeLong(request.assignedNonce());
         frame.writeLong(request.assigneeProcessId()).writeLong(request.unanimousIndex());
+        frame.writeBoolean(request.membersChanged());
       }
       case VoteReply(
               int term,
@@ -156,10 +157,11 @@ final class PeerCodec {
               boolean granted,
               long nonce,
               long processId,
-              boolean emptyLog) -> {
+              boolean emptyLog,
+              long unanimousIndex) -> {
         frame.writeByte(VOTE_REPLY).writeInt(term);
         frame.writeBoolean(preVote).writeBoolean(granted).writeLong(nonce).writeLong(processId);
-        frame.writeBoolean(emptyLog);
+        frame.writeBoolean(emptyLog).writeLong(unanimousIndex);
       }
       case TimeoutNow(int term, int lastTerm, long lastIndex) ->
           frame.writeByte(TIMEOUT_NOW).writeInt(term).writeInt(lastTerm).writeLong(lastIndex);
@@ -210,7 +212,8 @@ final class PeerCodec {
               frame.readLong(),
               frame.readLong(),
               frame.readLong(),
-              readOptionalLong(frame));
+              readOptionalLong(frame),
+              frame.isReadable() && frame.readBoolean());
       case VOTE_REPLY ->
           new VoteReply(
               term,
@@ -218,7 +221,8 @@ final class PeerCodec {
               frame.readBoolean(),
               frame.readLong(),
               frame.readLong(),
-              frame.isReadable() && frame.readBoolean());
+              frame.isReadable() && frame.readBoolean(),
+              readOptionalLong(frame));
       case TIMEOUT_NOW -> new TimeoutNow(term, frame.readInt(), frame.readLong());
       default -> throw new CorruptedFrameException("Unknown message type " + type);
     };

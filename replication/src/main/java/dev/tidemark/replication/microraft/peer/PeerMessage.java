@@ -100,8 +100,9 @@ public sealed interface PeerMessage {
    * @param assignedNonce if the election needs every voter, the nonce that a verified one takes;
    *     else 0
    * @param assigneeProcessId the only process that may take it: the one that granted the pre-vote
-   * @param unanimousIndex an index that every voter has once acknowledged; 0 if the candidate knows
-   *     none, and from release 0.2
+   * @param unanimousIndex an index that every voter of that time has acknowledged; 0 if the
+   *     candidate knows none, and from release 0.2
+   * @param membersChanged whether the candidate's membership is newer than {@code unanimousIndex}
    */
   record VoteRequest(
       int term,
@@ -112,18 +113,28 @@ public sealed interface PeerMessage {
       long loggedNonce,
       long assignedNonce,
       long assigneeProcessId,
-      long unanimousIndex)
+      long unanimousIndex,
+      boolean membersChanged)
       implements PeerMessage {
     public VoteRequest(int term, boolean preVote, boolean sticky, int lastTerm, long lastIndex) {
-      this(term, preVote, sticky, lastTerm, lastIndex, 0, 0, 0, 0);
+      this(term, preVote, sticky, lastTerm, lastIndex, 0, 0, 0, 0, false);
     }
 
     public VoteRequest withNonces(long logged, long assigned, long processId) {
       return new VoteRequest(
-          term, preVote, sticky, lastTerm, lastIndex, logged, assigned, processId, unanimousIndex);
+          term,
+          preVote,
+          sticky,
+          lastTerm,
+          lastIndex,
+          logged,
+          assigned,
+          processId,
+          unanimousIndex,
+          membersChanged);
     }
 
-    public VoteRequest withUnanimousIndex(long index) {
+    public VoteRequest withUnanimousIndex(long index, long membersIndex) {
       return new VoteRequest(
           term,
           preVote,
@@ -133,16 +144,23 @@ public sealed interface PeerMessage {
           loggedNonce,
           assignedNonce,
           assigneeProcessId,
-          index);
+          index,
+          membersIndex > index);
     }
   }
 
   /**
    * {@code processId} is random for each start of the voter. Release 0.2 does not send {@code
-   * emptyLog}, which then is false.
+   * emptyLog} and {@code unanimousIndex}, which then are false and 0.
    */
   record VoteReply(
-      int term, boolean preVote, boolean granted, long nonce, long processId, boolean emptyLog)
+      int term,
+      boolean preVote,
+      boolean granted,
+      long nonce,
+      long processId,
+      boolean emptyLog,
+      long unanimousIndex)
       implements PeerMessage {}
 
   /** Asks a follower whose log ends at the given position to start an election. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.replication.microraft.peer.PeerMessage.Admission;
 import dev.tidemark.replication.microraft.peer.PeerMessage.Append;
+import dev.tidemark.replication.microraft.peer.PeerMessage.VoteReply;
 import dev.tidemark.replication.microraft.peer.PeerMessage.VoteRequest;
 import dev.tidemark.replication.microraft.store.Batch;
 import io.netty.buffer.ByteBuf;
@@ -22,7 +23,10 @@ class PeerCodecTest {
     assertThat(decodeTruncated(append, 0)).isEqualTo(append);
     assertThat(decodeTruncated(append, Long.BYTES))
         .isEqualTo(new Append(3, 4, 5, false, Admission.NONE, batch));
-    assertThat(decodeTruncated(request.withUnanimousIndex(7), Long.BYTES)).isEqualTo(request);
+    assertThat(decodeTruncated(request.withUnanimousIndex(7, 8), Long.BYTES + 1))
+        .isEqualTo(request);
+    assertThat(decodeTruncated(new VoteReply(3, true, true, 4, 5, true, 7), Long.BYTES + 1))
+        .isEqualTo(new VoteReply(3, true, true, 4, 5, false, 0));
   }
 
   private static PeerMessage decodeTruncated(PeerMessage message, int omittedBytes) {

@@ -34,8 +34,10 @@ import org.junit.jupiter.api.Test;
 class PeerNetworkTest implements PeerNetwork.Handler {
   private static final ByteBufAllocator ALLOCATOR = UnpooledByteBufAllocator.DEFAULT;
   private static final Member SELF = new Member(0, "client:1", "peer:1", true);
-  private static final PeerMessage REQUEST = new VoteRequest(3, false, true, 2, 17, 71, 72, 73, 16);
-  private static final PeerMessage REPLY = new PeerMessage.VoteReply(3, false, true, 0, 0, true);
+  private static final PeerMessage REQUEST =
+      new VoteRequest(3, false, true, 2, 17, 71, 72, 73, 16, true);
+  private static final PeerMessage REPLY =
+      new PeerMessage.VoteReply(3, false, true, 0, 0, true, 16);
   private static final long PROCESS_ID = 7;
 
   private final UUID databaseId = UUID.randomUUID();
