@@ -13,6 +13,16 @@ restart of the source. With a source that was killed and started again, the last
 Exports that end no segment would leave the other causes. Chunks addressed by content would not match either: each overwritten object's header
 holds its server's address of the previous version. Reuse would have to work record by record, with a new protocol and space for two partial copies.
 
+**Attempt: reuse at any offset.** Two stores applied the same 50,000 writes of 1 to 3 KB, and one was exported after 5,000 of them. A search for each
+chunk of one store anywhere in the other's segments bounds what a protocol like rsync's could reuse. It would help a store like that of the test below, which overwrites
+nothing, and save little on a real database, so it was not built. Compaction and patches, which add further differences, were left out.
+
+| Overwrites among the writes | Chunks of 2 MiB found | Of every fifth chunk of 64 KiB |
+|---|---|---|
+| 0% | 52 of 52 | 313 of 313 |
+| 1% | 8 of 52 | 254 of 313 |
+| 20% | 7 of 52 | 39 of 312 |
+
 **Cost.** A copy whose source is gone for good continues up to a minute later.
 
 **Tests.** `CopySourceSelectorTest.waitsForFormerPrimaryUntilTimeout`. `CopyDownloadTest.resumesFromSourceWhoseSegmentsWereSealedElsewhere` is an expected failure.
