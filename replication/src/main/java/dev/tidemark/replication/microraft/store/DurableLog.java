@@ -100,19 +100,22 @@ public final class DurableLog implements AutoCloseable {
       diskStatus = DiskStatus.MEMBER;
     }
     boolean isFirstStart = isNew && settings.bootstrap() && !isRolledBack(scan);
+    // Without any state, a log that begins after the checkpoint may merely be purged.
+    boolean intact =
+        scan.intact() && (checkpoint.equals(LogPosition.START) || !beginsAfter(checkpoint));
     if (standalone && !isFirstStart) {
       checkIsComplete(scan, checkpoint);
     }
-    if (!scan.intact() && !isNew) {
+    if (!intact && !isNew) {
       LOG.warn(
           "The log in {} is damaged after index {}; the other servers will supply the rest."
               + " Until then its files are kept in {}",
           settings.directory(),
-          tail.getLastIndex(),
+          getLastIntactIndex(checkpoint),
           files.preserveFiles(settings.directory().resolve(DAMAGED_DIRECTORY)));
     }
     boolean proven =
-        scan.intact()
+        intact
             && marker.provesDisk(
                 stateFile.getIncarnation(), stateFile.getWriteCounter(), scan.writeCounter());
     trustedAtStart = diskStatus == DiskStatus.TRUSTED;
@@ -149,10 +152,7 @@ public final class DurableLog implements AutoCloseable {
           ("The log in %s is rolled back, missing or damaged after index %s (the checkpoint is at"
                   + " index %s), and a standalone server has no peer to repair it. Restore a backup, or run"
                   + " 'tidemark member recover' to continue without the later commits")
-              .formatted(
-                  settings.directory(),
-                  beginsAfter(checkpoint) ? checkpoint.index() : tail.getLastIndex(),
-                  checkpoint.index()));
+              .formatted(settings.directory(), getLastIntactIndex(checkpoint), checkpoint.index()));
     }
   }
 
@@ -179,6 +179,10 @@ public final class DurableLog implements AutoCloseable {
   /** Returns whether the segment with the entry that follows {@code checkpoint} is not linked. */
   private boolean beginsAfter(LogPosition checkpoint) {
     return getBaseIndex() > getCoveredIndex(checkpoint);
+  }
+
+  private long getLastIntactIndex(LogPosition checkpoint) {
+    return beginsAfter(checkpoint) ? checkpoint.index() : tail.getLastIndex();
   }
 
   /** Returns the last index that a state at {@code checkpoint} need not replay. */

@@ -114,6 +114,19 @@ class DamagedLogTest {
     assertThat(readFiles(SimulatedLog.DIRECTORY)).usingRecursiveComparison().isEqualTo(contents);
   }
 
+  @Test
+  void memberWithMissingSegmentStartsUnverifiedAndKeepsTheEarlierSegments() throws IOException {
+    writeLogWithoutThirdSegment(3);
+    Map<Path, byte[]> contents = readFiles(SimulatedLog.DIRECTORY);
+    contents.keySet().removeIf(path -> !path.toString().contains("segment-"));
+
+    simulation.recoverLog(CHECKPOINT);
+
+    assertThat(simulation.log.isVerifiedAtStart()).isFalse();
+    assertThat(readFiles(SimulatedLog.DIRECTORY.resolve("damaged")).values())
+        .containsAll(contents.values());
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void replaysCommandsBeforeMissingSegment(int voterCount) throws IOException {
