@@ -14,4 +14,11 @@ An addition needs no leaf check if its map has had none since the snapshot.
 
 **Still open.** The table starts at the checkpoint from which the server started, and holds 16,384 maps. An older snapshot still gets the
 leaf check (`additionsDoNotConflictAcrossARestartOfThePrimary`). A whole version of a leaf is the same after an addition and after a put
-of the sum, so the store cannot decide it. The table would have to be in the checkpoint, whose format 0.2 must read during a rolling upgrade.
+of the sum, so the store cannot decide it.
+
+**Attempt: the table in the checkpoint.** Release 0.2 ignores trailing bytes there, so the format allows it. With
+`experiments/overwrites-in-checkpoint/changes.patch` on 00457db9, that test and the state machine's tests pass; nothing else was run. It was not kept:
+
+- The published state, which is otherwise immutable, refers to the live table. A checkpoint can then hold overwrites after its position,
+  and every replay, restore and recovery must keep or reset the table correctly. A mistake there would miss a conflict, whereas the bug costs one retry.
+- Each checkpoint and its mirror grow by up to 256 KiB, and the limit of 16,384 maps remains.
