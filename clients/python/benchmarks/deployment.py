@@ -1,7 +1,9 @@
 """Server and agent processes of a checkout, for the tests and the benchmark."""
 
+import contextlib
 import json
 import os
+import re
 import shutil
 import signal
 import socket
@@ -40,6 +42,7 @@ class Deployment:
         self._settings = settings
         self.cluster_directory = directory / "cluster"
         self._port_reservation = _reserve_ports()
+        self._peer_port_reservations = contextlib.ExitStack()
         self._first_port = self._port_reservation.getsockname()[1] + 1 - _PORT_COUNT
         self._agent: subprocess.Popen[bytes] | None = None
         self.socket_path = str(directory / "agent.sock")
@@ -60,6 +63,7 @@ class Deployment:
         self.kill_agent()
         self.stop_servers()
         self._port_reservation.close()
+        self._peer_port_reservations.close()
 
     def run(self, *arguments: object) -> str:
         return subprocess.check_output([_LAUNCHER, *map(str, arguments)], text=True)
@@ -70,6 +74,16 @@ class Deployment:
             *("--servers", self._server_count, "--port", self._first_port),
             *(f"--set={setting}" for setting in self._settings),
         )
+        self._reserve_peer_ports()
+
+    def _reserve_peer_ports(self) -> None:
+        """Bind each peer port for UDP, so that ``FreePorts`` skips it while its server is down."""
+        for config_path in self.cluster_directory.glob("server-*/tidemark.toml"):
+            for port in re.findall(r'peer_listen = ".+:(\d+)"', config_path.read_text()):
+                reservation = socket.socket(type=socket.SOCK_DGRAM)
+                self._peer_port_reservations.enter_context(reservation)
+                with contextlib.suppress(OSError):  # An earlier start has reserved it.
+                    reservation.bind(("127.0.0.1", int(port)))
 
     def stop_servers(self) -> None:
         self.run("cluster", "stop", "--directory", self.cluster_directory)
