@@ -4,7 +4,9 @@
 - **Symptom:** With 150 loading threads on a 12 Mbit/s link, the client changed servers every 10 s. A commit that took 16 s failed as not saved.
 - **Cause:** The wait of a read included the time behind the client's own earlier replies, so a full link looked like a slow disk.
 - **Fix:** A tick does not count for a read if an earlier read was answered in it, if only a part of a message arrived, or if more than
-  64 KiB of sent bytes are unacknowledged. Replies to later reads still do not hide the wait.
-- **Cost:** A client notices a slow disk later, or not at all, while it uploads continuously or gets a reply to an earlier read in every tick.
-- **Test:** `DegradedServerTest`: `clientStaysWhileEarlierReadsAreAnswered`, `clientStaysWhileAnUnchunkedReplyArrives` and
-  `readWaitExcludesTheDurationOfAnUpload`.
+  64 KiB of sent bytes are unacknowledged and no ping after the read has been answered. Replies to later reads still do not hide the wait.
+- **Failed first:** Without the condition on pings, a client that committed 100 KB 15 times a second never left a slow disk. An independent
+  model-written test of the clients found that. It now moves after 2.2 s.
+- **Cost:** A client notices a slow disk later, or not at all, while it gets a reply to an earlier read in every tick.
+- **Test:** `DegradedServerTest`: `clientStaysWhileEarlierReadsAreAnswered`, `clientStaysWhileAnUnchunkedReplyArrives`,
+  `readWaitExcludesTheTimeBehindAnUpload` and `laterUploadsDoNotHideAnOverdueRead`.

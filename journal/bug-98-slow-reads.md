@@ -8,4 +8,5 @@
 - **Rejected:** Moving again with a doubled limit. Each move starts the read again, so reads that take 4 s on every server would time out.
 - **Cost:** A client moves at most every 10 s for this, which restarts its open requests. A read that takes 8 to 10 s on every server
   now times out, as does one whose move leads to a second slow server. Rebalancing may bring the client back, for another wait of 2 s.
-- **Test:** `DegradedServerTest`.
+- **Test:** `DegradedServerTest`. The read of 9 s is its expected failure `moveDoesNotFailAReadThatIsFasterThanItsTimeout`. A new deadline at
+  the move would let a call wait beyond `unavailableTimeout` without any reply.

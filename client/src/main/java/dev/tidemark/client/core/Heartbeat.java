@@ -113,9 +113,14 @@ final class Heartbeat {
     sentBytes = totalSentBytes;
   }
 
-  /** Returns whether the last tick saw an upload, or received only a part of a message. */
-  boolean isTransferInProgress() {
-    return receivingPartialMessage || sentBytes - acknowledgedBytes > MIN_UPLOAD_BYTES;
+  /** Returns whether the last tick received only a part of a message. */
+  boolean isReceivingPartialMessage() {
+    return receivingPartialMessage;
+  }
+
+  /** Returns whether an upload follows the last answered ping. It may have arrived since. */
+  boolean hasUnacknowledgedUpload() {
+    return sentBytes - acknowledgedBytes > MIN_UPLOAD_BYTES;
   }
 
   void recordPong(Pong pong, long nowNanos) {

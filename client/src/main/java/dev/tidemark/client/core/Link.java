@@ -153,6 +153,15 @@ final class Link {
     receivedChunkCount = connection.getReceivedChunkCount();
   }
 
+  long getNanos() {
+    return session.getNanos();
+  }
+
+  /** The pong of a later ping proves that the server has the request sent at {@code sendNanos}. */
+  boolean mayBeQueuedBehindUpload(long sendNanos) {
+    return session.heartbeat.hasUnacknowledgedUpload() && !session.hasPongAfter(sendNanos);
+  }
+
   long getMaxReadWaitNanos() {
     return Math.max(foregroundReads.getMaxWaitNanos(), bulkReads.getMaxWaitNanos());
   }

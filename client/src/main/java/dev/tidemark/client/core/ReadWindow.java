@@ -20,6 +20,7 @@ final class ReadWindow {
 
   private static final class OpenRead {
     long requestId;
+    long sendNanos;
 
     /** The counted time since the request was sent or last answered. */
     long waitNanos;
@@ -58,6 +59,7 @@ final class ReadWindow {
   void sendRequest(Message request, int oidCount, Link.ReplyHandler handler) {
     openOidCount += oidCount;
     OpenRead read = new OpenRead();
+    read.sendNanos = link.getNanos();
     openReads.add(read);
     Link.ReplyHandler countingHandler =
         new Link.ReplyHandler() {
@@ -89,11 +91,12 @@ final class ReadWindow {
 
   /**
    * Adds {@code nanos} to the wait of each open request, unless an earlier read was answered since
-   * the last call: the request is then queued behind the client's own backlog.
+   * the last call, or an upload may precede it: the request is then queued behind the client's own
+   * backlog.
    */
   void countWait(long nanos) {
     for (OpenRead read : openReads) {
-      if (read.requestId <= minAnsweredRequestId) {
+      if (read.requestId <= minAnsweredRequestId && !link.mayBeQueuedBehindUpload(read.sendNanos)) {
         read.waitNanos += nanos;
       }
     }

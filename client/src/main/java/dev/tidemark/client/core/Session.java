@@ -579,7 +579,7 @@ final class Session {
     }
     if (state instanceof Serving(Link link)) {
       link.extendReadDeadlines();
-      link.countReadWait(heartbeat.isTransferInProgress() ? 0 : heartbeat.getTickNanos());
+      link.countReadWait(heartbeat.isReceivingPartialMessage() ? 0 : heartbeat.getTickNanos());
     }
     if (state instanceof Linked linked) {
       rebalancer.checkResponsiveness(linked.link());

@@ -8,6 +8,7 @@ import dev.tidemark.protocol.Message.Hello;
 import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.Message.Verdict;
 import dev.tidemark.protocol.Message.Welcome;
+import dev.tidemark.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -94,6 +95,20 @@ class DegradedServerTest extends ScriptedSession {
   }
 
   @Test
+  @ExpectedFailure(bug = 98, message = "a read of 9 s with an unavailableTimeout of 10 s")
+  void moveDoesNotFailAReadThatIsFasterThanItsTimeout() {
+    var load = begin().load(X);
+    answerPingsUntilProbe();
+    completeMove();
+
+    idle(Duration.ofSeconds(9));
+
+    assertThat(load).as("a read of 9 s with an unavailableTimeout of 10 s").isNotDone();
+    replyOpen(server.expect(Load.class), X, 5);
+    assertLoaded(load, X, 5);
+  }
+
+  @Test
   void clientStaysWhileALargeReplyArrives() {
     var _ = begin().load(X);
     for (int step = 0; step < 80; step++) {
@@ -135,16 +150,30 @@ class DegradedServerTest extends ScriptedSession {
   }
 
   @Test
-  void readWaitExcludesTheDurationOfAnUpload() {
+  void readWaitExcludesTheTimeBehindAnUpload() {
+    server.sentBytes += 4_000_000;
     var _ = begin().load(X);
-    for (int step = 0; step < 80; step++) {
-      server.sentBytes += 150_000;
+    for (int step = 0; step < 23; step++) {
+      server.push(new Message.KeepAlive());
       scheduler.advance(Duration.ofMillis(100));
       assertThat(connections).hasSize(1);
-      server.answerLastPing();
     }
+    server.answerLastPing();
 
     assertThat(answerPingsUntilProbe()).isBetween(Duration.ofSeconds(2), Duration.ofMillis(2500));
+  }
+
+  @Test
+  void laterUploadsDoNotHideAnOverdueRead() {
+    ScriptedConnection slow = server;
+    var _ = begin().load(X);
+    for (int step = 0; step < 25; step++) {
+      slow.sentBytes += 150_000;
+      scheduler.advance(Duration.ofMillis(100));
+      slow.answerLastPing();
+    }
+
+    assertThat(connections).hasSize(2);
   }
 
   @Test
