@@ -198,10 +198,9 @@ public final class ServerCore {
     return stateMachine.getState();
   }
 
-  /** Returns whether the commits after {@code tid} are older than any server must retain. */
-  public boolean isBeyondChangeRetention(long tid) {
-    return tid
-        < getState().getTimeline().getTidBefore(commitContext.settings().exactChangeRetention());
+  /** Returns the TID up to which the commits are older than any server must retain. */
+  public long getExpiredChangesTid() {
+    return getState().getTimeline().getTidBefore(commitContext.settings().exactChangeRetention());
   }
 
   public ServerCounters getCounters() {

@@ -59,7 +59,8 @@ public final class ChangesCommand implements Callable<Integer> {
       long sinceTid = cluster.getClient().findEquivalentTid(convertSinceToTid(lastTid));
       cluster.callAnyServer(server -> listCommits(server, sinceTid, lastTid));
     } catch (ControlException failure) {
-      if (failure.getCode() != ErrorCode.CHANGES_EXPIRED) {
+      if (failure.getCode() != ErrorCode.CHANGES_EXPIRED
+          && failure.getCode() != ErrorCode.SNAPSHOT_TOO_OLD) {
         throw failure;
       }
       throw new CommandException(ExitCode.USAGE, String.valueOf(failure.getMessage()), failure);
@@ -75,7 +76,7 @@ public final class ChangesCommand implements Callable<Integer> {
     while (listedTid < lastTid) {
       Page page = CommitListing.fetchPage(server, listedTid, lastTid, Integer.MAX_VALUE);
       if (page.floorTid() > listedTid) {
-        throw createExpiredException();
+        throw createExpiredException(page, listedTid);
       }
       page.commits().forEach(this::printCommit);
       listedTid = page.commits().isEmpty() ? lastTid : page.commits().getLast().tid();
@@ -90,7 +91,8 @@ public final class ChangesCommand implements Callable<Integer> {
    * @param sinceTid no commit up to it is dated after {@link #since}, as no time exceeds its TID
    */
   private long findStartTid(ControlClient server, long sinceTid, long lastTid) {
-    long floorTid = CommitListing.fetchPage(server, lastTid, lastTid, 1).floorTid();
+    Page emptyPage = CommitListing.fetchPage(server, lastTid, lastTid, 1);
+    long floorTid = emptyPage.floorTid();
     long lowTid = floorTid;
     for (long highTid = lastTid; lowTid < highTid; ) {
       long middleTid = lowTid + (highTid - lowTid) / 2;
@@ -104,7 +106,7 @@ public final class ChangesCommand implements Callable<Integer> {
     }
     // A time between the restored data and the restore maps to one below the floor.
     if (lowTid == floorTid && sinceTid + 1 < floorTid) {
-      throw createExpiredException();
+      throw createExpiredException(emptyPage, sinceTid + 1);
     }
     return lowTid;
   }
@@ -123,9 +125,10 @@ public final class ChangesCommand implements Callable<Integer> {
     return time.isKnown() && !Tids.toInstant(latestMicros).isAfter(since.toInstant());
   }
 
-  private ControlException createExpiredException() {
+  /** Its code tells whether a server that is down may retain the commits after {@code afterTid}. */
+  private ControlException createExpiredException(Page page, long afterTid) {
     return new ControlException(
-        ErrorCode.CHANGES_EXPIRED,
+        afterTid < page.expiredTid() ? ErrorCode.SNAPSHOT_TOO_OLD : ErrorCode.CHANGES_EXPIRED,
         "--since: the change log does not reach back to "
             + since
             + ". It covers changes.exact_retention, and nothing before a restore");

@@ -2,6 +2,7 @@ package dev.tidemark.operations.member;
 
 import static dev.tidemark.server.command.ExitCode.FAILURE;
 import static dev.tidemark.server.command.ExitCode.SUCCESS;
+import static dev.tidemark.server.command.ExitCode.USAGE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -109,6 +110,15 @@ class BackupServerFaultTest {
                   "--output",
                   backup))
           .contains("start a backup in a new directory");
+      assertThat(
+              TestCluster.runCommand(
+                  new ChangesCommand(),
+                  USAGE,
+                  "--servers",
+                  cluster.getServers(),
+                  "--timeout=1m",
+                  "--since=2000-01-01T00:00:00Z"))
+          .contains("does not reach back");
     }
   }
 

@@ -42,8 +42,9 @@ public final class CommitListing {
    * Some commits; none if the range has none.
    *
    * @param floorTid the commits up to it are not retained
+   * @param expiredTid no server must retain the commits up to it. It is 0 from version 0.2
    */
-  public record Page(long floorTid, List<Commit> commits) {}
+  public record Page(long floorTid, long expiredTid, List<Commit> commits) {}
 
   private CommitListing() {}
 
@@ -69,7 +70,7 @@ public final class CommitListing {
         : Optional.empty();
   }
 
-  static Page answerRequest(ChangeLog changeLog, Request request) {
+  static Page answerRequest(ChangeLog changeLog, long expiredTid, Request request) {
     long floorTid = changeLog.getExactFloorTid();
     List<Commit> commits = new ArrayList<>();
     AtomicLong sizeBytes = new AtomicLong();
@@ -84,7 +85,9 @@ public final class CommitListing {
                   && commits.size() < request.maxCount();
             });
     // A failed read has raised the floor.
-    return retained ? new Page(floorTid, commits) : answerRequest(changeLog, request);
+    return retained
+        ? new Page(floorTid, expiredTid, commits)
+        : answerRequest(changeLog, expiredTid, request);
   }
 
   private static Commit describeCommit(ChangeLog.Commit commit) {

@@ -121,7 +121,7 @@ public final class CommitPages {
         .getChangeLog()
         .visitCommits(request.firstTid() - 1, request.lastTid(), collector)) {
       throw new ControlException(
-          replica.getCore().isBeyondChangeRetention(request.firstTid() - 1)
+          request.firstTid() <= replica.getCore().getExpiredChangesTid()
               ? ErrorCode.SNAPSHOT_TOO_OLD
               : ErrorCode.CHANGES_EXPIRED,
           "The changes from TID " + request.firstTid() + " on are not retained");

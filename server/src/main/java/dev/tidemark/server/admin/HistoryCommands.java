@@ -67,7 +67,9 @@ public final class HistoryCommands {
           CommitListing.Request request = Json.decode(body, CommitListing.Request.class);
           Replica current = replica.get();
           awaitTid(current.getCore(), request.maxTid());
-          return Json.encode(CommitListing.answerRequest(current.getChangeLog(), request));
+          return Json.encode(
+              CommitListing.answerRequest(
+                  current.getChangeLog(), current.getCore().getExpiredChangesTid(), request));
         });
     commands.register(
         RangeVerifier.COMMAND,
