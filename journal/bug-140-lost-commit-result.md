@@ -7,3 +7,9 @@
 - **Fix.** A transaction keeps the ID of its latest attempt, and both paths report it in a `CommitOutcomeUnknownException`.
 - **Cost.** One volatile write for each attempt.
 - **Test.** `HeapShortageTest.lostResultOfCommitNamesItsId` covers the abandoned future; the failed stage has no test.
+
+**The calling thread.** An independent model-written test of the clients then got a plain `OutOfMemoryError` from a saved commit, in 3 of 3 runs: the caller
+allocates after the submission too. Such an `Error` now becomes a `CommitOutcomeUnknownException`, whose allocation is retried for 30 s. `CommitAttempts`
+prevents any later attempt, so an `Error` without an ID means that nothing is sent. The first two versions still failed that test, with a `BootstrapMethodError` and an
+`OutOfMemoryError`, probably because the handler's first run resolves classes and call sites; `connect()` now runs it once. A heap that stays full for those 30 s still gives
+the `Error`. Tests: `errorInTheCallerAfterTheCommitWasSentNamesItsId` and `errorInTheCallerBeforeTheCommitWasSentCancelsIt`.

@@ -33,6 +33,17 @@ type, and the definitions stored a checksum of each result. That refused an adde
 correct programs of 0.2 (bug 135): a function need not terminate outside its domain, and the first opener's results bound all later
 code, whether or not it had written an entry.
 
+**Two more bypasses.**
+- `MemberGuard` took an unreadable record for a non-member, also if its repair had only timed out. It now refuses the commit with `DAMAGED_RECORD`
+  unless every other server has answered that it lacks the record. So in a typed database, overwriting a damaged object needs all members up. A member that
+  no server has intact can still be replaced, and its entries stay: nothing else can remove that record. Test: `MemberGuardTest`.
+- An independent model-written test of the clients stored a non-member's bytes over a member, wrapped the transaction, and called `add`. The primary saw one
+  member replace another, and the old entries stayed. A typed write that makes such an object a member now loads its version at the snapshot.
+  Test: `memberThatWasReplacedBeforeWrapCannotBeAdded`.
+
+Two suspicions did not reproduce, and have tests: `replaceWithMap` is refused like any other replacement, and a constructor with a random default does not
+rewrite the definitions.
+
 **Open.** No check can prevent the remaining duplicates. Process A has the function `f` and inserts `u`. Process B then inserts `v`,
 where `f(u) = f(v)`. B's function `g` equals `f` except at `v`, so it takes another key, and A finds two members with one key. Compare
 this with the run in which A has `g` too, and both inserts must be saved. A stores results for finitely many values; choose `v` outside

@@ -39,6 +39,14 @@ final class BlockingReservation implements Reservation {
 
   @Override
   public void close() {
-    held.end(attempt != null && attempt.isSaved() && attempt.snapshot.hasSubmittedVote());
+    if (attempt == null || !attempt.isSaved() || !attempt.snapshot.hasSubmittedVote()) {
+      held.end(false);
+      return;
+    }
+    try {
+      held.end(true);
+    } catch (OutOfMemoryError _) {
+      // The commit is saved. The primary refuses the next renewal, which ends the renewals.
+    }
   }
 }

@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -25,6 +27,8 @@ import org.slf4j.LoggerFactory;
 /** Adds waiting, argument checks and hooks to a {@link WritableSnapshot}. */
 final class BlockingTransaction extends BlockingReadTransaction implements Transaction {
   private static final Logger LOG = LoggerFactory.getLogger(BlockingTransaction.class);
+  private static final long ALLOCATION_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final int MAX_ALLOCATION_ATTEMPTS = 300;
 
   final WritableSnapshot snapshot;
   private final List<Runnable> beforeCommitHooks = new ArrayList<>();
@@ -120,6 +124,7 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
   public WriteGuard getOrCreateWriteGuard(Supplier<WriteGuard> factory) {
     if (writeGuard == null) {
       writeGuard = factory.get();
+      snapshot.visitReplacedOids(writeGuard::recordUncheckedReplacement);
     }
     return writeGuard;
   }
@@ -205,7 +210,7 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
       return finish();
     }
     snapshot.checkWritable();
-    return runAfterCommitHooks(runPhase(true, snapshot::commit));
+    return runFinalPhase(true, snapshot::commit);
   }
 
   @Override
@@ -294,7 +299,56 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
     if (!voted || snapshot.isClosed()) {
       throw new IllegalStateException("finish() needs an open transaction that has voted");
     }
-    return runAfterCommitHooks(runPhase(false, phase));
+    return runFinalPhase(false, phase);
+  }
+
+  /** Runs the phase that saves the commit, and then the hooks. */
+  private long runFinalPhase(boolean first, Supplier<CompletableFuture<Long>> phase) {
+    long tid;
+    try {
+      tid = runPhase(first, phase);
+    } catch (Error e) {
+      CommitId commitId = mayFollowSubmission(e) ? snapshot.abandonCommit() : null;
+      if (commitId == null) {
+        throw e;
+      }
+      commitFailure = createUnknownOutcome(commitId, e);
+      throw commitFailure;
+    }
+    return runAfterCommitHooks(tid);
+  }
+
+  /** Any allocation may fail, but the stack is checked before the submission. */
+  private static boolean mayFollowSubmission(Error error) {
+    return !(error instanceof StackOverflowError);
+  }
+
+  /**
+   * Runs the error path of {@link #runFinalPhase} once. Resolving its classes and call sites takes
+   * heap, and the JVM does not repeat a linkage that failed.
+   */
+  static void linkUnknownOutcome() {
+    Error error = new OutOfMemoryError();
+    var _ = mayFollowSubmission(error);
+    var _ = createUnknownOutcome(new CommitId(0, 0, 0), error);
+    LockSupport.parkNanos(0);
+  }
+
+  /** Waits for the memory of the exception, for up to {@link #MAX_ALLOCATION_ATTEMPTS}. */
+  private static CommitOutcomeUnknownException createUnknownOutcome(
+      CommitId commitId, Error cause) {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        var unknown = new CommitOutcomeUnknownException(commitId, "an Error has lost the result");
+        unknown.initCause(cause);
+        return unknown;
+      } catch (OutOfMemoryError e) {
+        if (attemptCount == MAX_ALLOCATION_ATTEMPTS) {
+          throw e;
+        }
+        LockSupport.parkNanos(ALLOCATION_RETRY_NANOS);
+      }
+    }
   }
 
   /** Runs one phase to its end. Any failure ends the transaction. */
@@ -313,7 +367,7 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
       commitFailure =
           e instanceof RuntimeException failure
               ? failure
-              : new TidemarkException("The commit failed with " + e, e);
+              : new TidemarkException("The commit failed with an Error", e);
       close();
       throw e;
     }
@@ -321,14 +375,23 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
 
   private long runAfterCommitHooks(long tid) {
     saved = true;
-    for (LongConsumer hook : afterCommitHooks) {
+    // The allocation of an iterator could fail a saved commit.
+    for (int index = 0; index < afterCommitHooks.size(); index++) {
       try {
-        hook.accept(tid);
+        afterCommitHooks.get(index).accept(tid);
       } catch (Throwable e) {
-        LOG.error("An afterCommit hook of TID {} failed; the commit is saved", tid, e);
+        logHookFailure(tid, e);
       }
     }
     return tid;
+  }
+
+  private static void logHookFailure(long tid, Throwable failure) {
+    try {
+      LOG.error("An afterCommit hook of TID {} failed; the commit is saved", tid, failure);
+    } catch (OutOfMemoryError _) {
+      // The caller must still learn that the commit is saved.
+    }
   }
 
   private static byte[] encode(byte[] data, References references) {

@@ -192,6 +192,7 @@ public final class TidemarkClientBuilder {
       throw new IllegalStateException("Call servers(\"host:port,...\") before connect()");
     }
     DescriptorCheck.initializeNativeLookup();
+    BlockingTransaction.linkUnknownOutcome();
     SessionOptions sessionOptions =
         new SessionOptions(
             name,

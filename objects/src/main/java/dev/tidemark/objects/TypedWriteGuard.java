@@ -1,9 +1,14 @@
 package dev.tidemark.objects;
 
+import dev.tidemark.client.ReadTransaction;
+import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.client.WriteGuard;
 import dev.tidemark.protocol.TypedObjects;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The checks that every {@link ObjectTransaction} of one transaction shares. It refuses byte-level
@@ -12,10 +17,13 @@ import java.nio.ByteBuffer;
 final class TypedWriteGuard implements WriteGuard {
   final FieldLossCheck fieldLossCheck;
   private final Transaction transaction;
+  private final TidemarkClient client;
+  private final LongSet uncheckedOids = new LongOpenHashSet(0);
   private boolean isTypedWrite;
 
   private TypedWriteGuard(ObjectDatabase database, Transaction transaction) {
     this.transaction = transaction;
+    client = database.getClient();
     fieldLossCheck = new FieldLossCheck(database, transaction);
   }
 
@@ -39,16 +47,32 @@ final class TypedWriteGuard implements WriteGuard {
 
   @Override
   public void checkReplacement(long oid) {
-    byte[] data = isTypedWrite ? null : transaction.loadVersion(oid).data();
-    if (data != null) {
-      checkData(oid, data);
+    if (!isTypedWrite) {
+      checkNotMember(oid, transaction.loadVersion(oid).data());
     }
   }
 
   @Override
+  public void recordUncheckedReplacement(long oid) {
+    uncheckedOids.add(oid);
+  }
+
+  @Override
   public void checkData(long oid, byte[] data) {
+    if (!isTypedWrite) {
+      checkNotMember(oid, data);
+    } else if (uncheckedOids.contains(oid) && ObjectHeader.isMember(data)) {
+      // This write would hide the unchecked replacement from the primary.
+      try (ReadTransaction snapshot = client.beginAt(transaction.getSnapshotTid())) {
+        checkNotMember(oid, snapshot.loadVersion(oid).data());
+      }
+      uncheckedOids.remove(oid);
+    }
+  }
+
+  private static void checkNotMember(long oid, byte @Nullable [] data) {
     long collectionOid =
-        isTypedWrite
+        data == null
             ? TypedObjects.NO_COLLECTION
             : TypedObjects.findCollectionOid(ByteBuffer.wrap(data));
     if (collectionOid != TypedObjects.NO_COLLECTION) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.client.ConflictException;
 import dev.tidemark.client.Isolation;
 import dev.tidemark.client.MapHandle;
+import dev.tidemark.client.NodeCache;
 import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.Transaction;
@@ -22,6 +23,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IndexedCollectionTest {
   @StoredType(name = "Post")
@@ -33,6 +36,13 @@ class IndexedCollectionTest {
 
   @StoredType(name = "Post")
   record RatedPost(String slug, String section, int day, String title, String body, int stars) {}
+
+  @StoredType(name = "Post")
+  record IdentifiedPost(String slug, @StoredField(defaultToEmpty = true) UUID id) {
+    IdentifiedPost {
+      id = id == null ? UUID.randomUUID() : id;
+    }
+  }
 
   record SectionDay(String section, int day) {}
 
@@ -294,11 +304,14 @@ class IndexedCollectionTest {
     Ref<Post> post = insertPosts(1).getFirst();
     byte[] earlier = database.getClient().read(tx -> tx.load(post.oid()));
     database.run(tx -> tx.set(post, createPost(1)));
+    MapHandle handle = new MapHandle(post.oid(), 4096);
     List<Consumer<Transaction>> writes =
         List.of(
             tx -> tx.store(post.oid(), earlier),
             tx -> tx.create(earlier),
             tx -> tx.store(post.oid(), new byte[1]),
+            tx -> tx.replaceWithMap(handle),
+            tx -> tx.replaceWithMap(handle).openMap(handle, NodeCache.NONE).delete(),
             tx -> tx.delete(post.oid()));
     for (Consumer<Transaction> write : writes) {
       try (Transaction transaction = database.getClient().begin()) {
@@ -319,8 +332,13 @@ class IndexedCollectionTest {
     assertThat(database.read(posts::checkIndexes).violations()).isEmpty();
   }
 
-  @Test
-  void byteLevelDeleteIsRefusedIfAnotherMapWritesTheMemberKey() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void byteLevelDeleteIsRefusedIfAnotherMapWritesTheMemberKey(boolean definitionsListReferences) {
+    if (!definitionsListReferences) {
+      long oid = posts.definitions.oid();
+      database.getClient().run(tx -> tx.store(oid, tx.load(oid)));
+    }
     List<Ref<Post>> members = insertPosts(2);
     Ref<Post> deleted = members.getFirst();
     PersistentSortedSet<Ref<Post>> favorites =
@@ -333,6 +351,24 @@ class IndexedCollectionTest {
       assertThatThrownBy(transaction::commit)
           .isInstanceOf(RefusedException.class)
           .hasMessageContaining("indexed collection " + posts.definitions.oid());
+    }
+    assertThat(database.read(posts::checkIndexes).violations()).isEmpty();
+  }
+
+  @Test
+  void memberThatWasReplacedBeforeWrapCannotBeAdded() {
+    Ref<Post> member = insertPosts(1).getFirst();
+    Ref<Post> nonMember = database.run(tx -> tx.create(createPost(1)));
+    try (Transaction transaction = database.getClient().begin()) {
+      transaction.store(member.oid(), transaction.load(nonMember.oid()));
+      assertThatThrownBy(() -> posts.add(database.wrap(transaction), member))
+          .isInstanceOf(SchemaException.class);
+      assertThatThrownBy(transaction::commit).isInstanceOf(RefusedException.class);
+    }
+    try (Transaction transaction = database.getClient().begin()) {
+      transaction.store(nonMember.oid(), transaction.load(nonMember.oid()));
+      assertThat(posts.add(database.wrap(transaction), nonMember)).isTrue();
+      transaction.commit();
     }
     assertThat(database.read(posts::checkIndexes).violations()).isEmpty();
   }
@@ -352,6 +388,29 @@ class IndexedCollectionTest {
     var recorded = database.openCollection(name + "-recorded", Post.class, recordingIndex);
     database.run(tx -> recorded.insert(tx, createPost(1)));
     assertThat(arguments).containsOnly(createPost(1));
+  }
+
+  @Test
+  void nondeterministicDefaultChangesNeitherTheDefinitionsNorTheIndex() {
+    String collectionName = name + "-identified";
+    var unindexed = database.openCollection(collectionName, Post.class);
+    long oid = database.run(tx -> unindexed.insert(tx, createPost(1))).oid();
+    var byId = Index.declareUnique("byId", IdentifiedPost.class, UUID.class, IdentifiedPost::id);
+    List<Long> definitionTids = new ArrayList<>();
+    for (int processIndex = 0; processIndex < 3; processIndex++) {
+      ObjectDatabase other = SERVER.openDatabase(IdentifiedPost.class);
+      var indexed = other.openCollection(collectionName, IdentifiedPost.class, byId);
+      indexed.buildIndex(byId);
+      other.run(tx -> indexed.insert(tx, new IdentifiedPost("new", null)));
+      other.read(
+          snapshot -> {
+            UUID id = snapshot.get(new Ref<IdentifiedPost>(oid)).id();
+            assertThat(indexed.find(snapshot, byId, id)).isPresent();
+            assertThat(indexed.checkIndexes(snapshot).violations()).isEmpty();
+            definitionTids.add(snapshot.unwrap().loadVersion(indexed.definitions.oid()).startTid());
+          });
+    }
+    assertThat(definitionTids).containsOnly(definitionTids.getFirst());
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.tidemark.protocol;
 
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.util.OptionalLong;
 
 /**
  * The part of a typed object's CBOR header that servers read. Each method reads {@code data} from
@@ -13,6 +14,16 @@ import java.nio.ByteBuffer;
  */
 public final class TypedObjects {
   public static final long NO_COLLECTION = -1;
+
+  /** The CBOR tag of a referenced OID. */
+  public static final int REFERENCE_TAG = 39;
+
+  // CBOR's major types.
+  private static final int BYTE_STRING_TYPE = 2;
+  private static final int TEXT_STRING_TYPE = 3;
+  private static final int TAG_TYPE = 6;
+
+  private static final int INDEFINITE_LENGTH = 31;
 
   // The tag, and an array of 3, 5 or 6 elements.
   private static final int SHORT_PREFIX = 0xd9d9f783;
@@ -50,6 +61,32 @@ public final class TypedObjects {
       return readArgument(input);
     } catch (BufferUnderflowException | IllegalArgumentException | ArithmeticException _) {
       return NO_COLLECTION; // An application's own bytes may have the same prefix.
+    }
+  }
+
+  /** Returns the OID of the first reference in {@code data}, if that is a typed object with one. */
+  public static OptionalLong findFirstReference(ByteBuffer data) {
+    if (!isTypedObject(data)) {
+      return OptionalLong.empty();
+    }
+    ByteBuffer input = data.slice();
+    try {
+      while (input.hasRemaining()) {
+        int initialByte = Byte.toUnsignedInt(input.get(input.position()));
+        int majorType = initialByte >> 5;
+        long argument = readArgument(input);
+        if (majorType == TAG_TYPE && argument == REFERENCE_TAG) {
+          return OptionalLong.of(readArgument(input));
+        }
+        // The chunks of a string of indefinite length are items of their own.
+        if ((majorType == BYTE_STRING_TYPE || majorType == TEXT_STRING_TYPE)
+            && (initialByte & 0x1f) != INDEFINITE_LENGTH) {
+          input = input.slice().position(Math.toIntExact(argument));
+        }
+      }
+      return OptionalLong.empty();
+    } catch (BufferUnderflowException | IllegalArgumentException | ArithmeticException _) {
+      return OptionalLong.empty(); // An application's own bytes may have the same prefix.
     }
   }
 

@@ -25,6 +25,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +54,7 @@ public final class WritableSnapshot extends Snapshot {
   private String label = "";
   private byte[] metadata = new byte[0];
   private Consumer<CommitId> commitIdObserver = _ -> {};
-  private volatile @Nullable CommitId lastCommitId;
+  private final CommitAttempts attempts = new CommitAttempts();
   private long reservationId;
   private @Nullable CommitRequest votedRequest;
   private @Nullable GrantedVote grantedVote;
@@ -133,6 +134,15 @@ public final class WritableSnapshot extends Snapshot {
   /** Returns whether the commit depends on the version of {@code oid} that was read or named. */
   public boolean checksObject(long oid) {
     return checkedTids.containsKey(oid) || (serializable && readTids.containsKey(oid));
+  }
+
+  /** Visits the objects that the buffered writes replace or delete. */
+  public void visitReplacedOids(LongConsumer visitor) {
+    for (Write write : writes.values()) {
+      if (write.readTid() != Write.CREATE) {
+        visitor.accept(write.oid());
+      }
+    }
   }
 
   public void setSerializable(boolean enabled) {
@@ -231,6 +241,11 @@ public final class WritableSnapshot extends Snapshot {
   /** Like {@link #finish}, but fails if the vote is lost, and so never waits for locks. */
   public CompletableFuture<Long> finishIfHeld() {
     return finishVote(Repetition.NEVER);
+  }
+
+  /** See {@link CommitAttempts#abandonCommit}. */
+  public @Nullable CommitId abandonCommit() {
+    return attempts.abandonCommit();
   }
 
   /** Also releases the locks of an unfinished vote. */
@@ -350,7 +365,7 @@ public final class WritableSnapshot extends Snapshot {
             resolvedTids,
             addedReferences,
             danglingAllowed,
-            commitIdObserver.andThen(commitId -> lastCommitId = commitId),
+            commitIdObserver.andThen(attempts::recordAttempt),
             session.options.name(),
             label,
             metadata,
@@ -470,7 +485,7 @@ public final class WritableSnapshot extends Snapshot {
     CompletableFuture<Long> result =
         (!hasWrites() ? tid.thenApply(_ -> point.tid()) : tid).whenComplete((_, _) -> close());
     if (result instanceof ReplyFuture<Long> reply) {
-      reply.setCommitIdSource(() -> lastCommitId);
+      reply.setCommitIdSource(attempts::abandonCommit);
     }
     return result;
   }

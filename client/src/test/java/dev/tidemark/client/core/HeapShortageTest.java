@@ -3,8 +3,10 @@ package dev.tidemark.client.core;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.client.BlockingTransactions;
 import dev.tidemark.client.CommitOutcomeUnknownException;
 import dev.tidemark.client.TidemarkException;
+import dev.tidemark.client.Transaction;
 import dev.tidemark.client.UnavailableException;
 import dev.tidemark.client.core.ScriptedConnection.Request;
 import dev.tidemark.protocol.CommitId;
@@ -14,6 +16,7 @@ import dev.tidemark.protocol.Message.QueryOutcome;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.Saved;
 import dev.tidemark.protocol.Message.Verdict;
+import dev.tidemark.protocol.Message.Vote;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -138,6 +141,37 @@ class HeapShortageTest extends ScriptedSession {
         .isInstanceOfSatisfying(
             CommitOutcomeUnknownException.class,
             unknown -> assertThat(commitIds).containsExactly(unknown.getCommitId()));
+  }
+
+  @Test
+  void errorInTheCallerAfterTheCommitWasSentNamesItsId() {
+    List<CommitId> commitIds = new ArrayList<>();
+    Transaction transaction = beginBlockingWrite().observeCommitIds(commitIds::add);
+    scheduler.onPoll =
+        () -> {
+          server.expect(Vote.class);
+          throwError();
+        };
+
+    assertThatThrownBy(transaction::commit)
+        .isInstanceOfSatisfying(
+            CommitOutcomeUnknownException.class,
+            unknown -> assertThat(commitIds).containsExactly(unknown.getCommitId()));
+  }
+
+  @Test
+  void errorInTheCallerBeforeTheCommitWasSentCancelsIt() {
+    Transaction transaction = beginBlockingWrite();
+    scheduler.onPoll = HeapShortageTest::throwError;
+
+    assertThatThrownBy(transaction::commit).isInstanceOf(OutOfMemoryError.class);
+
+    scheduler.runDueTasks();
+    server.expectNothing();
+  }
+
+  private Transaction beginBlockingWrite() {
+    return BlockingTransactions.wrapSnapshot(core, begin()).store(X, new byte[1]);
   }
 
   private static void throwError() {

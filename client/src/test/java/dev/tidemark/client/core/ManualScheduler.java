@@ -4,6 +4,7 @@ import dev.tidemark.protocol.transport.Scheduler;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.PriorityQueue;
+import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 
 /** A scheduler that runs only when the test steps it, on a clock that the test moves. */
@@ -16,6 +17,14 @@ final class ManualScheduler implements Scheduler {
   private long taskCount;
   private BooleanSupplier watchdog = () -> false;
   private long wallOffsetNanos;
+
+  /** Runs when a caller starts to wait for a result. */
+  Runnable onPoll = () -> {};
+
+  @Override
+  public void pollUntilDone(Future<?> result, boolean durable) {
+    onPoll.run();
+  }
 
   @Override
   public long getNanos() {

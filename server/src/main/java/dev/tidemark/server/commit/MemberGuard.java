@@ -80,7 +80,7 @@ final class MemberGuard {
                       previousOid,
                       _ ->
                           selectMemberMaps(
-                              footprint, findIntactVersion(versions, previousOid, publishedTid))),
+                              footprint, versions.loadVersion(previousOid, publishedTid))),
                   oid)
               : collectionOid == previousOid)) {
         return createRefusal(oid, previousOid);
@@ -90,21 +90,15 @@ final class MemberGuard {
   }
 
   /**
-   * Returns the vote's write of the map of members, which is the first reference of a collection's
-   * {@code definitions}. If they are unreadable or list no reference, it returns every map.
+   * Returns the vote's write of the map of members, which is the first reference in the data of a
+   * collection's {@code definitions}. If they have none, the collection is gone, and every map
+   * counts.
    */
-  private static List<MapFootprint> selectMemberMaps(
-      Footprint footprint, @Nullable Version definitions) {
-    OptionalLong rootOid = findFirstReference(definitions == null ? null : definitions.envelope());
+  private static List<MapFootprint> selectMemberMaps(Footprint footprint, Version definitions) {
+    OptionalLong rootOid = TypedObjects.findFirstReference(viewData(definitions.envelope()));
     return footprint.maps().stream()
         .filter(map -> rootOid.isEmpty() || map.rootOid() == rootOid.getAsLong())
         .toList();
-  }
-
-  private static OptionalLong findFirstReference(byte @Nullable [] envelope) {
-    return envelope != null && TypedObjects.isTypedObject(viewData(envelope))
-        ? Envelope.streamReferencedOids(Compression.expand(envelope)).findFirst()
-        : OptionalLong.empty();
   }
 
   private static boolean writesMemberKey(List<MapFootprint> maps, long oid) {
@@ -116,8 +110,10 @@ final class MemberGuard {
     if (store.getCurrentTid(ROOT_OID) == typedRootTid) {
       return true;
     }
-    Version root = findIntactVersion(versions, ROOT_OID, publishedTid);
-    if (root == null) {
+    Version root;
+    try {
+      root = versions.loadVersion(ROOT_OID, publishedTid);
+    } catch (DamagedRecordException _) {
       return true;
     }
     if (TypedObjects.isTypedObject(viewData(root.envelope()))) {
@@ -128,11 +124,17 @@ final class MemberGuard {
     return false;
   }
 
-  /** Returns null for an absent or damaged record, which only a byte-level write can replace. */
+  /**
+   * Returns null for an absent record, and for one that is damaged on every server, which only a
+   * byte-level write can replace.
+   */
   private @Nullable Version findIntactVersion(ReplacedVersions versions, long oid, long tid) {
     try {
       return store.getCurrentTid(oid) > 0 ? versions.loadVersion(oid, tid) : null;
-    } catch (DamagedRecordException _) {
+    } catch (DamagedRecordException damage) {
+      if (damage.hasRepairTimedOut()) {
+        throw damage;
+      }
       return null;
     }
   }

@@ -50,6 +50,7 @@ public final class RepairingStore extends ForwardingObjectStore {
     long startNanos = System.nanoTime();
     List<Member> remainingPeers = new ArrayList<>(peers.get());
     StringBuilder message = new StringBuilder(String.valueOf(damage.getMessage()));
+    boolean timedOut = false;
     while (true) {
       for (Member peer : List.copyOf(remainingPeers)) {
         try {
@@ -57,20 +58,25 @@ public final class RepairingStore extends ForwardingObjectStore {
         } catch (ControlException failure) {
           if (!shouldRetry(peer, failure, startNanos)) {
             remainingPeers.remove(peer);
+            timedOut |= isTransient(failure);
             message.append(
                 ". Server %s cannot supply it: %s".formatted(peer.id(), failure.getMessage()));
           }
         }
       }
       if (remainingPeers.isEmpty()) {
-        throw new DamagedRecordException(message.toString());
+        throw new DamagedRecordException(message.toString(), timedOut);
       }
       LockSupport.parkNanos(RETRY_DELAY_NANOS);
     }
   }
 
+  private static boolean isTransient(ControlException failure) {
+    return failure.getCode() == ErrorCode.UNAVAILABLE || failure.getCode() == ErrorCode.OVERLOADED;
+  }
+
   private boolean shouldRetry(Member peer, ControlException failure, long startNanos) {
-    if (failure.getCode() != ErrorCode.UNAVAILABLE && failure.getCode() != ErrorCode.OVERLOADED) {
+    if (!isTransient(failure)) {
       outages.recordAnswer(peer.id());
       return false;
     }

@@ -1,0 +1,28 @@
+package dev.tidemark.client;
+
+import dev.tidemark.client.core.ClientCore;
+import dev.tidemark.client.core.WritableSnapshot;
+import java.time.Duration;
+import java.util.function.Supplier;
+
+/** Gives the scripted tests of the core access to {@link BlockingTransaction}. */
+public final class BlockingTransactions {
+  private BlockingTransactions() {}
+
+  public static Transaction wrapSnapshot(ClientCore core, WritableSnapshot snapshot) {
+    return new BlockingTransaction(core, snapshot);
+  }
+
+  /** Runs {@code body} as {@link TidemarkClient#run} does, with reservations. */
+  public static <R> R runTransaction(
+      ClientCore core,
+      Supplier<WritableSnapshot> snapshotFactory,
+      TransactionFunction<Transaction, R> body) {
+    return new TransactionRunner(core, Duration.ofMinutes(10))
+        .run(
+            () -> new BlockingTransaction(core, snapshotFactory.get()),
+            body,
+            true,
+            ScopedValue.newInstance());
+  }
+}
