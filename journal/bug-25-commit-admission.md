@@ -23,9 +23,7 @@ siblings or for inner nodes. The check of a reference list built a `long[]` of i
 a commit that is already logged. Now three clusters that version 0.2 had ended with such commits started again with the same heap.
 
 **Cost.**
-- Counters and nodes are charged. At 256 MiB, a commit may create about 115,000 counters; 140,000 fit an idle server, and 200,000 timed
-  out with 213 MiB live. With leaves of 256 bytes, a fifth of the heap in leaves takes about 770,000 puts; 1,140,000 left 186 MiB live
-  on an idle server, which is no room for the other budgets.
+- Counters and nodes are charged; see the table below.
 - The primary reads the changed leaves of a large commit before it logs it: above one key for each 256 KiB of the budget.
 - Changed nodes beyond an eighth of the node cache are not cached by their commit. A patched leaf that splits is built twice.
 
@@ -39,8 +37,33 @@ took 730,000 keys of four bytes instead of 1,140,000, and 68,000 counters. Now a
 uploads, and no other large commit is admitted beside it. Three servers with 256 MiB saved 1,155,000 such keys, also spread over 50 MiB
 of leaves. With four such writers and six writers of objects of up to 6 MB, at most 202 MiB were live after a full collection.
 
+**Counters and tiny leaves.** The charges then still refused over 115,000 counters, and some commits to leaves of 256 bytes. Each cell is one run on
+three idle servers with `-Xmx256m` and G1, on a busy host. Sizes are the most that a full collection left.
+
+| Commit | Version 0.2 | Now |
+|---|---|---|
+| 140,000 new counters | Saved | |
+| 209,000 new counters, the manual's limit | Saved, 246 MiB | Saved; 155 MiB live at the end of apply |
+| Additions to 209,000 counters | Saved, 248 MiB | Saved, 163 MiB |
+| 247,000 empty maps | Saved, 243 MiB | Saved |
+| 1,140,000 puts into 60,000 leaves | Saved, 241 MiB | Saved |
+| 800,000 puts into 205,000 leaves | Saved, but an `OutOfMemoryError` on one server | Saved |
+| 1,140,000 puts into 80,000 leaves | The same | Refused |
+| 1,000,000 puts into 100,000 leaves | Ended all servers | Refused; saved with 185 MiB without the limit |
+| 1,140,000 puts into 150,000 leaves | Ended all servers | Refused; saved with 219 MiB without the limit |
+
+So the refused leaves did not fit 0.2, and now fit only if the other budgets are unused. They stay refused. The counters did fit.
+`RangeLocks` had two `LinkedHashMap`s for each map, and now has two list entries. A new counter so takes 605 bytes on the primary, by heap histograms
+of 104,000 and 209,000, and is charged 742. Three writers of 209,000 counters and six writers of objects of up to 6 MB left at most 198 MiB in a minute.
+
+With conflicting puts, that load first exhausted the heaps of two primaries: a granted reservation, its vote and a waiting reservation are in
+memory together. So a reservation keeps the former charge for each map, and `run` continues without one that is refused. The same load then left 205 MiB.
+
+**Open.** A transaction that writes over 115,000 maps per 256 MiB therefore gets no reservation, and others can starve it. Version 0.2 granted those, and lost
+two servers under the load above.
+
 **Not covered.** Votes with a reservation, and commits below a 16th of the heap, are bounded only by their pools, beside the budget.
 
 **Tests.** `CommitShapesTest` shrinks commits until a server process with 256 MiB admits them; splits, counters and references
 ended that server before. `CommitAdmissionTest` covers the charges, concurrent commits and the new primary, and `LockSetTest` the locks.
-It also has the refusal of 140,000 counters as an expected failure.
+`RefusedReservationTest` covers `run`. Expected failure: `CommitAdmissionTest.countersOfAnAdmittedCommitCanBeReserved`.

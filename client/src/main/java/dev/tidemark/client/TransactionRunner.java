@@ -70,7 +70,10 @@ final class TransactionRunner {
       long grantNanos = 0;
       try {
         if (reserve) {
-          reservation = new BlockingReservation(Objects.requireNonNull(plan), transactionFactory);
+          reservation = tryReserve(transactionFactory);
+          reservable = reservation != null;
+        }
+        if (reservation != null) {
           grantNanos = System.nanoTime();
           transaction = reservation.begin();
           // Others wait from now on, so whatever has changed is loaded in one round trip.
@@ -105,6 +108,16 @@ final class TransactionRunner {
       if (!reserve) {
         backOff();
       }
+    }
+  }
+
+  /** Returns null after a permanent refusal: the commit may fit a heap that the plan exceeds. */
+  private @Nullable BlockingReservation tryReserve(
+      Supplier<BlockingTransaction> transactionFactory) {
+    try {
+      return new BlockingReservation(Objects.requireNonNull(plan), transactionFactory);
+    } catch (RefusedException _) {
+      return null;
     }
   }
 

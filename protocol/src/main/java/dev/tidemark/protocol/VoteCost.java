@@ -13,8 +13,8 @@ public final class VoteCost {
   /** Operations are expanded, and each key gets an offset, an ID and a lock. */
   private static final int MAP_WRITE_RATIO = 3;
 
-  /** The decoded form of a map write, its footprint, and its entry among the range locks. */
-  private static final int MAP_BYTES = 384;
+  /** What the objects of a small map write take beyond its other charges. */
+  private static final int MAP_BYTES = 56;
 
   private VoteCost() {}
 

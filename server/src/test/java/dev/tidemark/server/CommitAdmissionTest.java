@@ -88,34 +88,50 @@ class CommitAdmissionTest {
 
   @Test
   void fixedCostOfMapsIsNotLimitedToASeventhOfTheHeap() {
-    assertThat(client.call(client.createCommit(createMaps(1, 7_000)))).isInstanceOf(Saved.class);
+    assertThat(client.call(client.createCommit(createMaps(1, 13_000)))).isInstanceOf(Saved.class);
   }
 
   @Test
-  @ExpectedFailure(bug = 25, message = "a heap of 256MiB")
   void newCountersWithinTheLimitsOfVersion02AreAdmitted() {
-    int counterCount = 140_000;
+    int counterCount = 209_000;
     ScriptedServer.Client writer = new ScriptedServer(256 * MIB, MIB).connect();
     writer.call(new AllocateOids(counterCount, 0));
-    Consumer<MapChanges> create = map -> map.reset(MapWrite.Action.CREATE);
-    Write[] counters =
-        IntStream.rangeClosed(1, counterCount)
-            .mapToObj(oid -> createWrite(oid, 256, create.andThen(map -> map.add(new byte[0], 1))))
-            .toArray(Write[]::new);
+    Write[] counters = createAdditions(counterCount, MapWrite.Action.CREATE);
 
     assertThat(writer.call(writer.createCommit(counters))).isInstanceOf(Saved.class);
   }
 
   @Test
-  void voteWithAReservationIsRefusedBesideAVoteThatBorrows() {
-    assertThat(client.call(client.createVote(false, 0, NO_OIDS, createMaps(1, 7_000))))
-        .isInstanceOf(Voted.class);
-    client.call(new Message.Reserve(7, new long[] {10_000}));
+  @ExpectedFailure(bug = 25, message = "a heap of 16MiB")
+  void countersOfAnAdmittedCommitCanBeReserved() {
+    client.commit(createAdditions(9_000, MapWrite.Action.CREATE));
+    Write[] additions = createAdditions(9_000, MapWrite.Action.UPDATE);
+    long tid = client.commit(additions);
 
-    assertThat(client.call(client.createVote(true, 7, NO_OIDS, createMaps(10_000, 7_000))))
+    assertThat(
+            client.call(
+                new Message.Reserve(
+                    7, tid, NO_OIDS, NO_OIDS, NO_OIDS, List.of(additions), 0, false)))
+        .isInstanceOf(Message.Reserved.class);
+  }
+
+  private static Write[] createAdditions(int counterCount, MapWrite.Action action) {
+    Consumer<MapChanges> reset = map -> map.reset(action);
+    return IntStream.rangeClosed(1, counterCount)
+        .mapToObj(oid -> createWrite(oid, 256, reset.andThen(map -> map.add(new byte[0], 1))))
+        .toArray(Write[]::new);
+  }
+
+  @Test
+  void voteWithAReservationIsRefusedBesideAVoteThatBorrows() {
+    assertThat(client.call(client.createVote(false, 0, NO_OIDS, createMaps(1, 13_000))))
+        .isInstanceOf(Voted.class);
+    client.call(new Message.Reserve(7, new long[] {20_000}));
+
+    assertThat(client.call(client.createVote(true, 7, NO_OIDS, createMaps(20_000, 13_000))))
         .isInstanceOfSatisfying(
             Refused.class, refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.OVERLOADED));
-    assertThat(client.commit(createObject(10_000, 1))).isPositive();
+    assertThat(client.commit(createObject(20_000, 1))).isPositive();
   }
 
   private static Write createKeyPuts(IntStream keys) {
@@ -182,7 +198,7 @@ class CommitAdmissionTest {
   @Test
   void eachNewMapIsCharged() {
     Write[] creates =
-        IntStream.rangeClosed(1, 15_000)
+        IntStream.rangeClosed(1, 16_000)
             .mapToObj(oid -> createWrite(oid, 4096, map -> map.reset(MapWrite.Action.CREATE)))
             .toArray(Write[]::new);
 

@@ -131,7 +131,8 @@ public record MapWrite(
     for (long count = Varints.get(input); count > 0; count--) {
       reads.add(new KeyRead(getBytes(input), input.getInt()));
     }
-    return new MapWrite(action, maxNodeBytes, operations, checks, reads);
+    // The copies of empty lists are one shared instance.
+    return new MapWrite(action, maxNodeBytes, operations, List.copyOf(checks), List.copyOf(reads));
   }
 
   /**

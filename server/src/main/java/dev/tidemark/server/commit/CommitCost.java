@@ -27,6 +27,12 @@ record CommitCost(long heapBytes, long diskBytes, long leafBytes) {
 
   private static final int KEY_LOCK_HEAP_BYTES = 32;
 
+  /** A map's second entry among the {@link RangeLocks}. */
+  private static final int RANGE_LOCK_HEAP_BYTES = 48;
+
+  /** A reservation is in memory together with its vote, and with a reservation that waits. */
+  private static final int RESERVED_MAP_HEAP_BYTES = 656;
+
   /** The objects of a checked range, in both copies, without the bytes of its bounds. */
   private static final int CHECK_HEAP_BYTES = 136;
 
@@ -66,10 +72,16 @@ record CommitCost(long heapBytes, long diskBytes, long leafBytes) {
       heapBytes +=
           (long) OPERATION_HEAP_BYTES * write.operations().getCount()
               + (long) KEY_LOCK_HEAP_BYTES * map.getKeyLockCount()
+              + (map.hasRangeLocks() ? RANGE_LOCK_HEAP_BYTES : 0)
               + (long) CHECK_HEAP_BYTES * write.checks().size()
               + (long) READ_HEAP_BYTES * write.reads().size();
     }
     return heapBytes;
+  }
+
+  /** Returns what a reservation of {@code mapCount} maps needs beside its request. */
+  static long computeReservationHeapBytes(int mapCount) {
+    return (long) RESERVED_MAP_HEAP_BYTES * mapCount;
   }
 
   /** Adds a generous bound on the nodes of {@code maps}. Returns null if one is cleared. */

@@ -2,10 +2,10 @@ package dev.tidemark.server.commit;
 
 import dev.tidemark.server.commit.LockTable.Request;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,33 +15,72 @@ import org.jspecify.annotations.Nullable;
  * sorted order, which takes no memory.
  */
 final class RangeLocks {
-  /** The granted and waiting requests that name one map, in arrival order. */
-  private static final class MapRequests {
-    final SequencedMap<Request, MapFootprint> all = new LinkedHashMap<>();
-    final SequencedMap<Request, MapFootprint> withRanges = new LinkedHashMap<>();
+  /** A granted or waiting request in the queue of one map. */
+  private static final class QueueEntry {
+    final Request request;
+    final MapFootprint map;
+    @Nullable QueueEntry previous;
+    @Nullable QueueEntry next;
+
+    QueueEntry(Request request, MapFootprint map) {
+      this.request = request;
+      this.map = map;
+    }
   }
 
-  private final Long2ObjectOpenHashMap<MapRequests> requestsByRoot = new Long2ObjectOpenHashMap<>();
+  /**
+   * For each map, a linked list of requests in arrival order. A commit may name hundreds of
+   * thousands of maps, so a list has no object besides its entries.
+   */
+  private static final class MapQueues {
+    final Long2ObjectOpenHashMap<QueueEntry> lastEntriesByRoot = new Long2ObjectOpenHashMap<>();
+    private final Map<Request, List<QueueEntry>> entriesByRequest = new HashMap<>();
+
+    void addEntry(Request request, MapFootprint map) {
+      QueueEntry entry = new QueueEntry(request, map);
+      entry.previous = lastEntriesByRoot.put(map.rootOid(), entry);
+      if (entry.previous != null) {
+        entry.previous.next = entry;
+      }
+      entriesByRequest.computeIfAbsent(request, _ -> new ArrayList<>()).add(entry);
+    }
+
+    void removeEntries(Request request) {
+      List<QueueEntry> entries = entriesByRequest.remove(request);
+      if (entries != null) {
+        entries.forEach(this::unlinkEntry);
+      }
+    }
+
+    private void unlinkEntry(QueueEntry entry) {
+      if (entry.previous != null) {
+        entry.previous.next = entry.next;
+      }
+      if (entry.next != null) {
+        entry.next.previous = entry.previous;
+      } else if (entry.previous != null) {
+        lastEntriesByRoot.put(entry.map.rootOid(), entry.previous);
+      } else {
+        lastEntriesByRoot.remove(entry.map.rootOid());
+      }
+    }
+  }
+
+  private final MapQueues allRequests = new MapQueues();
+  private final MapQueues requestsWithRanges = new MapQueues();
 
   void addRequest(Request request) {
     for (MapFootprint map : request.getMaps()) {
-      MapRequests requests = requestsByRoot.computeIfAbsent(map.rootOid(), _ -> new MapRequests());
-      requests.all.put(request, map);
+      allRequests.addEntry(request, map);
       if (map.hasRangeLocks()) {
-        requests.withRanges.put(request, map);
+        requestsWithRanges.addEntry(request, map);
       }
     }
   }
 
   void removeRequest(Request request) {
-    for (MapFootprint map : request.getMaps()) {
-      MapRequests requests = Objects.requireNonNull(requestsByRoot.get(map.rootOid()));
-      requests.all.remove(request);
-      requests.withRanges.remove(request);
-      if (requests.all.isEmpty()) {
-        requestsByRoot.remove(map.rootOid());
-      }
-    }
+    allRequests.removeEntries(request);
+    requestsWithRanges.removeEntries(request);
   }
 
   /**
@@ -50,17 +89,14 @@ final class RangeLocks {
    */
   @Nullable Request findBlocker(Request request) {
     for (MapFootprint map : request.getMaps()) {
-      MapRequests requests = Objects.requireNonNull(requestsByRoot.get(map.rootOid()));
-      SequencedMap<Request, MapFootprint> others =
-          map.hasRangeLocks() ? requests.all : requests.withRanges;
-      if (others.isEmpty()) {
-        continue;
-      }
-      for (Map.Entry<Request, MapFootprint> other : others.reversed().entrySet()) {
-        if ((other.getKey().precedes(request, true)
-                && (other.getValue().dependsOn(map) || other.getValue().sharesUnlockedKey(map)))
-            || (other.getKey().precedes(request, false) && map.dependsOn(other.getValue()))) {
-          return other.getKey();
+      MapQueues others = map.hasRangeLocks() ? allRequests : requestsWithRanges;
+      for (QueueEntry other = others.lastEntriesByRoot.get(map.rootOid());
+          other != null;
+          other = other.previous) {
+        if ((other.request.precedes(request, true)
+                && (other.map.dependsOn(map) || other.map.sharesUnlockedKey(map)))
+            || (other.request.precedes(request, false) && map.dependsOn(other.map))) {
+          return other.request;
         }
       }
     }

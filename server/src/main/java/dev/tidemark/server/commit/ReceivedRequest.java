@@ -74,7 +74,7 @@ final class ReceivedRequest {
     // knows the heaps of the other members only once it is ready.
     Refused tooLarge = memory.findRefusal(limitedBytes);
     if (tooLarge == null) {
-      tooLarge = memory.findHeapRefusal(CommitCost.computeRequestHeapBytes(costBytes, List.of()));
+      tooLarge = memory.findHeapRefusal(computeHeapBytes(List.of()));
     }
     if (tooLarge != null || prepared) {
       return tooLarge != null ? tooLarge : refusal;
@@ -84,13 +84,19 @@ final class ReceivedRequest {
     refusal =
         error != null
             ? new Refused(ErrorCode.INVALID_REQUEST, error)
-            : memory.findHeapRefusal(CommitCost.computeRequestHeapBytes(costBytes, maps));
+            : memory.findHeapRefusal(computeHeapBytes(maps));
     if (refusal == null && message instanceof Vote vote) {
       footprint =
           Footprint.createFromVote(vote, maps, ResidentReads.areVerified(vote, maps, context))
               .withNodeLocks(context);
     }
     return refusal;
+  }
+
+  private long computeHeapBytes(List<MapFootprint> decodedMaps) {
+    int reservedMapCount = message instanceof Reserve reserve ? reserve.mapWrites().size() : 0;
+    return CommitCost.computeRequestHeapBytes(costBytes, decodedMaps)
+        + CommitCost.computeReservationHeapBytes(reservedMapCount);
   }
 
   /** Returns the footprint of a prepared vote. */
