@@ -14,6 +14,11 @@ connection, and compares the results. The samples are the stored root, and the p
 **Limit.** That misses a bypassed wrapper that has left the root unchanged, if it has no working `transform_record_data`.
 Loads of its records then raise `UnpicklingError`.
 
+No check in `ZODB.DB` can close that. Take two unregistered read-only wrappers: A returns every record unchanged, and B decodes only records with a
+certain prefix. A works when bypassed, as it did in 0.2, and must be accepted. The check can load finitely many samples; choose a prefix that none has. Then A and B
+answer every call alike. A scan of the database does not help, since the first record with that prefix may be committed after the opening.
+Only the exception of the later load could change.
+
 **Cost.** One probe when a read-only database opens.
 
 **Test.** `test_wrappers.py`: `test_read_only_storage_refuses_only_a_bypassed_wrapper`, `TestWrapperThatRefusesTheProbe` and

@@ -7,3 +7,4 @@
   unreserved, since claiming it could leave no OIDs for new objects.
 - **Test.** `TransferTest.missingTargetThatTheSourceHadNotIssuedIsDeleted`.
 - **Cost.** The target skips the OIDs below such a reference.
+- **Limit.** The manual states the exception for the last quarter. Such a reference is kept and counted as promised, and the source had not reserved its OID either.

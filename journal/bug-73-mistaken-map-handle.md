@@ -19,6 +19,10 @@ loads its path.
 accepts one shape. One in its envelope makes servers of 0.2 and 0.3 compute different roots from one log during a rolling upgrade.
 Existing maps and earlier exports have neither the size nor, in an export, the kind, and equal bytes can come from either handle.
 
+No check can fix those. `NodeEnvelopes.encodeNode` has no size parameter, so an empty map of 256 and one of 4,096 bytes a node are stored alike. A write with 4,096 must be refused
+for the first and saved for the second, from equal states. The same holds for the kind in an old export. New maps could store their size once no member runs 0.2.
+That needs a replicated format switch, and was not tried.
+
 **Tests.** `MapHandoverTest.nodesOfALargerHandleAreTakenOver` and `removalOfAStoredKeyAboveTheHandlesLimitIsNotIgnored`;
 `UncachedMapOperationsTest.importedMapKeepsItsKindAfterAWriteThroughAWrongHandle`. Expected failure:
 `CommitAdmissionTest.handleWithAnotherNodeSizeIsRefused`.

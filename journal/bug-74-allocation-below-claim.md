@@ -11,4 +11,4 @@
 - **What remains.** The notice does not make the claim immediate. A client behind a silent partition cannot learn of it, and allocates
   until its lease ends. So either each create takes a round trip, or each claim waits for the longest lease, which servers do not know;
   the agent claims in every vote that creates chosen OIDs. A ZODB worker also keeps its own block of 64, and clients of 0.2 ignore
-  the notice. Expected failure: `ClaimedOidsTest.noClientAllocatesAnOidBelowAClaim`.
+  the notice. Expected failures: `ClaimedOidsTest.noClientAllocatesAnOidBelowAClaim` and `test_worker_allocates_no_oid_below_a_claim`.
