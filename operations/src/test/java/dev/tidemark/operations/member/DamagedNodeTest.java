@@ -10,6 +10,7 @@ import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
+import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.testkit.LocalCluster;
@@ -25,6 +26,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A standalone server with a map whose leaf of {@link #DAMAGED_KEY} is damaged. */
 class DamagedNodeTest {
@@ -104,6 +107,7 @@ class DamagedNodeTest {
       transaction.commit();
     }
     cluster.killServer(0);
+    deleteNodeCopies();
 
     assertThatThrownBy(cluster::start).hasMessageContaining("damaged");
     assertThat(
@@ -153,18 +157,44 @@ class DamagedNodeTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartsAfterDamageBetweenWriteAndCrash(boolean runsRecovery) throws IOException {
+    writeLeafAndKillServer();
+    damageLeaf();
+    if (runsRecovery) {
+      Path configFile = cluster.getDirectory().getConfigFile(0);
+      TestCluster.runMember(
+          ExitCode.SUCCESS, "recover", "--config", configFile, "--accept-data-loss");
+    }
+
+    try (TidemarkClient client = CheckedLoad.connect(cluster.start().getServers())) {
+      assertThat(hasKey(client, handle, FIRST_KEY + 1)).isTrue();
+      assertThat(listInitialKeys()).allMatch(key -> hasKey(client, handle, key));
+    }
+  }
+
   @Test
   @ExpectedFailure(bug = 9, message = "needs a damaged node of a map")
-  void restartsAfterDamageBetweenWriteAndCrash() throws IOException {
-    try (TidemarkClient client = CheckedLoad.connect(cluster.getServers())) {
-      putKeys(client.begin(), handle, IntStream.of(FIRST_KEY + 1, DAMAGED_KEY)).commit();
-    }
-    cluster.killServer(0);
+  void restartsAfterTheLossOfALeafAndItsCopy() throws IOException {
+    writeLeafAndKillServer();
     damageLeaf();
+    deleteNodeCopies();
 
     try (TidemarkClient client = CheckedLoad.connect(cluster.start().getServers())) {
       assertThat(hasKey(client, handle, FIRST_KEY + 1)).isTrue();
     }
+  }
+
+  private void writeLeafAndKillServer() {
+    try (TidemarkClient client = CheckedLoad.connect(cluster.getServers())) {
+      putKeys(client.begin(), handle, IntStream.of(FIRST_KEY + 1, DAMAGED_KEY)).commit();
+    }
+    cluster.killServer(0);
+  }
+
+  private void deleteNodeCopies() {
+    FileTrees.deleteTree(cluster.getDataDirectory(0).resolve("state/node-copies"));
   }
 
   private void checkMapCanBeCleared(TidemarkClient client) {

@@ -32,6 +32,9 @@ public final class Replica implements AutoCloseable {
   /** Longer than a peer waits for the TID of the request. */
   private static final Duration OUTCOME_TIMEOUT = Duration.ofSeconds(3);
 
+  /** Two files of node copies fit into a quarter of the space that commits leave free. */
+  private static final int NODE_COPY_SPACE_DIVISOR = 8;
+
   private final Resources resources = new Resources();
   private final ObjectStore store;
   private final ChangeLog changeLog;
@@ -48,6 +51,7 @@ public final class Replica implements AutoCloseable {
       node.directory().checkStandaloneLog(config, checkpoint);
       state.repairCheckpoint();
       store = resources.add(SegmentObjectStore.open(state.getObjectsDirectory()));
+      NodeCopyFiles.repairStore(state, store);
       // The core refuses a change log that is missing and so ends before the checkpoint.
       changeLog = resources.add(FileChangeLog.open(state.getChangesDirectory(), 0));
       RepairingStore repairingStore =
@@ -62,7 +66,12 @@ public final class Replica implements AutoCloseable {
               new NodeCachingStore(
                   repairingStore,
                   HeapShare.NODE_CACHE.getBytes(),
-                  node.directory().getClusterKind() == ClusterKind.STANDALONE),
+                  node.directory().getClusterKind() == ClusterKind.STANDALONE
+                      ? new NodeCopyFiles(
+                          state,
+                          config.get(Settings.MIN_FREE_SPACE) / NODE_COPY_SPACE_DIVISOR,
+                          createPool("node-copies", 1))
+                      : null),
               new PeerBackedChangeLog(
                   changeLog,
                   resources.add(node.createPeerConnections(OUTCOME_TIMEOUT)),

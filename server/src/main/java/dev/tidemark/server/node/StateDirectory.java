@@ -28,6 +28,10 @@ public record StateDirectory(Disk disk, Path path) {
     return path.resolve("changes");
   }
 
+  Path getNodeCopiesDirectory() {
+    return path.resolve("node-copies");
+  }
+
   public Path getCheckpointFile() {
     return path.resolve("checkpoint");
   }

@@ -68,6 +68,7 @@ public final class SuccessorState {
     ReplicatedState state;
     DataEnd end;
     try (ObjectStore store = SegmentObjectStore.open(target.getObjectsDirectory())) {
+      NodeCopyFiles.repairStore(source.getState(), store);
       state = replayLog(checkpoint, log, store, dataLossAccepted);
       if (state.getLastTid() < store.getLastTid()) {
         checkLogNeedsNoCheckpoint(source, log, store.getLastTid());

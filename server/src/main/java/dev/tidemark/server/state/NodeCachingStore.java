@@ -53,6 +53,7 @@ public final class NodeCachingStore extends ForwardingObjectStore {
   private final StampedLock lock = new StampedLock();
 
   private final @Nullable StoredNodeVerifier verifier;
+  private final @Nullable NodeCopies copies;
   private final LongAdder writtenNodeBytes = new LongAdder();
   private volatile long evaluatedTid;
 
@@ -62,13 +63,17 @@ public final class NodeCachingStore extends ForwardingObjectStore {
   }
 
   public NodeCachingStore(ObjectStore store, long capacityBytes) {
-    this(store, capacityBytes, false);
+    this(store, capacityBytes, null);
   }
 
-  /** If {@code standalone}, {@link #readRequiredNodes} also verifies the nodes' stored records. */
-  public NodeCachingStore(ObjectStore store, long capacityBytes, boolean standalone) {
+  /** With {@code copies}, {@link #readRequiredNodes} also verifies and copies the stored nodes. */
+  public NodeCachingStore(ObjectStore store, long capacityBytes, @Nullable NodeCopies copies) {
     super(store);
-    verifier = standalone ? new StoredNodeVerifier(store, this::findCurrentVersion) : null;
+    verifier =
+        copies != null
+            ? new StoredNodeVerifier(store, this::findCurrentVersion, copies::addCopy)
+            : null;
+    this.copies = copies;
     table = new NodeTable(capacityBytes);
     builtVersions =
         new AtomicReferenceArray<>(
@@ -128,6 +133,9 @@ public final class NodeCachingStore extends ForwardingObjectStore {
   public void sync() {
     long syncedTid = store.getLastTid();
     store.sync();
+    if (copies != null) {
+      copies.startInterval();
+    }
     if (verifier != null) {
       verifier.startInterval(syncedTid);
     }

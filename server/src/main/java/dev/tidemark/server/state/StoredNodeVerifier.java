@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,6 +35,7 @@ final class StoredNodeVerifier {
 
   private final ObjectStore store;
   private final LongFunction<@Nullable Version> cachedVersions;
+  private final Consumer<Version> copyWriter;
 
   /** A repair holds the write lock, so that no vote relies on a record that is not synced yet. */
   private final ReadWriteLock repairLock = new ReentrantReadWriteLock();
@@ -41,7 +43,11 @@ final class StoredNodeVerifier {
   private volatile Interval interval;
 
   /** {@code cachedVersions} returns the cache's copy of a node's current version, or null. */
-  StoredNodeVerifier(ObjectStore store, LongFunction<@Nullable Version> cachedVersions) {
+  StoredNodeVerifier(
+      ObjectStore store,
+      LongFunction<@Nullable Version> cachedVersions,
+      Consumer<Version> copyWriter) {
+    this.copyWriter = copyWriter;
     this.store = store;
     this.cachedVersions = cachedVersions;
     interval = new Interval(store.getLastTid());
@@ -65,18 +71,23 @@ final class StoredNodeVerifier {
    */
   void verifyNode(long oid) {
     Interval current = interval;
+    Version version;
     try {
-      readNode(oid);
+      version = readNode(oid);
     } catch (DamagedRecordException damage) {
       repairNode(oid, damage);
+      version = readNode(oid);
+    }
+    if (version.envelope() != null && version.startTid() <= current.syncedTid()) {
+      copyWriter.accept(version);
     }
     current.verifiedKeys().set(computeSlot(oid), ~oid);
   }
 
-  private void readNode(long oid) {
+  private Version readNode(long oid) {
     repairLock.readLock().lock();
     try {
-      var _ = store.load(oid, store.getLastTid());
+      return store.load(oid, store.getLastTid());
     } finally {
       repairLock.readLock().unlock();
     }

@@ -18,7 +18,7 @@ class StoredNodeVerifierTest {
         List.of(new Write(OID, Write.BLIND, Envelope.encode(new byte[1], new long[0])));
     ObjectStore store = new MemoryObjectStore();
     store.apply(1, writes);
-    StoredNodeVerifier verifier = new StoredNodeVerifier(store, _ -> null);
+    StoredNodeVerifier verifier = new StoredNodeVerifier(store, _ -> null, _ -> {});
     assertThat(verifier.isVerified(OID)).isFalse();
 
     verifier.verifyNode(OID);

@@ -1,0 +1,168 @@
+package dev.tidemark.server.node;
+
+import dev.tidemark.protocol.Version;
+import dev.tidemark.protocol.io.Disk;
+import dev.tidemark.protocol.io.Disk.OpenFlag;
+import dev.tidemark.protocol.io.DiskFile;
+import dev.tidemark.server.state.NodeCopies;
+import dev.tidemark.storage.ChecksummedFiles;
+import dev.tidemark.storage.DamagedRecordException;
+import dev.tidemark.storage.ObjectStore;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A standalone server's {@link NodeCopies}, in one file per checkpoint interval. The store has the
+ * same versions, so an I/O error only omits copies.
+ *
+ * <pre>
+ * length:4  crc32c:4  format:4  oid:8  tid:8  envelope
+ * </pre>
+ */
+final class NodeCopyFiles implements NodeCopies {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeCopyFiles.class);
+  private static final int FORMAT = 1;
+
+  /** Bounds the allocation for a damaged length. */
+  private static final int MAX_RECORD_BYTES = 4 << 20;
+
+  private final Disk disk;
+  private final Path directory;
+  private final long maxFileBytes;
+  private final Executor syncExecutor;
+  private final List<Path> obsoleteFiles = new ArrayList<>();
+  private Path currentFile;
+  private long writtenBytes;
+  private boolean syncQueued;
+  private boolean failed;
+
+  NodeCopyFiles(StateDirectory state, long maxFileBytes, Executor syncExecutor) {
+    this.syncExecutor = syncExecutor;
+    this.disk = state.disk();
+    this.directory = state.getNodeCopiesDirectory();
+    this.maxFileBytes = maxFileBytes;
+    currentFile = directory.resolve(UUID.randomUUID().toString());
+  }
+
+  /** Replaces each damaged current version in {@code store} of which {@code state} has a copy. */
+  static void repairStore(StateDirectory state, ObjectStore store) throws IOException {
+    if (!state.disk().fileExists(state.getNodeCopiesDirectory())) {
+      return;
+    }
+    for (Path path : state.disk().listDirectory(state.getNodeCopiesDirectory())) {
+      try (DiskFile file = state.disk().openFile(path)) {
+        repairFromFile(path, file, store);
+      } catch (IOException | DamagedRecordException failure) {
+        LOGGER.warn("Skipping the remaining node copies in {}: {}", path, failure.toString());
+      }
+    }
+  }
+
+  private static void repairFromFile(Path path, DiskFile file, ObjectStore store)
+      throws IOException {
+    ByteBuffer prefix = ByteBuffer.allocate(Integer.BYTES);
+    for (long offset = 0; file.readFully(prefix.clear(), offset); ) {
+      byte[] record = new byte[Math.clamp(prefix.getInt(0), 0, MAX_RECORD_BYTES)];
+      if (!file.readFully(ByteBuffer.wrap(record), offset + Integer.BYTES)) {
+        return;
+      }
+      offset += Integer.BYTES + record.length;
+      ByteBuffer content = ChecksummedFiles.decodeFile(path, record, FORMAT, FORMAT);
+      long oid = content.getLong();
+      long tid = content.getLong();
+      if (store.getCurrentTid(oid) == tid && isDamaged(store, oid, tid)) {
+        byte[] envelope = new byte[content.remaining()];
+        content.get(envelope);
+        store.repair(new Version(oid, tid, Version.OPEN, envelope));
+        LOGGER.warn("Replaced damaged object {} of TID {} with its copy in {}", oid, tid, path);
+      }
+    }
+  }
+
+  private static boolean isDamaged(ObjectStore store, long oid, long tid) {
+    try {
+      var _ = store.load(oid, tid);
+      return false;
+    } catch (DamagedRecordException _) {
+      return true;
+    }
+  }
+
+  @Override
+  public synchronized void addCopy(Version version) {
+    byte[] envelope = Objects.requireNonNull(version.envelope());
+    ByteBuffer content = ByteBuffer.allocate(2 * Long.BYTES + envelope.length);
+    content.putLong(version.oid()).putLong(version.startTid()).put(envelope);
+    byte[] record = ChecksummedFiles.encodeFile(FORMAT, content.flip());
+    if (failed || record.length > Math.min(MAX_RECORD_BYTES, maxFileBytes - writtenBytes)) {
+      return;
+    }
+    ByteBuffer buffer = ByteBuffer.allocate(Integer.BYTES + record.length);
+    try {
+      if (writtenBytes == 0) {
+        disk.createDirectories(directory);
+      }
+      try (DiskFile file = disk.openFile(currentFile, OpenFlag.WRITE, OpenFlag.CREATE)) {
+        file.writeFully(buffer.putInt(record.length).put(record).flip(), writtenBytes);
+      }
+      writtenBytes += buffer.capacity();
+      if (!syncQueued) {
+        syncQueued = true;
+        Path path = currentFile;
+        syncExecutor.execute(() -> syncFile(path));
+      }
+    } catch (IOException failure) {
+      recordFailure(failure);
+    }
+  }
+
+  private void syncFile(Path path) {
+    synchronized (this) {
+      syncQueued = false;
+    }
+    try (DiskFile file = disk.openFile(path)) {
+      file.syncFile();
+      disk.syncDirectory(directory);
+    } catch (NoSuchFileException _) {
+      // Two checkpoints have made the file obsolete.
+    } catch (IOException failure) {
+      recordFailure(failure);
+    }
+  }
+
+  @Override
+  public void startInterval() {
+    try {
+      for (Path file : obsoleteFiles) {
+        disk.deleteFile(file);
+      }
+      obsoleteFiles.clear();
+      synchronized (this) {
+        if (disk.fileExists(directory)) {
+          obsoleteFiles.addAll(disk.listDirectory(directory));
+        }
+        currentFile = directory.resolve(UUID.randomUUID().toString());
+        writtenBytes = 0;
+        syncQueued = false;
+        failed = false;
+      }
+    } catch (IOException failure) {
+      recordFailure(failure);
+    }
+  }
+
+  private synchronized void recordFailure(IOException failure) {
+    failed = true;
+    LOGGER.warn(
+        "No nodes are copied to {} until the next checkpoint: {}", directory, failure.toString());
+  }
+}
