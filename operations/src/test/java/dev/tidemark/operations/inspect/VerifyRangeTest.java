@@ -3,12 +3,18 @@ package dev.tidemark.operations.inspect;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.operations.CommandOutcome;
 import dev.tidemark.protocol.transport.ControlClient;
 import dev.tidemark.server.admin.RangeVerifier;
 import dev.tidemark.server.command.Json;
 import dev.tidemark.testkit.EmbeddedServer;
+import dev.tidemark.testkit.LocalCluster;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class VerifyRangeTest {
   @Test
@@ -33,6 +39,33 @@ class VerifyRangeTest {
           .extracting(RangeVerifier.Entry::oid)
           .containsExactly(firstOid + 8, firstOid + 9);
       assertThat(second.endOid()).isEqualTo(endOid);
+    }
+  }
+
+  @Test
+  void longReferenceListDoesNotExhaustTheServersHeap(@TempDir Path directory) {
+    try (LocalCluster cluster =
+            LocalCluster.builder(directory)
+                .serverCount(1)
+                .jvmOptions(_ -> List.of("-Xmx384m", "-XX:+UseSerialGC"))
+                .setting("network.event_loops", "1")
+                .setting("storage.min_free_space", "16MiB")
+                .create()
+                .start();
+        TidemarkClient client =
+            TidemarkClient.builder()
+                .servers(cluster.getServers())
+                .inMemoryCache()
+                .cacheSizeBytes(32 << 20)
+                .connect()) {
+      // This array exceeds the server's old generation of 256 MiB.
+      long[] references = new long[34_000_000];
+      Arrays.fill(references, client.<Long>run(transaction -> transaction.create(new byte[1])));
+      client.run(transaction -> transaction.create(new byte[1], references));
+
+      CommandOutcome.runCommand(
+              new VerifyCommand(), "--servers=" + cluster.getServers(), "--timeout=1m")
+          .assertSuccess("Verified 2 objects");
     }
   }
 

@@ -10,7 +10,6 @@ import dev.tidemark.server.node.Replica;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ObjectStore;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -77,7 +76,7 @@ public final class RangeVerifier {
             new Entry(oid, (version.startTid() ^ (checksum << 31)) << 1 | 1, envelope != null));
       }
       if (envelope != null) {
-        Arrays.stream(Envelope.getReferencedOids(envelope))
+        Envelope.streamReferencedOids(envelope)
             .filter(target -> isAbsent(store, target, snapshotTid))
             .findFirst()
             .ifPresent(target -> dangling.add(new DanglingReference(oid, target)));
