@@ -167,6 +167,11 @@ class BlockingReadTransaction implements ReadTransaction {
   }
 
   @Override
+  public boolean isCacheAdmissionEnabled() {
+    return snapshot.isAdmittedToCache();
+  }
+
+  @Override
   public void close() {
     snapshot.close();
   }

@@ -82,6 +82,9 @@ public interface ReadTransaction extends AutoCloseable {
    */
   void setCacheAdmission(boolean enabled);
 
+  /** Returns the setting of {@link #setCacheAdmission}. */
+  boolean isCacheAdmissionEnabled();
+
   /** Ends the transaction, and aborts it if it has not committed. */
   @Override
   void close();

@@ -32,21 +32,7 @@ final class BatchLoader<T> {
 
   /** Loads the first of {@code oids}, and the next ones as far as their sizes allow. */
   List<ObjectVersion> loadPrefix(long[] oids) {
-    snapshot.unwrap().setCacheAdmission(false);
-    List<ObjectVersion> versions;
-    try {
-      List<ObjectVersion> loaded = snapshot.unwrap().loadVersionsWithin(MAX_BATCH_BYTES, oids);
-      int count = 0;
-      while (count < loaded.size() && loaded.get(count).oid() == oids[count]) {
-        count++;
-      }
-      versions =
-          count > 0 || oids.length == 0
-              ? loaded.subList(0, count)
-              : snapshot.unwrap().loadVersions(oids[0]);
-    } finally {
-      snapshot.unwrap().setCacheAdmission(true);
-    }
+    List<ObjectVersion> versions = snapshot.readWithoutCacheAdmission(() -> loadVersions(oids));
     long totalBytes = 1;
     for (ObjectVersion version : versions) {
       byte[] data = version.data();
@@ -55,6 +41,17 @@ final class BatchLoader<T> {
     long fittingCount = (long) TARGET_BATCH_BYTES * versions.size() / totalBytes;
     batchSize = Math.clamp(Math.min(fittingCount, 2L * batchSize), MIN_BATCH_SIZE, MAX_BATCH_SIZE);
     return versions;
+  }
+
+  private List<ObjectVersion> loadVersions(long[] oids) {
+    List<ObjectVersion> loaded = snapshot.unwrap().loadVersionsWithin(MAX_BATCH_BYTES, oids);
+    int count = 0;
+    while (count < loaded.size() && loaded.get(count).oid() == oids[count]) {
+      count++;
+    }
+    return count > 0 || oids.length == 0
+        ? loaded.subList(0, count)
+        : snapshot.unwrap().loadVersions(oids[0]);
   }
 
   /**

@@ -172,12 +172,7 @@ public final class IndexedCollection<T> {
    * surplus entry.
    */
   public IndexReport checkIndexes(ObjectSnapshot snapshot) {
-    snapshot.unwrap().setCacheAdmission(false);
-    try {
-      return createChecker(snapshot).checkAll();
-    } finally {
-      snapshot.unwrap().setCacheAdmission(true);
-    }
+    return snapshot.readWithoutCacheAdmission(() -> createChecker(snapshot).checkAll());
   }
 
   /** Reports the absent or wrong entries of {@code members}. It finds no surplus entry. */

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -142,6 +143,17 @@ public sealed class ObjectSnapshot implements AutoCloseable permits ObjectTransa
   @Override
   public void close() {
     transaction.close();
+  }
+
+  /** Disables cache admission during {@code read}, and then restores the application's setting. */
+  <R> R readWithoutCacheAdmission(Supplier<R> read) {
+    boolean wasEnabled = transaction.isCacheAdmissionEnabled();
+    transaction.setCacheAdmission(false);
+    try {
+      return read.get();
+    } finally {
+      transaction.setCacheAdmission(wasEnabled);
+    }
   }
 
   Map<String, Ref<?>> getRoots() {

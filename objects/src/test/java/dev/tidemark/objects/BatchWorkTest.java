@@ -12,6 +12,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BatchWorkTest {
   @RegisterExtension static final TestDatabase SERVER = new TestDatabase();
@@ -62,6 +64,38 @@ class BatchWorkTest {
         tx -> {
           assertThat(pages).allMatch(page -> tx.unwrap().findCachedStartTid(page.oid()) == 0);
         });
+  }
+
+  record Draft(int number) {}
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void checkIndexesPreservesCacheAdmission(boolean isEnabled) {
+    Ref<Draft> draft = SERVER.openDatabase(Draft.class).run(tx -> tx.create(new Draft(1)));
+    ObjectDatabase reader = SERVER.openDatabase(Draft.class);
+    IndexedCollection<Draft> drafts = reader.openCollection("drafts", Draft.class);
+    try (ObjectTransaction transaction = reader.begin()) {
+      transaction.unwrap().setCacheAdmission(isEnabled);
+      var _ = drafts.checkIndexes(transaction);
+
+      assertThat(transaction.get(draft)).isEqualTo(new Draft(1));
+      assertThat(transaction.unwrap().findCachedStartTid(draft.oid()) > 0).isEqualTo(isEnabled);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readBatchPreservesCacheAdmission(boolean isEnabled) {
+    Ref<Draft> draft = SERVER.openDatabase(Draft.class).run(tx -> tx.create(new Draft(1)));
+    ObjectDatabase reader = SERVER.openDatabase(Draft.class);
+    try (ObjectScan<Draft> scan = reader.openScan(reader.planScan(), Draft.class)) {
+      ObjectSnapshot snapshot = scan.getSnapshot();
+      snapshot.unwrap().setCacheAdmission(isEnabled);
+      assertThat(scan.readBatch()).isNotEmpty();
+
+      assertThat(snapshot.get(draft)).isEqualTo(new Draft(1));
+      assertThat(snapshot.unwrap().findCachedStartTid(draft.oid()) > 0).isEqualTo(isEnabled);
+    }
   }
 
   record Outlier(int number) {}

@@ -326,7 +326,7 @@ public sealed class Snapshot permits WritableSnapshot {
     return versions;
   }
 
-  final boolean isAdmittedToCache() {
+  public final boolean isAdmittedToCache() {
     return cacheAdmission;
   }
 
