@@ -1,5 +1,6 @@
 package dev.tidemark.objects;
 
+import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
@@ -48,7 +49,7 @@ final class TypedWriteGuard implements WriteGuard {
   @Override
   public void checkReplacement(long oid) {
     if (!isTypedWrite) {
-      checkNotMember(oid, transaction.loadVersion(oid).data());
+      checkReplacedVersion(transaction, oid);
     }
   }
 
@@ -64,17 +65,33 @@ final class TypedWriteGuard implements WriteGuard {
     } else if (uncheckedOids.contains(oid) && ObjectHeader.isMember(data)) {
       // This write would hide the unchecked replacement from the primary.
       try (ReadTransaction snapshot = client.beginAt(transaction.getSnapshotTid())) {
-        checkNotMember(oid, snapshot.loadVersion(oid).data());
+        checkReplacedVersion(snapshot, oid);
       }
       uncheckedOids.remove(oid);
     }
   }
 
-  private static void checkNotMember(long oid, byte @Nullable [] data) {
-    long collectionOid =
-        data == null
-            ? TypedObjects.NO_COLLECTION
-            : TypedObjects.findCollectionOid(ByteBuffer.wrap(data));
+  /** Refuses the replacement of a member, unless its collection's definitions are deleted. */
+  private static void checkReplacedVersion(ReadTransaction snapshot, long oid) {
+    long collectionOid = findCollectionOid(snapshot.loadVersion(oid).data());
+    if (collectionOid != TypedObjects.NO_COLLECTION
+        && !isDeleted(snapshot.loadVersion(collectionOid))) {
+      throw new SchemaException(TypedObjects.describeBypass(oid, collectionOid));
+    }
+  }
+
+  private static boolean isDeleted(ObjectVersion version) {
+    return !version.exists() && version.startTid() != 0;
+  }
+
+  private static long findCollectionOid(byte @Nullable [] data) {
+    return data == null
+        ? TypedObjects.NO_COLLECTION
+        : TypedObjects.findCollectionOid(ByteBuffer.wrap(data));
+  }
+
+  private static void checkNotMember(long oid, byte[] data) {
+    long collectionOid = findCollectionOid(data);
     if (collectionOid != TypedObjects.NO_COLLECTION) {
       throw new SchemaException(TypedObjects.describeBypass(oid, collectionOid));
     }

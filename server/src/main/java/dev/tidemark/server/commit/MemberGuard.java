@@ -69,7 +69,10 @@ final class MemberGuard {
       }
       Version previous = findIntactVersion(versions, oid, publishedTid);
       long previousOid = findCollectionOid(previous == null ? null : previous.envelope());
-      if (previousOid == TypedObjects.NO_COLLECTION || writtenOids.contains(previousOid)) {
+      // A deleted collection has no indexes to maintain, and its OID cannot be written again.
+      if (previousOid == TypedObjects.NO_COLLECTION
+          || writtenOids.contains(previousOid)
+          || store.getCurrentTid(previousOid) < 0) {
         continue;
       }
       // A typed write keeps the membership, and a typed delete removes the member's key.
