@@ -24,6 +24,10 @@ vote moves the failure to a transaction that lost nothing.
 **Cost.** A deadlock lasts 1 s. A repeated vote that is only slow also releases the later ones. The lock of another kind of resource,
 such as a `FileStorage`, cannot be released, and a cycle through it still ends with the timeout.
 
+The release can cause a partial commit that 0.2 did not have. In a reproduction, a third resource had committed, the repeated vote
+waited 2 s for a vote that was then aborted, and a competitor wrote the second database. `tpc_finish` raised `FinishFailedError` and saved
+neither database; 0.2 saved both. Keeping the later votes after another resource's finish would restore the deadlock for those transactions, and was not tried.
+
 **Tests.** `test_lock_order.py`, and the tests of `finishIfHeld` in `HeldVoteTest`.
 
 ## A writer starved behind slow read checks
