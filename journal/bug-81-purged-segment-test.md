@@ -7,3 +7,4 @@
 - **Cost.** None; the product is unchanged.
 - **Independent check.** With the product's safeguard removed from `RaftDriver.reportLeader`, the test fails: the member "is the primary
   while it needs a copy". It still passes without `Handover`'s rule for such a leader, so it does not check that rule.
+- **Repetition.** It passed 50 of 50 runs on a busy host.

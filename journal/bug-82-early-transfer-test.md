@@ -8,3 +8,4 @@
 - **Independent check.** With 60 ms added to one member's log writes and the wait removed, the contract test failed in 2 of 3 runs with the
   original message; `LeadershipTransferTest` passed. With the wait, both passed in 2 of 2. Both fail if the leader sends no `TimeoutNow`,
   and `LeadershipTransferTest` fails with `Elections.TRANSFER_TIMEOUTS` at 0.
+- **Repetition.** Both passed 50 of 50 runs on a busy host.
