@@ -1,11 +1,13 @@
 """A transaction over two databases loses its first vote while it holds the second."""
 
 import threading
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import suppress
 
 import pytest
 import transaction
 from BTrees.Length import Length
+from expected_failures import expected_failure
 from helpers import Resource, open_connection, open_database
 
 from tidemark_zodb import FinishFailedError
@@ -72,6 +74,35 @@ def test_conflict_of_an_aborted_later_vote_saves_neither_database(deployments_by
     with pytest.raises(FinishFailedError, match="ConflictError"):
         commit_with_competitor(deployments_by_database, ("first", "competitor"))
     assert get_counts(deployments_by_database) == [1, 1]
+
+
+@expected_failure(bug=41, message="FinishFailedError", race=True)
+def test_slow_repeated_vote_keeps_the_later_vote(deployments_by_database):
+    """The test passes if the competitor's vote takes over 10 s to reach the second database."""
+
+    def write_second_database():
+        increment_counts([second], Resource(), "competitor")
+
+    def abort_after_competitor():
+        has_first_vote.set()
+        wait([executor.submit(write_second_database)], timeout=10)
+        raise InterruptedError
+
+    def hold_first_vote():
+        with suppress(InterruptedError):
+            increment_counts([first], Resource("~", on_vote=abort_after_competitor))
+
+    def lose_first_vote():
+        deployments_by_database[first].restart_agent()
+        executor.submit(hold_first_vote)
+        assert has_first_vote.wait(120)
+
+    first, second = deployments_by_database
+    has_first_vote = threading.Event()
+    with ThreadPoolExecutor() as executor:
+        # This resource commits before both databases.
+        increment_counts([first, second], Resource("0", on_finish=lose_first_vote), "writer")
+    assert get_counts([first, second]) == [1, 1]
 
 
 def test_agent_does_not_repeat_a_vote_while_a_later_one_is_held(

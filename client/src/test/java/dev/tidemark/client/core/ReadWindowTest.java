@@ -6,7 +6,9 @@ import dev.tidemark.client.UnavailableException;
 import dev.tidemark.client.core.ScriptedConnection.Request;
 import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.Message.Loaded;
+import dev.tidemark.protocol.Message.Pong;
 import dev.tidemark.protocol.Version;
+import dev.tidemark.testing.ExpectedFailure;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -87,6 +89,32 @@ class ReadWindowTest extends ScriptedSession {
       assertLoaded(load, lastOid, 5);
     } else {
       assertThat(getFailure(load)).isInstanceOf(UnavailableException.class);
+    }
+  }
+
+  /** Models a saturated link: replies arrive continuously, and delay each pong by 4 s. */
+  @Test
+  @ExpectedFailure(bug = 32, message = "connection closed while replies arrive")
+  void repliesThatDelayPongsDoNotEndTheConnection() {
+    Duration replyInterval = Duration.ofMillis(100);
+    long pongDelayIntervals = Duration.ofSeconds(4).dividedBy(replyInterval);
+    ScriptedConnection serving = server;
+    var _ = begin().load(Arrays.copyOf(OIDS, 100));
+    Request<Load> request = serving.expect(Load.class);
+    List<Pong> queuedPongs = new ArrayList<>();
+    Pong lastPong = new Pong(serving.getLastPing().sendNanos());
+
+    for (long oid : request.message().oids()) {
+      scheduler.advance(replyInterval);
+      assertThat(serving.isClosed()).as("connection closed while replies arrive").isFalse();
+      server = serving; // A probe of another server replaces this field.
+      replyOpen(request, oid, 5);
+      queuedPongs.add(new Pong(serving.getLastPing().sendNanos()));
+      Pong pong = queuedPongs.size() > pongDelayIntervals ? queuedPongs.removeFirst() : lastPong;
+      if (!pong.equals(lastPong)) {
+        serving.push(pong);
+        lastPong = pong;
+      }
     }
   }
 
