@@ -7,3 +7,4 @@
 - **Cost.** One client has at most 640 foreground reads in flight, of which 128 can be fetches, and 128 bulk requests. Not measured.
 - **Test.** `ReadWindowTest`.
 - **Remainder.** Behind a proxy limited to 1.5 MB/s, three threads that each load batches of 8 MB cause 11 reconnections in 25 s, for lack of a lease (three runs). No load fails. Version 0.2 has 11 or 12, and 1 to 5 failed loads. At up to 12.5 MB/s neither reconnects. The probable cause is that pongs wait behind the kernel's send buffer of up to 4 MiB. A smaller buffer would limit fast links, and was not tried.
+  Expected failure: `ReadWindowTest.repliesThatDelayPongsDoNotEndTheConnection`, whose scripted server delays pongs by 4 s.

@@ -29,6 +29,7 @@ waited 2 s for a vote that was then aborted, and a competitor wrote the second d
 neither database; 0.2 saved both. Keeping the later votes after another resource's finish would restore the deadlock for those transactions, and was not tried.
 
 **Tests.** `test_lock_order.py`, and the tests of `finishIfHeld` in `HeldVoteTest`.
+Expected failure: `test_slow_repeated_vote_keeps_the_later_vote`.
 
 ## A writer starved behind slow read checks
 
