@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * length:4  crc32c:4  format:4  oid:8  tid:8  envelope
  * </pre>
  */
-final class NodeCopyFiles implements NodeCopies {
+final class NodeCopyFiles implements NodeCopies, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeCopyFiles.class);
   private static final int FORMAT = 1;
 
@@ -41,6 +42,7 @@ final class NodeCopyFiles implements NodeCopies {
   private final Executor syncExecutor;
   private final List<Path> obsoleteFiles = new ArrayList<>();
   private Path currentFile;
+  private @Nullable DiskFile openFile;
   private long writtenBytes;
   private boolean syncQueued;
   private boolean failed;
@@ -98,22 +100,31 @@ final class NodeCopyFiles implements NodeCopies {
   }
 
   @Override
-  public synchronized void addCopy(Version version) {
+  public void addCopy(Version version) {
     byte[] envelope = Objects.requireNonNull(version.envelope());
     ByteBuffer content = ByteBuffer.allocate(2 * Long.BYTES + envelope.length);
     content.putLong(version.oid()).putLong(version.startTid()).put(envelope);
     byte[] record = ChecksummedFiles.encodeFile(FORMAT, content.flip());
-    if (failed || record.length > Math.min(MAX_RECORD_BYTES, maxFileBytes - writtenBytes)) {
+    if (record.length <= MAX_RECORD_BYTES) {
+      appendRecord(
+          ByteBuffer.allocate(Integer.BYTES + record.length)
+              .putInt(record.length)
+              .put(record)
+              .flip());
+    }
+  }
+
+  /** After a checkpoint, most votes wait for this lock, so it covers only one write. */
+  private synchronized void appendRecord(ByteBuffer buffer) {
+    if (failed || buffer.capacity() > maxFileBytes - writtenBytes) {
       return;
     }
-    ByteBuffer buffer = ByteBuffer.allocate(Integer.BYTES + record.length);
     try {
-      if (writtenBytes == 0) {
+      if (openFile == null) {
         disk.createDirectories(directory);
+        openFile = disk.openFile(currentFile, OpenFlag.WRITE, OpenFlag.CREATE);
       }
-      try (DiskFile file = disk.openFile(currentFile, OpenFlag.WRITE, OpenFlag.CREATE)) {
-        file.writeFully(buffer.putInt(record.length).put(record).flip(), writtenBytes);
-      }
+      openFile.writeFully(buffer, writtenBytes);
       writtenBytes += buffer.capacity();
       if (!syncQueued) {
         syncQueued = true;
@@ -147,6 +158,7 @@ final class NodeCopyFiles implements NodeCopies {
       }
       obsoleteFiles.clear();
       synchronized (this) {
+        close();
         if (disk.fileExists(directory)) {
           obsoleteFiles.addAll(disk.listDirectory(directory));
         }
@@ -157,6 +169,14 @@ final class NodeCopyFiles implements NodeCopies {
       }
     } catch (IOException failure) {
       recordFailure(failure);
+    }
+  }
+
+  /** Closes the current file. A later copy opens it again. */
+  @Override
+  public synchronized void close() throws IOException {
+    try (DiskFile _ = openFile) {
+      openFile = null;
     }
   }
 

@@ -67,10 +67,11 @@ public final class Replica implements AutoCloseable {
                   repairingStore,
                   HeapShare.NODE_CACHE.getBytes(),
                   node.directory().getClusterKind() == ClusterKind.STANDALONE
-                      ? new NodeCopyFiles(
-                          state,
-                          config.get(Settings.MIN_FREE_SPACE) / NODE_COPY_SPACE_DIVISOR,
-                          createPool("node-copies", 1))
+                      ? resources.add(
+                          new NodeCopyFiles(
+                              state,
+                              config.get(Settings.MIN_FREE_SPACE) / NODE_COPY_SPACE_DIVISOR,
+                              createPool("node-copies", 1)))
                       : null),
               new PeerBackedChangeLog(
                   changeLog,

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +29,11 @@ class NodeCopyFilesTest {
   void createCopies(@TempDir Path directory) {
     state = new StateDirectory(directory);
     copies = new NodeCopyFiles(state, 2L * RECORD_BYTES, Runnable::run);
+  }
+
+  @AfterEach
+  void closeCopies() throws IOException {
+    copies.close();
   }
 
   @Test
