@@ -97,12 +97,16 @@ class ScenarioCommandsTest {
       List.of(0, 1).forEach(cluster::awaitServing);
 
       cluster.startServer(2);
+      Path logFile = cluster.getLogFile(2);
       List<ServerStatus> statuses = new CopyOnWriteArrayList<>();
       await("server 2 serves")
           .atMost(TIMEOUT)
           .until(
               () -> {
                 cluster.findStatus(2).ifPresent(statuses::add);
+                assertThat(cluster.getProcess(2))
+                    .as("process of server 2, with the log:%n%s", Files.readString(logFile))
+                    .isPresent();
                 return statuses.stream().anyMatch(ServerStatus::serving);
               });
 

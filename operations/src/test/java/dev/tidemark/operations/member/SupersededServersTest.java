@@ -37,10 +37,14 @@ class SupersededServersTest {
   @TempDir Path successorDirectory;
   private LocalCluster cluster;
   private Path configFile;
+  private String unusedAddress;
 
   @BeforeEach
   void startAndKillCluster() {
-    cluster = TestCluster.configure(directory).create().start();
+    // A successor also binds each client port + 100, so those ports must be reserved too.
+    int firstPort = FreePorts.findRange(100 + 4);
+    unusedAddress = FreePorts.formatAddress(firstPort + 3);
+    cluster = TestCluster.configure(directory).firstPort(firstPort).create().start();
     cluster.getServerIndexes().forEach(cluster::killServer);
     configFile = cluster.getDirectory().getConfigFile(0);
   }
@@ -98,8 +102,7 @@ class SupersededServersTest {
 
   @Test
   void servingMajorityRetiresWhenItsSuccessorStartsAtOtherAddresses() throws IOException {
-    recoverServer(
-        "--directory", successorDirectory, "--servers", SuccessorClusterTest.findAddresses(1));
+    recoverServer("--directory", successorDirectory, "--servers", unusedAddress);
     List.of(1, 2).forEach(cluster::startServer);
     List.of(1, 2).forEach(cluster::awaitServing);
 
@@ -124,8 +127,9 @@ class SupersededServersTest {
 
       assertRetirementIsDurable(1);
       assertRetirementIsDurable(2);
-      List.of(1, 2).forEach(successor::startServer);
-      successor.getServerIndexes().forEach(successor::awaitServing);
+      ProcessHandle firstProcess = successor.getProcess(0).orElseThrow();
+      // Unlike awaitServing(0), start() reports the log of any server that exits.
+      assertThat(successor.start().getProcess(0)).contains(firstProcess);
     }
   }
 
