@@ -37,7 +37,12 @@ The copies write up to an eighth of `storage.min_free_space` per checkpoint, and
 `bench publishing --server-count 1 --articles 10000 --clients 40 --scale 0.5 --warm-up 10 --duration 15` ran side by side, on 32 cores with a
 load average above 100. An edit's median rose from 34 to 60 ms and from 18 to 22 ms, and its p99 from 380 to 701 ms and from 273 to 517 ms.
 In three alternating pairs, while the load average rose from 67 to over 600, the medians were 28 and 39 ms, 0.25 and 3.8 s, and 0.46 and 2.1 s.
-An idle machine was not measured. Replicated clusters make no copies.
+Replicated clusters make no copies.
+
+On an idle machine at `--scale 3`, an edit's median was 4.2, 3.9 and 3.8 ms at 314898ba, before the copies and some other fixes, and 1,300,
+1,243 and 1,477 ms at ad71cf30. Each copy was encoded, and its file opened and closed, under one lock. With only the write under that
+lock, the [figures](../docs/performance.md#release-03) are better, but still bad. No profile was taken. Not tried: writing one vote's copies
+together, and a larger set of verified nodes, whose collisions copy a node again. The copies stay, because the bug loses commits.
 
 **Tests.** `DamagedNodeTest`, which replaces a test that expected the stop; its `restartsAfterDamageBetweenWriteAndCrash` fails without
 the copies, and `restartsAfterTheLossOfALeafAndItsCopy` is an expected failure. `NodeCopyFilesTest`, `StoredNodeVerifierTest`, and `PatchChainTest.aDamagedFullChainFailsOnlyItsLoadsUntilItIsRepaired`.
