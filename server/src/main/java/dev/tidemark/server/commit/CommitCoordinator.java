@@ -103,7 +103,8 @@ final class CommitCoordinator implements PrimaryEndpoint {
         votes.abort(abort.commitId());
         reply.accept(new Done(0));
       }
-      case Reserve reserve -> votes.reserve(reserve, request.getMaps(), reply);
+      case Reserve reserve ->
+          votes.reserve(reserve, request.getMaps(), request.computePreparedHeapBytes(), reply);
       case RenewReservation renewal -> votes.renewReservation(renewal.reservationId(), reply);
       case QueryOutcome query -> queryOutcome(query.commitId(), reply);
       case AllocateOids allocation -> allocateOids(allocation, reply);

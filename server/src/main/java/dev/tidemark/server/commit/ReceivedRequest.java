@@ -93,6 +93,11 @@ final class ReceivedRequest {
     return refusal;
   }
 
+  /** Returns the heap that a prepared request takes, with its locks. */
+  long computePreparedHeapBytes() {
+    return OVERHEAD_BYTES + computeHeapBytes(maps);
+  }
+
   private long computeHeapBytes(List<MapFootprint> decodedMaps) {
     int reservedMapCount = message instanceof Reserve reserve ? reserve.mapWrites().size() : 0;
     return CommitCost.computeRequestHeapBytes(costBytes, decodedMaps)

@@ -27,6 +27,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A grant lasts one period, so a client that is gone delays others by no more. A live one renews
  * it, up to {@link Limits#MAX_RESERVATION_DURATION}. A reservation that waits in the {@link
  * LockTable} delays others too, and also lasts only while it is renewed.
+ *
+ * <p>The {@link RequestAdmission} counts a reservation only until its grant. From then on its locks
+ * are charged to a pool for its size class. If that pool is full, the grant expires at once: after
+ * a refusal the client would repeat the upload or fail, whereas now it runs its attempt.
  */
 final class Reservations {
   /**
@@ -55,6 +59,8 @@ final class Reservations {
     final long sequence = ++reservationCount;
     final Reserve request;
     final LockSet lockSet;
+    final long heapBytes;
+    final int sizeClass;
 
     /** Null until it leaves the {@link ReservationQueue}. */
     LockTable.@Nullable Request locks;
@@ -68,10 +74,13 @@ final class Reservations {
     long expiryNanos;
     long maxExpiryNanos;
     int awaitedExpiryCount;
+    long chargedBytes;
 
-    Reservation(Reserve request, LockSet lockSet, Consumer<PrimaryReply> reply) {
+    Reservation(Reserve request, LockSet lockSet, long heapBytes, Consumer<PrimaryReply> reply) {
       this.request = request;
       this.lockSet = lockSet;
+      this.heapBytes = heapBytes;
+      this.sizeClass = memory.getSizeClass(heapBytes);
       this.reply = reply;
     }
 
@@ -88,7 +97,18 @@ final class Reservations {
     private void grantLocks() {
       long grantTid = lastTid.getAsLong();
       keyPin = recentKeys.pinAfter(grantTid);
+      boolean fitsPool = grantedBytesBySizeClass[sizeClass] <= memory.getPoolBytes();
+      if (fitsPool && reply != null) {
+        chargedBytes = heapBytes;
+        grantedBytesBySizeClass[sizeClass] += chargedBytes;
+      }
       grant(grantTid);
+      if (!fitsPool) {
+        expiryNanos = scheduler.getNanos();
+        maxExpiryNanos = expiryNanos;
+        // The timer defers the release until the lock table's callback has returned.
+        scheduleExpiry(request.reservationId(), 0);
+      }
     }
 
     void grant(long requiredTid) {
@@ -125,6 +145,8 @@ final class Reservations {
   private final LockTable lockTable;
   private final RecentKeys recentKeys;
   private final UploadPermits uploadPermits;
+  private final CommitMemory memory;
+  private final long[] grantedBytesBySizeClass = new long[CommitMemory.SIZE_CLASS_COUNT];
   private final Scheduler scheduler;
   private final long periodNanos;
   private final LongSupplier lastTid;
@@ -134,14 +156,15 @@ final class Reservations {
   Reservations(
       LockTable lockTable,
       RecentKeys recentKeys,
-      UploadPermits uploadPermits,
+      CommitMemory memory,
       Scheduler scheduler,
       Duration period,
       LongSupplier lastTid,
       LongUnaryOperator currentTids) {
     this.lockTable = lockTable;
     this.recentKeys = recentKeys;
-    this.uploadPermits = uploadPermits;
+    this.uploadPermits = new UploadPermits(memory);
+    this.memory = memory;
     this.scheduler = scheduler;
     this.periodNanos = period.toNanos();
     this.lastTid = lastTid;
@@ -149,14 +172,15 @@ final class Reservations {
   }
 
   /** A replacement queues behind the waiters, so that it cannot starve them. */
-  void reserve(Reserve request, List<MapFootprint> maps, Consumer<PrimaryReply> reply) {
+  void reserve(
+      Reserve request, List<MapFootprint> maps, long heapBytes, Consumer<PrimaryReply> reply) {
     release(request.reservationId());
     LockSet lockSet = LockSet.createFromReserve(request, maps);
     if (lockSet.isEmpty() && request.uploadBytes() == 0) {
       reply.accept(new Done(0));
       return;
     }
-    Reservation reservation = new Reservation(request, lockSet, reply);
+    Reservation reservation = new Reservation(request, lockSet, heapBytes, reply);
     reservations.put(request.reservationId(), reservation);
     if (request.uploadBytes() == 0) {
       queue.add(reservation, lockSet.exclusiveIds());
@@ -193,6 +217,7 @@ final class Reservations {
     if (reservation == null) {
       return null;
     }
+    grantedBytesBySizeClass[reservation.sizeClass] -= reservation.chargedBytes;
     reservation.answer(ENDED);
     if (reservation.uploadPermit != null) {
       uploadPermits.release(reservation.uploadPermit);

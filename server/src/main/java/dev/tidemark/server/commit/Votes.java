@@ -63,7 +63,7 @@ final class Votes {
         new Reservations(
             lockTable,
             conflictIndex.getRecentKeys(),
-            new UploadPermits(memory),
+            memory,
             context.scheduler(),
             context.settings().reservationTimeout(),
             () -> context.state().get().getLastTid(),
@@ -75,8 +75,9 @@ final class Votes {
     conflictIndex.startAfter(epochTid);
   }
 
-  void reserve(Reserve request, List<MapFootprint> maps, Consumer<PrimaryReply> reply) {
-    reservations.reserve(request, maps, reply);
+  void reserve(
+      Reserve request, List<MapFootprint> maps, long heapBytes, Consumer<PrimaryReply> reply) {
+    reservations.reserve(request, maps, heapBytes, reply);
   }
 
   void renewReservation(long reservationId, Consumer<PrimaryReply> reply) {

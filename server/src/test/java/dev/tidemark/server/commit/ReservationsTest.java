@@ -19,7 +19,7 @@ class ReservationsTest {
       new Reservations(
           new LockTable(),
           new RecentKeys(0, 0),
-          new UploadPermits(new CommitMemory(1L << 30)),
+          new CommitMemory(1L << 30),
           new StoppedScheduler(),
           Duration.ofSeconds(1),
           () -> 1,
@@ -68,11 +68,11 @@ class ReservationsTest {
 
   private void reserve(long id, long... oids) {
     pendingOidsById.put(id, oids);
-    reservations.reserve(new Reserve(id, oids), List.of(), _ -> holderIds.add(id));
+    reservations.reserve(new Reserve(id, oids), List.of(), 0, _ -> holderIds.add(id));
   }
 
   private void release(Long id) {
-    reservations.reserve(Reserve.createRelease(id), List.of(), _ -> {});
+    reservations.reserve(Reserve.createRelease(id), List.of(), 0, _ -> {});
     pendingOidsById.remove(id);
     holderIds.remove(id);
   }
