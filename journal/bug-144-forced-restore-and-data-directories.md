@@ -10,3 +10,7 @@
 - **Unchanged.** A used data directory elsewhere is refused. A replaced configuration with an absolute `data_directory` keeps that path.
 - **Cost.** None.
 - **Tests.** `RestoreTest.forceReplacesADataDirectoryBesideItsServer` and `forceRefusesTheDirectoryOfARunningServer` fail without the fix.
+- **A gap in the first version,** found by an independent model-written test of restores. Only a data directory that had started counted
+  as used. So the command refused the one that it had installed itself, with exit code 6, when repeated before a start or after a crash
+  between the renames of `data` and `server-0`. Staging and the lock check now apply to every data directory whose creation has
+  completed. `RestoreTest.forcedRestoreCanBeRepeatedBeforeTheFirstStart` covers both cases.

@@ -28,3 +28,9 @@
   clock: `BackupTest.restoresToATimeWhileTheClockIsAheadAndKeepsTidsNearIt` failed. Both cases record the same pair of times, so it was
   undone. A record of which clock gave the alternative could separate them; that format change was not tried. Expected failure:
   `TimeTargetTest.clockThatIsTwoDaysSlowDoesNotSelectALaterCommit`.
+- **Also open: the first commit after a pause,** found by an independent model-written test of restores. The server's machine paused for
+  4 s with all its clocks, and a client with a correct clock committed meanwhile. `restore` exited with 0 and included that commit, which
+  was requested 1.3 and 2.9 s after the target in two runs. Pauses of 5, 6 and 12 s gave refusals, as does any disputed commit before the
+  server's clock reaches the target. The cause, from reading the code: the server dates the commit before it has a new reading, and
+  extrapolates the previous one with the monotonic clock that had stopped. No fix has been attempted. Expected failure:
+  `ClusterClockTest.firstCommitAfterAMachinePauseHasNoUndisputedEarlierTime`, which checks the recorded time.

@@ -121,7 +121,7 @@ public final class RestoreCommand implements Callable<Integer> {
       Path data =
           Objects.requireNonNullElse(
               ClusterDirectory.findDataDirectory(entry),
-              DataDirectory.hasStarted(entry) ? entry : entry.resolve("data"));
+              DataDirectory.isInitialized(entry) ? entry : entry.resolve("data"));
       if (Files.isDirectory(data)) {
         DirectoryLock.acquire(data).close();
       }

@@ -33,6 +33,8 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a restore refuses, and what the restored cluster must not take from its ancestor. */
 class RestoreTest {
@@ -86,11 +88,7 @@ class RestoreTest {
   @Test
   void forceReplacesADataDirectoryBesideItsServer() {
     createBackup();
-    String[] options = {
-      "--force",
-      "--servers=" + FreePorts.formatAddress(FreePorts.findRange(101)),
-      "--set=data_directory=../data"
-    };
+    String[] options = createSiblingDataDirectoryOptions();
     runRestore(options).assertSuccess();
     EmbeddedServer.start(restored, Map.of()).close();
 
@@ -98,12 +96,51 @@ class RestoreTest {
 
     assertThat(restored).isDirectoryRecursivelyContaining("glob:**/replaced-*/data/log");
     assertThat(restored.resolve("data/log")).doesNotExist();
+    assertRestoredServerHasRoot();
+    assertThat(restored.resolve("data/log")).exists();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void forcedRestoreCanBeRepeatedBeforeTheFirstStart(boolean interrupted) throws IOException {
+    createBackup();
+    String[] options = createSiblingDataDirectoryOptions();
+    runRestore(options).assertSuccess();
+    EmbeddedServer.start(restored, Map.of()).close();
+    runRestore(options).assertSuccess();
+    Files.createFile(restored.resolve("data/previous-restore"));
+    Path staging = new ClusterDirectory(restored).getRestoreStagingDirectory();
+    if (interrupted) {
+      // The state after a crash between the renames of data and server-0.
+      Files.move(restored.resolve("server-0"), Files.createDirectory(staging).resolve("server-0"));
+    }
+    try (DirectoryLock _ = DirectoryLock.acquire(restored.resolve("data"))) {
+      runRestore(options).assertFailure(ExitCode.IN_USE);
+    }
+
+    runRestore(options).assertSuccess();
+
+    assertThat(staging).doesNotExist();
+    assertThat(restored)
+        .isDirectoryRecursivelyContaining("glob:**/replaced-*/data/log")
+        .isDirectoryRecursivelyContaining("glob:**/replaced-*/data/previous-restore");
+    assertRestoredServerHasRoot();
+  }
+
+  private static String[] createSiblingDataDirectoryOptions() {
+    return new String[] {
+      "--force",
+      "--servers=" + FreePorts.formatAddress(FreePorts.findRange(101)),
+      "--set=data_directory=../data"
+    };
+  }
+
+  private void assertRestoredServerHasRoot() {
     try (EmbeddedServer server = EmbeddedServer.start(restored, Map.of());
         TidemarkClient client = server.createClientBuilder().connect()) {
       assertThat(client.<byte[]>read(transaction -> transaction.load(TidemarkClient.ROOT_OID)))
           .hasSize(1);
     }
-    assertThat(restored.resolve("data/log")).exists();
   }
 
   @Test

@@ -281,6 +281,13 @@ public final class DataDirectory implements AutoCloseable {
             && !Files.exists(directory.resolve(BOOTSTRAP_FILE)));
   }
 
+  /** Returns whether {@code directory} is a data directory whose creation has completed. */
+  public static boolean isInitialized(Path directory) {
+    return hasStarted(directory)
+        || (Files.exists(directory.resolve(DirectoryIdentity.FILE_NAME))
+            && !Files.exists(directory.resolve(ExternalDataDirectory.RESERVATION_FILE)));
+  }
+
   /** Deletes what the creation of a founding member has written into {@code directory}. */
   static void deleteInitialFiles(Path directory) throws IOException {
     for (String name :

@@ -46,13 +46,13 @@ public final class StagedCluster {
 
   /**
    * Returns whether the data directory {@code path} is installed by a rename: with its server, or
-   * over a used data directory in {@code target} that is neither a link nor a mount point.
+   * over an initialized data directory in {@code target} that is neither a link nor a mount point.
    */
   private static boolean isStagedData(ClusterDirectory target, Path path) {
     try {
       return path.startsWith(target.getServerDirectory(0))
           || (target.path().equals(path.getParent())
-              && DataDirectory.hasStarted(path)
+              && DataDirectory.isInitialized(path)
               && !Files.isSymbolicLink(path)
               && Files.getFileStore(path).equals(Files.getFileStore(target.path())));
     } catch (IOException failure) {

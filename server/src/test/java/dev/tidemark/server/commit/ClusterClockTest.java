@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.protocol.CommitTime;
 import dev.tidemark.protocol.Tids;
+import dev.tidemark.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -128,6 +129,27 @@ class ClusterClockTest {
 
     assertThat(clock.readCommitTime())
         .isEqualTo(new CommitTime(START_MICROS - 20_000_000, START_MICROS));
+  }
+
+  @Test
+  @ExpectedFailure(bug = 57, message = "the time of the first commit after the pause")
+  void firstCommitAfterAMachinePauseHasNoUndisputedEarlierTime() {
+    voterIds = List.of(0);
+    ClusterClock clock = clocks.getFirst();
+    clock
+        .getClientClocks()
+        .recordReading(
+            "client", new ClientClocks.Reading(START_MICROS, -1, getNanos(), getNanos()));
+    assertTimeIsCorrect(0);
+    // The pause stops the server's wall clock and monotonic clock, so elapsedMicros stays 0.
+    long resumeMicros = START_MICROS + 4_000_000;
+
+    assertThat(clock.readCommitTime())
+        .as("the time of the first commit after the pause")
+        .matches(
+            time ->
+                time.equals(CommitTime.UNKNOWN)
+                    || time.alternativeMicros() >= resumeMicros - ClusterClock.TOLERANCE_MICROS);
   }
 
   private ClusterClock createClock(int memberId) {
