@@ -9,6 +9,7 @@ import dev.tidemark.storage.ChecksummedFiles;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ObjectStore;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -36,6 +37,10 @@ final class NodeCopyFiles implements NodeCopies, AutoCloseable {
   /** Bounds the allocation for a damaged length. */
   private static final int MAX_RECORD_BYTES = 4 << 20;
 
+  /** Two files of node copies fit into a quarter of {@code storage.min_free_space}. */
+  private static final int NODE_COPY_SPACE_DIVISOR = 8;
+
+  private final StateDirectory state;
   private final Disk disk;
   private final Path directory;
   private final long maxFileBytes;
@@ -49,18 +54,55 @@ final class NodeCopyFiles implements NodeCopies, AutoCloseable {
 
   NodeCopyFiles(StateDirectory state, long maxFileBytes, Executor syncExecutor) {
     this.syncExecutor = syncExecutor;
+    this.state = state;
     this.disk = state.disk();
     this.directory = state.getNodeCopiesDirectory();
     this.maxFileBytes = maxFileBytes;
     currentFile = directory.resolve(UUID.randomUUID().toString());
   }
 
+  static long getMaxFileBytes(long minFreeBytes) {
+    return minFreeBytes / NODE_COPY_SPACE_DIVISOR;
+  }
+
+  /**
+   * Returns the size of the copies in {@code state}, up to a quarter of {@code minFreeBytes}, or 0
+   * after an I/O error.
+   */
+  static long measureReservedBytes(StateDirectory state, long minFreeBytes) {
+    try {
+      long sizeBytes = 0;
+      for (Path path : listFiles(state)) {
+        Disk.FileStatus status = state.disk().findStatus(path);
+        sizeBytes += status == null ? 0 : status.sizeBytes();
+      }
+      return Math.min(sizeBytes, 2 * getMaxFileBytes(minFreeBytes));
+    } catch (IOException _) {
+      return 0;
+    }
+  }
+
+  private static List<Path> listFiles(StateDirectory state) throws IOException {
+    Path directory = state.getNodeCopiesDirectory();
+    try {
+      return state.disk().fileExists(directory) ? state.disk().listDirectory(directory) : List.of();
+    } catch (UncheckedIOException failure) {
+      // A directory stream reports a read error as unchecked.
+      throw new IOException(failure);
+    }
+  }
+
   /** Replaces each damaged current version in {@code store} of which {@code state} has a copy. */
-  static void repairStore(StateDirectory state, ObjectStore store) throws IOException {
-    if (!state.disk().fileExists(state.getNodeCopiesDirectory())) {
+  static void repairStore(StateDirectory state, ObjectStore store) {
+    List<Path> paths;
+    try {
+      paths = listFiles(state);
+    } catch (IOException failure) {
+      LOGGER.warn(
+          "Skipping the node copies in {}: {}", state.getNodeCopiesDirectory(), failure.toString());
       return;
     }
-    for (Path path : state.disk().listDirectory(state.getNodeCopiesDirectory())) {
+    for (Path path : paths) {
       try (DiskFile file = state.disk().openFile(path)) {
         repairFromFile(path, file, store);
       } catch (IOException | DamagedRecordException failure) {
@@ -159,9 +201,7 @@ final class NodeCopyFiles implements NodeCopies, AutoCloseable {
       obsoleteFiles.clear();
       synchronized (this) {
         close();
-        if (disk.fileExists(directory)) {
-          obsoleteFiles.addAll(disk.listDirectory(directory));
-        }
+        obsoleteFiles.addAll(listFiles(state));
         currentFile = directory.resolve(UUID.randomUUID().toString());
         writtenBytes = 0;
         syncQueued = false;

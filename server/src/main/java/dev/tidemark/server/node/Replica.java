@@ -32,9 +32,6 @@ public final class Replica implements AutoCloseable {
   /** Longer than a peer waits for the TID of the request. */
   private static final Duration OUTCOME_TIMEOUT = Duration.ofSeconds(3);
 
-  /** Two files of node copies fit into a quarter of the space that commits leave free. */
-  private static final int NODE_COPY_SPACE_DIVISOR = 8;
-
   private final Resources resources = new Resources();
   private final ObjectStore store;
   private final ChangeLog changeLog;
@@ -70,7 +67,7 @@ public final class Replica implements AutoCloseable {
                       ? resources.add(
                           new NodeCopyFiles(
                               state,
-                              config.get(Settings.MIN_FREE_SPACE) / NODE_COPY_SPACE_DIVISOR,
+                              NodeCopyFiles.getMaxFileBytes(config.get(Settings.MIN_FREE_SPACE)),
                               createPool("node-copies", 1)))
                       : null),
               new PeerBackedChangeLog(

@@ -73,6 +73,32 @@ class NodeCopyFilesTest {
     }
   }
 
+  @Test
+  void reservedBytesCoverAllFilesUpToAQuarterOfMinFreeBytes() {
+    long minFreeBytes = 16L * RECORD_BYTES;
+    assertThat(NodeCopyFiles.measureReservedBytes(state, minFreeBytes)).isZero();
+
+    addCopy(1, CURRENT_TID);
+    copies.startInterval();
+    addCopy(2, CURRENT_TID);
+    assertThat(NodeCopyFiles.measureReservedBytes(state, minFreeBytes))
+        .isEqualTo(2L * RECORD_BYTES);
+    assertThat(NodeCopyFiles.measureReservedBytes(state, 80)).isEqualTo(20);
+
+    copies.startInterval();
+    assertThat(NodeCopyFiles.measureReservedBytes(state, minFreeBytes)).isEqualTo(RECORD_BYTES);
+  }
+
+  @Test
+  void unlistableDirectoryIsSkipped() throws IOException {
+    Files.write(state.getNodeCopiesDirectory(), ENVELOPE);
+    addCopy(1, CURRENT_TID);
+    copies.startInterval();
+
+    assertThat(listRepairedOids()).isEmpty();
+    assertThat(NodeCopyFiles.measureReservedBytes(state, 80)).isZero();
+  }
+
   private void addCopy(long oid, long tid) {
     copies.addCopy(new Version(oid, tid, Version.OPEN, ENVELOPE));
   }
