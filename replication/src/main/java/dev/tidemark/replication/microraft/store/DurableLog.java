@@ -221,7 +221,7 @@ public final class DurableLog implements AutoCloseable {
   /** Unlinked files may also hold a history that a store copy has replaced; its terms differ. */
   private void scanSegmentsBeforeGap(LogPosition checkpoint) throws IOException {
     long coveredIndex = getCoveredIndex(checkpoint);
-    files.selectSegmentsBefore(coveredIndex + 1);
+    files.selectSegmentsBefore(coveredIndex + 1, settings.directory().resolve(DAMAGED_DIRECTORY));
     tail.resetTo(CommitPoint.EMPTY);
     try (LogReader reader = createReader()) {
       Batch next = reader.readBatch(coveredIndex + 1, coveredIndex + 1);

@@ -50,7 +50,7 @@ final class SegmentFiles {
     random = environment.random();
     nanoClock = environment.nanoClock();
     lastWithoutSurplusNanos = nanoClock.getAsLong();
-    List<Path> paths = listSegmentFiles();
+    List<Path> paths = listSegmentFiles(directory);
     list = SegmentList.linkSegments(readHeaders(paths));
     Set<Path> unusedPaths = new LinkedHashSet<>(paths);
     list.segments().forEach(segment -> unusedPaths.remove(segment.path()));
@@ -66,13 +66,36 @@ final class SegmentFiles {
     return found;
   }
 
-  /** Selects the segments that hold {@code index} before a missing one. No write may follow. */
-  void selectSegmentsBefore(long index) throws IOException {
-    list = SegmentList.linkSegmentsBefore(readHeaders(listSegmentFiles()), index);
+  /**
+   * Selects the newest segments that hold {@code index} before a missing one, from the log
+   * directory or one that {@link #preserveFiles} created below {@code preservedParent}. Directories
+   * are not merged, because a lost segment's sequence number can be reused. No write may follow.
+   */
+  void selectSegmentsBefore(long index, Path preservedParent) throws IOException {
+    List<Path> sourceDirectories = new ArrayList<>(List.of(directory));
+    if (disk.fileExists(preservedParent)) {
+      sourceDirectories.addAll(disk.listDirectory(preservedParent));
+    }
+    SegmentList newest = new SegmentList(List.of());
+    for (Path sourceDirectory : sourceDirectories) {
+      FileStatus status = disk.findStatus(sourceDirectory);
+      if (status != null && status.directory()) {
+        SegmentList candidate =
+            SegmentList.linkSegmentsBefore(readHeaders(listSegmentFiles(sourceDirectory)), index);
+        if (getLastSequence(candidate) > getLastSequence(newest)) {
+          newest = candidate;
+        }
+      }
+    }
+    list = newest;
   }
 
-  private List<Path> listSegmentFiles() throws IOException {
-    return disk.listDirectory(directory).stream()
+  private static long getLastSequence(SegmentList list) {
+    return list.segments().isEmpty() ? 0 : list.segments().getLast().sequence();
+  }
+
+  private List<Path> listSegmentFiles(Path sourceDirectory) throws IOException {
+    return disk.listDirectory(sourceDirectory).stream()
         .filter(path -> path.getFileName().toString().startsWith(PREFIX))
         .toList();
   }
@@ -84,7 +107,7 @@ final class SegmentFiles {
   Path preserveFiles(Path parent) throws IOException {
     Path target = parent.resolve(createRandomName());
     disk.createDirectories(target);
-    for (Path path : listSegmentFiles()) {
+    for (Path path : listSegmentFiles(directory)) {
       disk.createLink(target.resolve(path.getFileName()), path);
     }
     disk.syncDirectory(target);

@@ -137,6 +137,41 @@ class DamagedLogTest {
         .isNotEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void replaysPreservedSegmentsBeforeMissingSegment(int startCount) throws IOException {
+    long lastIntactIndex = writeLogWithoutThirdSegment(3);
+    for (int start = 0; start < startCount; start++) {
+      simulation.recoverLog(CHECKPOINT);
+      simulation.commitCommand(100);
+    }
+
+    assertThat(listReplayedIndexes(CHECKPOINT))
+        .isEqualTo(LongStream.rangeClosed(CHECKPOINT.index() + 1, lastIntactIndex).boxed().toList())
+        .isNotEmpty();
+    assertThat(listReplayedIndexes(new LogPosition(2, CHECKPOINT.index()))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void replaysPreservedSegmentsIfTheLogDirectoryRetainsOnlyOne(int retainedIndex)
+      throws IOException {
+    simulation = new SimulatedLog(1, 3, SEGMENT_BYTES);
+    List<Segment> segments = writeFiveSegments();
+    simulation.disk.deleteFile(segments.get(2).path());
+    simulation.recoverLog(CHECKPOINT);
+    simulation.commitCommand(100);
+    Path preservedDirectory =
+        simulation.disk.listDirectory(SimulatedLog.DIRECTORY.resolve("damaged")).getFirst();
+    Path retainedPath = segments.get(retainedIndex).path();
+    simulation.disk.createLink(
+        retainedPath, preservedDirectory.resolve(retainedPath.getFileName()));
+
+    assertThat(listReplayedIndexes(CHECKPOINT))
+        .startsWith(CHECKPOINT.index() + 1)
+        .endsWith(segments.get(2).previousIndex());
+  }
+
   @Test
   void replaysNoEarlierSegmentOfAnotherHistory() throws IOException {
     writeLogWithoutThirdSegment(3);
@@ -147,12 +182,16 @@ class DamagedLogTest {
   /** Returns the last index before the missing segment. */
   private long writeLogWithoutThirdSegment(int voterCount) throws IOException {
     simulation = new SimulatedLog(1, voterCount, SEGMENT_BYTES);
+    Segment missing = writeFiveSegments().get(2);
+    simulation.disk.deleteFile(missing.path());
+    return missing.previousIndex();
+  }
+
+  private List<Segment> writeFiveSegments() throws IOException {
     while (simulation.listSegments().size() < 5) {
       simulation.commitCommand(30_000);
     }
-    Segment missing = simulation.listSegments().get(2);
-    simulation.disk.deleteFile(missing.path());
-    return missing.previousIndex();
+    return simulation.listSegments();
   }
 
   private List<Long> listReplayedIndexes(LogPosition checkpoint) throws IOException {
