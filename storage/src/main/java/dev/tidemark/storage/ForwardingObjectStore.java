@@ -31,6 +31,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   }
 
   @Override
+  public void replayStoredCommit(long tid, List<Write> writes, List<Patch> patches) {
+    store.replayStoredCommit(tid, writes, patches);
+  }
+
+  @Override
   public @Nullable Version loadIfResident(long oid, long snapshotTid) {
     return store.loadIfResident(oid, snapshotTid);
   }

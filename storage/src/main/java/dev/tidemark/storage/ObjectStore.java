@@ -33,6 +33,12 @@ public interface ObjectStore extends AutoCloseable {
   }
 
   /**
+   * Takes the place of {@link #apply} for a replayed commit at or below {@link #getLastTid}, which
+   * a store's mirror may still lack.
+   */
+  default void replayStoredCommit(long tid, List<Write> writes, List<Patch> patches) {}
+
+  /**
    * Returns the version at {@code snapshotTid}. Its end is the next version's start if that was
    * applied before this call, and may be so if it is being applied. The envelope may be compressed
    * or not, whichever way it was written.

@@ -10,6 +10,7 @@ import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
+import dev.tidemark.protocol.io.Disk;
 import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.testing.ExpectedFailure;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A standalone server with a map whose leaf of {@link #DAMAGED_KEY} is damaged. */
@@ -62,6 +64,7 @@ class DamagedNodeTest {
   @Test
   void refusesOnlyTheWritesThatNeedTheLeaf() throws IOException {
     damageLeaf();
+    damageMirroredLeaf();
     try (TidemarkClient client = CheckedLoad.connect(cluster.getServers())) {
       int[] lostKeys = listInitialKeys().filter(key -> isLost(client, key)).toArray();
       assertThat(lostKeys).contains(DAMAGED_KEY).hasSizeLessThan(20);
@@ -107,7 +110,7 @@ class DamagedNodeTest {
       transaction.commit();
     }
     cluster.killServer(0);
-    deleteNodeCopies();
+    damageMirroredLeaf();
 
     assertThatThrownBy(cluster::start).hasMessageContaining("damaged");
     assertThat(
@@ -174,12 +177,59 @@ class DamagedNodeTest {
     }
   }
 
+  /** A crash between the sync of the store and the write of the checkpoint leaves this state. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void restartsAfterDamageInAStoreThatIsAheadOfTheCheckpoint(
+      boolean mirrorIsAhead, boolean runsRecovery) throws IOException {
+    cluster.stop();
+    Path stateDirectory = cluster.getDataDirectory(0).resolve("state");
+    Map<Path, byte[]> contentsByFile = readFiles(stateDirectory);
+    if (!mirrorIsAhead) {
+      contentsByFile.putAll(readFiles(stateDirectory.resolve("node-mirror")));
+    }
+    try (TidemarkClient client = CheckedLoad.connect(cluster.start().getServers())) {
+      putKeys(client.begin(), handle, IntStream.of(FIRST_KEY + 1, DAMAGED_KEY + 1)).commit();
+    }
+    cluster.stop();
+    for (Map.Entry<Path, byte[]> entry : contentsByFile.entrySet()) {
+      Files.write(entry.getKey(), entry.getValue());
+    }
+    damageLeaf();
+    if (runsRecovery) {
+      Path configFile = cluster.getDirectory().getConfigFile(0);
+      TestCluster.runMember(
+          ExitCode.SUCCESS, "recover", "--config", configFile, "--accept-data-loss");
+    }
+
+    try (TidemarkClient client = CheckedLoad.connect(cluster.start().getServers())) {
+      assertThat(hasKey(client, handle, FIRST_KEY + 1)).isTrue();
+      assertThat(hasKey(client, handle, DAMAGED_KEY + 1)).isTrue();
+      assertThat(listInitialKeys()).allMatch(key -> hasKey(client, handle, key));
+    }
+  }
+
+  /** Releases 0.1 and 0.2 wrote no mirror. */
+  @Test
+  void startBuildsAMissingMirror() throws IOException {
+    cluster.stop();
+    FileTrees.deleteTree(cluster.getDataDirectory(0).resolve("state/node-mirror"));
+    cluster.start();
+    damageLeaf();
+    writeLeafAndKillServer();
+
+    try (TidemarkClient client = CheckedLoad.connect(cluster.start().getServers())) {
+      assertThat(hasKey(client, handle, FIRST_KEY + 1)).isTrue();
+      assertThat(listInitialKeys()).allMatch(key -> hasKey(client, handle, key));
+    }
+  }
+
   @Test
   @ExpectedFailure(bug = 9, message = "needs a damaged node of a map")
   void restartsAfterTheLossOfALeafAndItsCopy() throws IOException {
     writeLeafAndKillServer();
     damageLeaf();
-    deleteNodeCopies();
+    damageMirroredLeaf();
 
     try (TidemarkClient client = CheckedLoad.connect(cluster.start().getServers())) {
       assertThat(hasKey(client, handle, FIRST_KEY + 1)).isTrue();
@@ -193,8 +243,14 @@ class DamagedNodeTest {
     cluster.killServer(0);
   }
 
-  private void deleteNodeCopies() {
-    FileTrees.deleteTree(cluster.getDataDirectory(0).resolve("state/node-copies"));
+  private static Map<Path, byte[]> readFiles(Path parentDirectory) throws IOException {
+    Map<Path, byte[]> contentsByFile = new HashMap<>();
+    for (Path path : Disk.SYSTEM.listDirectory(parentDirectory)) {
+      if (Files.isRegularFile(path)) {
+        contentsByFile.put(path, Files.readAllBytes(path));
+      }
+    }
+    return contentsByFile;
   }
 
   private void checkMapCanBeCleared(TidemarkClient client) {
@@ -205,7 +261,15 @@ class DamagedNodeTest {
   }
 
   private void damageLeaf() throws IOException {
-    Path file = cluster.getDataDirectory(0).resolve("state/objects/00000001.segment");
+    damageLeafInStore("state/objects");
+  }
+
+  private void damageMirroredLeaf() throws IOException {
+    damageLeafInStore("state/node-mirror");
+  }
+
+  private void damageLeafInStore(String storePath) throws IOException {
+    Path file = cluster.getDataDirectory(0).resolve(storePath).resolve("00000001.segment");
     byte[] bytes = Files.readAllBytes(file);
     String value = new String(encodeValue(DAMAGED_KEY), StandardCharsets.ISO_8859_1);
     bytes[new String(bytes, StandardCharsets.ISO_8859_1).indexOf(value)] ^= 1;

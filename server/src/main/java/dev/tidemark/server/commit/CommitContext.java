@@ -23,6 +23,6 @@ public record CommitContext(
 
   /** Returns the free disk space above the minimum that the settings require. */
   public long getAvailableBytes() {
-    return Math.max(0, environment.diskSpace().get().getAvailableBytes(settings.minFreeBytes()));
+    return Math.max(0, environment.diskSpace().get().freeBytes() - settings.minFreeBytes());
   }
 }

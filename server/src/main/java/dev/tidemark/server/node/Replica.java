@@ -1,8 +1,8 @@
 package dev.tidemark.server.node;
 
-import dev.tidemark.protocol.HeapShare;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.io.DurableFiles;
+import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.server.ServerCore;
 import dev.tidemark.server.ServerEnvironment;
@@ -18,6 +18,8 @@ import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.FileChangeLog;
 import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.segment.NodeMirroringStore;
+import dev.tidemark.storage.segment.NodeMirrors;
 import dev.tidemark.storage.segment.SegmentObjectStore;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -33,7 +35,7 @@ public final class Replica implements AutoCloseable {
   private static final Duration OUTCOME_TIMEOUT = Duration.ofSeconds(3);
 
   private final Resources resources = new Resources();
-  private final ObjectStore store;
+  private final SegmentObjectStore store;
   private final ChangeLog changeLog;
   private final ServerCore core;
 
@@ -48,34 +50,34 @@ public final class Replica implements AutoCloseable {
       node.directory().checkStandaloneLog(config, checkpoint);
       state.repairCheckpoint();
       store = resources.add(SegmentObjectStore.open(state.getObjectsDirectory()));
-      NodeCopyFiles.repairStore(state, store);
+      NodeMirroringStore mirroringStore =
+          node.directory().getClusterKind() == ClusterKind.STANDALONE
+              ? resources.add(openNodeMirror(node, checkpoint))
+              : null;
       // The core refuses a change log that is missing and so ends before the checkpoint.
       changeLog = resources.add(FileChangeLog.open(state.getChangesDirectory(), 0));
       RepairingStore repairingStore =
           new RepairingStore(
-              store,
+              mirroringStore == null ? store : mirroringStore,
               resources.add(new RemoteRepairSource(node::createPeerConnections)),
               node::listPeers,
               () -> getCore().getCounters().damagedRecords.increment());
       ServerEnvironment environment =
           new ServerEnvironment(
               config.getSelf().id(),
-              new NodeCachingStore(
-                  repairingStore,
-                  HeapShare.NODE_CACHE.getBytes(),
-                  node.directory().getClusterKind() == ClusterKind.STANDALONE
-                      ? resources.add(
-                          new NodeCopyFiles(
-                              state,
-                              NodeCopyFiles.getMaxFileBytes(config.get(Settings.MIN_FREE_SPACE)),
-                              createPool("node-copies", 1)))
-                      : null),
+              new NodeCachingStore(repairingStore),
               new PeerBackedChangeLog(
                   changeLog,
                   resources.add(node.createPeerConnections(OUTCOME_TIMEOUT)),
                   node::listPeers),
               node.log(),
-              state::writeCheckpoint,
+              nextCheckpoint -> {
+                state.writeCheckpoint(nextCheckpoint);
+                if (mirroringStore != null) {
+                  mirroringStore.setMirrorHorizon(nextCheckpoint.getLastCommitTid());
+                  FileTrees.deleteTree(state.getNodeCopiesDirectory());
+                }
+              },
               node.diskSpace(),
               node.connector(),
               node.commitScheduler(),
@@ -101,6 +103,17 @@ public final class Replica implements AutoCloseable {
       resources.close();
       throw failure;
     }
+  }
+
+  private NodeMirroringStore openNodeMirror(NodeResources node, ReplicatedState checkpoint) {
+    StateDirectory state = node.directory().getState();
+    long minFreeBytes = node.config().get(Settings.MIN_FREE_SPACE);
+    return NodeMirrors.openOrBuildMirror(
+        store,
+        state.getNodeMirrorDirectory(),
+        checkpoint.getLastCommitTid(),
+        () -> node.diskSpace().get().freeBytes() > minFreeBytes,
+        () -> getCore().getCounters().damagedRecords.increment());
   }
 
   public ObjectStore getStore() {

@@ -262,7 +262,7 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
   }
 
   private long getAvailableBytes() {
-    return node.diskSpace().get().getAvailableBytes(node.config().get(Settings.MIN_FREE_SPACE));
+    return node.diskSpace().get().freeBytes() - node.config().get(Settings.MIN_FREE_SPACE);
   }
 
   private void registerCommands(AdminCommands commands) {

@@ -28,6 +28,13 @@ public record StateDirectory(Disk disk, Path path) {
     return path.resolve("changes");
   }
 
+  Path getNodeMirrorDirectory() {
+    return path.resolve("node-mirror");
+  }
+
+  /**
+   * Returns a directory that only development builds of 0.3 wrote, and that a checkpoint deletes.
+   */
   Path getNodeCopiesDirectory() {
     return path.resolve("node-copies");
   }

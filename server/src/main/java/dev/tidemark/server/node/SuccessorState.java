@@ -2,6 +2,7 @@ package dev.tidemark.server.node;
 
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Tids;
+import dev.tidemark.protocol.Write;
 import dev.tidemark.protocol.io.Disk;
 import dev.tidemark.protocol.io.DurableFiles;
 import dev.tidemark.protocol.io.FileTrees;
@@ -24,7 +25,10 @@ import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ForwardingObjectStore;
 import dev.tidemark.storage.MemoryChangeLog;
 import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.Patch;
 import dev.tidemark.storage.StoreFiles;
+import dev.tidemark.storage.segment.NodeMirroringStore;
+import dev.tidemark.storage.segment.NodeMirrors;
 import dev.tidemark.storage.segment.SegmentObjectStore;
 import dev.tidemark.storage.segment.StoreVerifier;
 import java.io.IOException;
@@ -65,11 +69,20 @@ public final class SuccessorState {
     if (Files.exists(source.getState().getObjectsDirectory())) {
       copyStore(source.getState().getObjectsDirectory(), target.getObjectsDirectory());
     }
+    if (Files.isDirectory(source.getState().getNodeMirrorDirectory())) {
+      copyStore(source.getState().getNodeMirrorDirectory(), target.getNodeMirrorDirectory());
+    }
     ReplicatedState state;
     DataEnd end;
-    try (ObjectStore store = SegmentObjectStore.open(target.getObjectsDirectory())) {
-      NodeCopyFiles.repairStore(source.getState(), store);
-      state = replayLog(checkpoint, log, store, dataLossAccepted);
+    try (SegmentObjectStore store = SegmentObjectStore.open(target.getObjectsDirectory())) {
+      try (NodeMirroringStore mirroringStore =
+          NodeMirrors.openMirror(
+              store, target.getNodeMirrorDirectory(), checkpoint.getLastCommitTid())) {
+        state = replayLog(checkpoint, log, mirroringStore, dataLossAccepted);
+        mirroringStore.repairNodes();
+      }
+      // A standalone successor builds its own mirror at its first start.
+      FileTrees.deleteTree(target.getNodeMirrorDirectory());
       if (state.getLastTid() < store.getLastTid()) {
         checkLogNeedsNoCheckpoint(source, log, store.getLastTid());
       }
@@ -158,6 +171,9 @@ public final class SuccessorState {
           public long getLastTid() {
             return Long.MAX_VALUE;
           }
+
+          @Override
+          public void replayStoredCommit(long tid, List<Write> writes, List<Patch> patches) {}
         };
     ReplicatedState stateWithoutNodes =
         applyEntries(checkpoint, log, storeAheadOfLog, new SalvagingEvaluator(storeAheadOfLog, 0));

@@ -40,7 +40,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -268,18 +267,9 @@ public final class TidemarkServer implements AutoCloseable {
         resources.add(
             new SpaceReserve(
                 directory.getPath(), config.get(Settings.MIN_FREE_SPACE) / SPACE_RESERVE_DIVISOR));
-    LongSupplier nodeCopySize =
-        directory.getClusterKind() == ClusterKind.STANDALONE
-            ? () ->
-                NodeCopyFiles.measureReservedBytes(
-                    directory.getState(), config.get(Settings.MIN_FREE_SPACE))
-            : () -> 0;
     Supplier<DiskSpace> source =
         () -> {
-          // Votes append copies and checkpoints delete them while the free space is sampled.
-          long previousCopyBytes = nodeCopySize.getAsLong();
           DiskSpace reported = directory.getDiskSpace();
-          long nodeCopyBytes = Math.max(previousCopyBytes, nodeCopySize.getAsLong());
           // A disk can also run out of inodes, which its free bytes do not show.
           DiskSpace actual =
               spaceWaits.hasWaitingWrites() ? new DiskSpace(0, reported.totalBytes()) : reported;
@@ -288,8 +278,7 @@ public final class TidemarkServer implements AutoCloseable {
           } catch (UncheckedIOException allocationFailure) {
             failure.complete(allocationFailure);
           }
-          DiskSpace adjusted = interceptor.adjustDiskSpace(actual);
-          return new DiskSpace(adjusted.freeBytes(), adjusted.totalBytes(), nodeCopyBytes);
+          return interceptor.adjustDiskSpace(actual);
         };
     AtomicReference<DiskSpace> latest = new AtomicReference<>(source.get());
     ScheduledExecutorService sampler =

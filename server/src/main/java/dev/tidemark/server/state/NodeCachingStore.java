@@ -52,8 +52,6 @@ public final class NodeCachingStore extends ForwardingObjectStore {
   /** Guards changes of the table. */
   private final StampedLock lock = new StampedLock();
 
-  private final @Nullable StoredNodeVerifier verifier;
-  private final @Nullable NodeCopies copies;
   private final LongAdder writtenNodeBytes = new LongAdder();
   private volatile long evaluatedTid;
 
@@ -63,17 +61,7 @@ public final class NodeCachingStore extends ForwardingObjectStore {
   }
 
   public NodeCachingStore(ObjectStore store, long capacityBytes) {
-    this(store, capacityBytes, null);
-  }
-
-  /** With {@code copies}, {@link #readRequiredNodes} also verifies and copies the stored nodes. */
-  public NodeCachingStore(ObjectStore store, long capacityBytes, @Nullable NodeCopies copies) {
     super(store);
-    verifier =
-        copies != null
-            ? new StoredNodeVerifier(store, this::findCurrentVersion, copies::addCopy)
-            : null;
-    this.copies = copies;
     table = new NodeTable(capacityBytes);
     builtVersions =
         new AtomicReferenceArray<>(
@@ -99,46 +87,7 @@ public final class NodeCachingStore extends ForwardingObjectStore {
    * @param blocking whether to wait for the disk instead of throwing a {@link NotResidentException}
    */
   public void readRequiredNodes(long tid, long rootOid, MapWrite write, boolean blocking) {
-    RequiredNodes.readNodes(
-        oid -> {
-          verifyStoredNode(oid, blocking);
-          return readNode(oid, tid, blocking);
-        },
-        oid -> {
-          verifyStoredNode(oid, blocking);
-          return isCached(oid);
-        },
-        rootOid,
-        write);
-  }
-
-  private void verifyStoredNode(long oid, boolean blocking) {
-    if (verifier != null && !verifier.isVerified(oid)) {
-      if (!blocking) {
-        throw new NotResidentException();
-      }
-      verifier.verifyNode(oid);
-    }
-  }
-
-  private @Nullable Version findCurrentVersion(long oid) {
-    long tid = store.getCurrentTid(oid);
-    Selection selection = selectVersion(oid, tid);
-    return selection == null || selection.startTid() != tid
-        ? null
-        : new Version(oid, tid, Version.OPEN, buildVersion(selection, true).envelope());
-  }
-
-  @Override
-  public void sync() {
-    long syncedTid = store.getLastTid();
-    store.sync();
-    if (copies != null) {
-      copies.startInterval();
-    }
-    if (verifier != null) {
-      verifier.startInterval(syncedTid);
-    }
+    RequiredNodes.readNodes(oid -> readNode(oid, tid, blocking), this::isCached, rootOid, write);
   }
 
   /** Returns whether apply would find the node {@code oid} in memory, and delays its eviction. */

@@ -186,6 +186,11 @@ public final class ReplicatedState {
     return lastTid;
   }
 
+  /** Returns the TID at which the store ends in this state. */
+  public long getLastCommitTid() {
+    return lastCommitTid;
+  }
+
   public long getNextOid() {
     return nextOid;
   }

@@ -209,6 +209,8 @@ public final class StateMachine {
         evaluator.evaluateCommit(commit, next.lastTid, () -> next.nextOid++);
     if (isMissing(tid, store.getLastTid(), next.lastCommitTid)) {
       store.apply(tid, result.versions(), result.patches());
+    } else {
+      store.replayStoredCommit(tid, result.versions(), result.patches());
     }
     next.lastCommitTid = tid;
     byte[] invalidation = InvalidationRecords.encodeCommit(tid, result.invalidatedOids());

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,6 +92,10 @@ public final class SegmentObjectStore implements ObjectStore {
 
   @Override
   public void apply(long tid, List<Write> writes, List<Patch> patches) {
+    applyVersions(tid, writes, patches);
+  }
+
+  void applyVersions(long tid, Iterable<Write> writes, List<Patch> patches) {
     Invariant.check(tid > store.lastTid, "TIDs increase", store.lastTid, tid);
     store.writeLock.lock();
     try {
@@ -231,7 +236,13 @@ public final class SegmentObjectStore implements ObjectStore {
         });
   }
 
-  private void reinstateVersion(Version version) {
+  /** Visits every OID that was ever written. */
+  void visitOids(LongConsumer visitor) {
+    store.index.visitOids(visitor);
+  }
+
+  /** Makes {@code version} current, with its original TID and no predecessor. */
+  void reinstateVersion(Version version) {
     long oid = version.oid();
     store.writeLock.lock();
     try {

@@ -1,0 +1,117 @@
+package dev.tidemark.storage.segment;
+
+import dev.tidemark.protocol.ObjectKind;
+import dev.tidemark.protocol.Version;
+import dev.tidemark.protocol.io.FileTrees;
+import dev.tidemark.storage.DamagedRecordException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Opens and builds the mirror of a {@link NodeMirroringStore}. {@code checkpointTid} is always the
+ * last commit that the log does not replay.
+ */
+public final class NodeMirrors {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeMirrors.class);
+
+  private NodeMirrors() {}
+
+  /** Uses the mirror in {@code directory} if it opens and includes {@code checkpointTid}. */
+  public static NodeMirroringStore openMirror(
+      SegmentObjectStore store, Path directory, long checkpointTid) {
+    return new NodeMirroringStore(
+        store, tryOpenMirror(directory, checkpointTid), checkpointTid, () -> {});
+  }
+
+  /**
+   * Like {@link #openMirror}, but replaces a missing or unusable mirror with the nodes of {@code
+   * store}. The result has no mirror if that fails, or if {@code hasFreeSpace} becomes false.
+   */
+  public static NodeMirroringStore openOrBuildMirror(
+      SegmentObjectStore store,
+      Path directory,
+      long checkpointTid,
+      BooleanSupplier hasFreeSpace,
+      Runnable onRepair) {
+    SegmentObjectStore mirror = tryOpenMirror(directory, checkpointTid);
+    if (mirror == null && store.getLastTid() >= checkpointTid) {
+      try {
+        buildMirror(store, directory, checkpointTid, hasFreeSpace);
+        mirror = SegmentObjectStore.open(directory);
+      } catch (DamagedRecordException | UncheckedIOException failure) {
+        LOGGER.error(
+            "Cannot build the node mirror in {}; map nodes have one copy until a restart: {}",
+            directory,
+            failure.getMessage());
+      }
+    }
+    return new NodeMirroringStore(store, mirror, checkpointTid, onRepair);
+  }
+
+  private static @Nullable SegmentObjectStore tryOpenMirror(Path directory, long checkpointTid) {
+    if (!Files.exists(directory)) {
+      return null;
+    }
+    try {
+      SegmentObjectStore mirror = SegmentObjectStore.open(directory);
+      if (mirror.getLastTid() >= checkpointTid) {
+        return mirror;
+      }
+      mirror.close();
+      LOGGER.warn("The node mirror in {} ends before TID {}", directory, checkpointTid);
+    } catch (DamagedRecordException | UncheckedIOException failure) {
+      LOGGER.warn("Cannot open the node mirror in {}: {}", directory, failure.getMessage());
+    }
+    return null;
+  }
+
+  /** The last TID is set last, so a start discards the result of an interrupted build. */
+  private static void buildMirror(
+      SegmentObjectStore store, Path directory, long checkpointTid, BooleanSupplier hasFreeSpace) {
+    FileTrees.deleteTree(directory);
+    checkFreeSpace(hasFreeSpace);
+    try (SegmentObjectStore mirror = SegmentObjectStore.open(directory)) {
+      if (checkpointTid == 0) {
+        return;
+      }
+      LOGGER.info("Copying the nodes of all maps to {}", directory);
+      store.visitOids(
+          oid -> {
+            Version node = findNode(store, oid, checkpointTid);
+            if (node != null) {
+              checkFreeSpace(hasFreeSpace);
+              mirror.reinstateVersion(node);
+            }
+          });
+      mirror.apply(checkpointTid, List.of());
+      mirror.sync();
+    } catch (DamagedRecordException | UncheckedIOException failure) {
+      FileTrees.deleteTree(directory);
+      throw failure;
+    }
+  }
+
+  /** Returns null unless {@code oid} is an intact node at {@code checkpointTid}. */
+  private static @Nullable Version findNode(
+      SegmentObjectStore store, long oid, long checkpointTid) {
+    if (store.getCurrentKind(oid) == ObjectKind.PLAIN
+        && Math.abs(store.getCurrentTid(oid)) <= checkpointTid) {
+      return null;
+    }
+    Version version = NodeMirroringStore.findIntactVersion(store, oid, checkpointTid);
+    return version != null && NodeMirroringStore.isNode(version.envelope()) ? version : null;
+  }
+
+  private static void checkFreeSpace(BooleanSupplier hasFreeSpace) {
+    if (!hasFreeSpace.getAsBoolean()) {
+      throw new UncheckedIOException(new IOException("The disk has too little free space"));
+    }
+  }
+}

@@ -1,0 +1,208 @@
+package dev.tidemark.storage.segment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.Version;
+import dev.tidemark.protocol.Write;
+import dev.tidemark.storage.DamagedRecordException;
+import dev.tidemark.storage.MirroredFiles;
+import dev.tidemark.storage.Patch;
+import dev.tidemark.storage.TestFiles;
+import dev.tidemark.tree.KeyOperations;
+import dev.tidemark.tree.NodeEnvelopes;
+import dev.tidemark.tree.TreeEntry;
+import dev.tidemark.tree.TreeNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each test starts with a store that has one leaf, of TID 1, and no mirror. */
+final class NodeMirroringStoreTest {
+  private static final long LEAF_OID = 7;
+  private static final long ROOT_OID = 1;
+
+  private final AtomicInteger repairCount = new AtomicInteger();
+  private BooleanSupplier hasFreeSpace = () -> true;
+  private Path storeDirectory;
+  private Path mirrorDirectory;
+  private SegmentObjectStore store;
+  private NodeMirroringStore mirroringStore;
+
+  @BeforeEach
+  void createStore(@TempDir Path directory) {
+    storeDirectory = directory.resolve("objects");
+    mirrorDirectory = directory.resolve("node-mirror");
+    store = SegmentObjectStore.open(storeDirectory);
+    mirroringStore = NodeMirrors.openMirror(store, mirrorDirectory, 0);
+    mirroringStore.apply(1, List.of(new Write(LEAF_OID, Write.BLIND, encodeLeaf(1))));
+    mirroringStore.sync();
+  }
+
+  @AfterEach
+  void closeStores() {
+    mirroringStore.close();
+    store.close();
+  }
+
+  @Test
+  void loadRepairsTheStoreFromTheMirror() throws IOException {
+    reopenStores(1);
+    mirroringStore.apply(2, List.of(), createPatches(1, 2));
+    mirroringStore.sync();
+    reopenStores(2);
+    damageLeaf(storeDirectory);
+
+    assertThat(mirroringStore.load(LEAF_OID, 2).envelope()).isEqualTo(encodeLeaf(2));
+    assertThat(store.load(LEAF_OID, 2).envelope()).isEqualTo(encodeLeaf(2));
+    assertThat(repairCount).hasValue(1);
+  }
+
+  @Test
+  void scrubRepairsTheMirrorFromTheStore() throws IOException {
+    reopenStores(1);
+    damageLeaf(mirrorDirectory);
+
+    assertThat(mirroringStore.verifyOnDevice(LEAF_OID)).isTrue();
+
+    assertThat(repairCount).hasValue(1);
+    checkMirrorSuppliesLeaf(1);
+  }
+
+  @Test
+  void replayUpdatesAMirrorThatEndsBeforeTheStore() throws IOException {
+    reopenStores(1);
+    mirroringStore.apply(2, List.of(), createPatches(1, 2));
+    store.sync();
+    damageLeaf(storeDirectory);
+    reopenStores(1);
+
+    Version superseded = mirroringStore.load(LEAF_OID, 1);
+    assertThat(superseded.envelope()).isEqualTo(encodeLeaf(1));
+    assertThat(superseded.endTid()).isEqualTo(2);
+    assertThatThrownBy(() -> mirroringStore.load(LEAF_OID, 2))
+        .isInstanceOf(DamagedRecordException.class);
+
+    mirroringStore.replayStoredCommit(2, List.of(), createPatches(1, 2));
+    mirroringStore.repairNodes();
+    assertThat(store.load(LEAF_OID, 2).envelope()).isEqualTo(encodeLeaf(2));
+  }
+
+  @Test
+  void buildIncludesANodeThatWasDeletedAfterTheCheckpoint() throws IOException {
+    store.apply(2, List.of(new Write(LEAF_OID, Write.BLIND, null)));
+    store.sync();
+    reopenStores(1);
+
+    checkMirrorSuppliesLeaf(1);
+  }
+
+  @Test
+  void buildSkipsADamagedNodeAndItsPatches() throws IOException {
+    damageLeaf(storeDirectory);
+    reopenStores(1);
+    mirroringStore.apply(2, List.of(), createPatches(1, 2));
+
+    assertThat(readMirroredTid(2)).isZero();
+  }
+
+  @Test
+  void plainObjectThatReplacesANodeIsNotMirrored() {
+    reopenStores(1);
+    mirroringStore.apply(
+        2, List.of(new Write(LEAF_OID, Write.BLIND, Envelope.encode(new byte[1], new long[0]))));
+
+    assertThat(readMirroredTid(2)).isEqualTo(-2);
+  }
+
+  @Test
+  void mirrorWithACommitThatTheLogLostIsRebuilt() throws IOException {
+    reopenStores(1);
+    closeStores();
+    try (SegmentObjectStore mirror = SegmentObjectStore.open(mirrorDirectory)) {
+      mirror.apply(2, List.of(), createPatches(1, 2));
+      mirror.sync();
+    }
+    reopenStores(1);
+    mirroringStore.apply(3, List.of(), createPatches(1, 3));
+    mirroringStore.sync();
+    reopenStores(3);
+
+    checkMirrorSuppliesLeaf(3);
+  }
+
+  @Test
+  void mirrorWithoutAnIntactManifestIsRebuilt() throws IOException {
+    reopenStores(1);
+    closeStores();
+    Path manifestFile = SegmentObjectStore.getManifestFile(mirrorDirectory);
+    Files.writeString(manifestFile, "damaged");
+    Files.delete(MirroredFiles.getMirror(manifestFile));
+    reopenStores(1);
+
+    checkMirrorSuppliesLeaf(1);
+  }
+
+  @Test
+  void buildWithoutFreeSpaceLeavesNoFilesAndAUsableStore() {
+    AtomicInteger checkCount = new AtomicInteger();
+    hasFreeSpace = () -> checkCount.incrementAndGet() == 1;
+    reopenStores(1);
+    mirroringStore.apply(2, List.of(), createPatches(1, 2));
+
+    assertThat(mirrorDirectory).doesNotExist();
+    assertThat(mirroringStore.load(LEAF_OID, 2).envelope()).isEqualTo(encodeLeaf(2));
+  }
+
+  /** Discards everything that is not synced, as a power loss does. */
+  private void reopenStores(long checkpointTid) {
+    closeStores();
+    store = SegmentObjectStore.open(storeDirectory);
+    mirroringStore =
+        NodeMirrors.openOrBuildMirror(
+            store, mirrorDirectory, checkpointTid, hasFreeSpace, repairCount::incrementAndGet);
+  }
+
+  private long readMirroredTid(long expectedLastTid) {
+    mirroringStore.sync();
+    closeStores();
+    try (SegmentObjectStore mirror = SegmentObjectStore.open(mirrorDirectory)) {
+      assertThat(mirror.getLastTid()).isEqualTo(expectedLastTid);
+      return mirror.getCurrentTid(LEAF_OID);
+    }
+  }
+
+  private void checkMirrorSuppliesLeaf(long tid) throws IOException {
+    damageLeaf(storeDirectory);
+    assertThatThrownBy(() -> store.load(LEAF_OID, tid)).isInstanceOf(DamagedRecordException.class);
+    assertThat(mirroringStore.load(LEAF_OID, tid).envelope()).isEqualTo(encodeLeaf(tid));
+  }
+
+  private static void damageLeaf(Path directory) throws IOException {
+    TestFiles.flipByte(directory.resolve(Segment.formatName(1)), RecordHeader.MAX_BYTES);
+  }
+
+  private static byte[] encodeLeaf(long tid) {
+    TreeNode leaf = TreeNode.EMPTY.applyOperations(createOperations(tid), 0, 1);
+    return NodeEnvelopes.encodeNode(LEAF_OID, leaf, ROOT_OID, false);
+  }
+
+  private static List<Patch> createPatches(long baseTid, long tid) {
+    byte[] data = createOperations(tid).data();
+    return List.of(new Patch(LEAF_OID, baseTid, data, 0, data.length));
+  }
+
+  /** Sets the value of the leaf's only key to {@code tid}. */
+  private static KeyOperations createOperations(long tid) {
+    TreeEntry entry = new TreeEntry(new byte[] {1}, new byte[] {(byte) tid}, new long[0]);
+    return KeyOperations.of(List.of(new KeyOperations.Operation(KeyOperations.Kind.PUT, entry)));
+  }
+}
