@@ -222,6 +222,7 @@ public final class MicroRaftLog implements ReplicatedLog {
           .executeInBackground(
               () -> {
                 try {
+                  started.log().deleteDamagedFiles(started.applier().getStateIndex());
                   started.log().maintainSpareFiles();
                 } catch (IOException e) {
                   // A full disk is no reason to stop: the writer reports its own failures.

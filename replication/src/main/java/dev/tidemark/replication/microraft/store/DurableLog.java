@@ -27,7 +27,7 @@ public final class DurableLog implements AutoCloseable {
   private static final int MIN_SKIPPED_TERMS = 1 << 16;
   private static final int MAX_SKIPPED_TERMS = 1 << 20;
 
-  /** Holds the files of a damaged log until the other servers have verified this one. */
+  /** Holds the files of a damaged log until {@link #deleteDamagedFiles}. */
   private static final String DAMAGED_DIRECTORY = "damaged";
 
   /** Receives the writer thread's events and must not block. */
@@ -112,6 +112,12 @@ public final class DurableLog implements AutoCloseable {
               + " Until then its files are kept in {}",
           settings.directory(),
           getLastIntactIndex(checkpoint),
+          files.preserveFiles(settings.directory().resolve(DAMAGED_DIRECTORY)));
+    } else if (!isNew && beginsAfter(checkpoint)) {
+      LOG.warn(
+          "The log in {} begins after index {}, and there is no checkpoint. Until the store is copied, its files are kept in {}",
+          settings.directory(),
+          getBaseIndex(),
           files.preserveFiles(settings.directory().resolve(DAMAGED_DIRECTORY)));
     }
     boolean proven =
@@ -411,14 +417,22 @@ public final class DurableLog implements AutoCloseable {
   }
 
   /**
-   * Prepares files for future segments, restores a deleted marker, and deletes the damaged files of
-   * a verified server. Blocks; one background thread calls it.
+   * Deletes the files that {@link #recover} preserved, once this server is verified and the log
+   * continues its durable state, which covers {@code stateIndex}. Until then a forced recovery may
+   * replay them. Blocks.
+   */
+  public void deleteDamagedFiles(long stateIndex) throws IOException {
+    if (markedVerified && stateIndex >= getBaseIndex()) {
+      environment.disk().deleteTree(settings.directory().resolve(DAMAGED_DIRECTORY));
+    }
+  }
+
+  /**
+   * Prepares files for future segments and restores a deleted marker. Blocks; one background thread
+   * calls it.
    */
   public void maintainSpareFiles() throws IOException {
     marker.restoreIfMissing();
-    if (markedVerified) {
-      environment.disk().deleteTree(settings.directory().resolve(DAMAGED_DIRECTORY));
-    }
     files.maintainSpareFiles();
   }
 

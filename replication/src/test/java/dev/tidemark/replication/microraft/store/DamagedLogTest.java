@@ -173,6 +173,39 @@ class DamagedLogTest {
   }
 
   @Test
+  void memberWithoutCheckpointPreservesTheSegmentsBeforeAGap() throws IOException {
+    long lastIntactIndex = writeLogWithoutThirdSegment(3);
+    long lastIndex = simulation.log.getDurableIndex();
+
+    // Votes compare only the end of the log, so the member may stay verified.
+    assertThat(simulation.recoverLog(LogPosition.START)).isEqualTo(lastIndex);
+    simulation.commitCommand(100);
+    simulation.log.deleteDamagedFiles(CommitPoint.FOUNDING_INDEX);
+    while (simulation.log.getDurableIndex() < 2 * lastIndex) {
+      simulation.commitCommand(30_000);
+    }
+
+    assertThat(listReplayedIndexes(LogPosition.START))
+        .isEqualTo(LongStream.rangeClosed(2, lastIntactIndex).boxed().toList());
+  }
+
+  @Test
+  void verifiedMemberKeepsPreservedSegmentsUntilItsStoreCopyEnds() throws IOException {
+    long lastIntactIndex = writeLogWithoutThirdSegment(3);
+    simulation.recoverLog(CHECKPOINT);
+    simulation.commitCommand(100);
+    simulation.log.markVerified();
+
+    simulation.log.deleteDamagedFiles(CHECKPOINT.index());
+    assertThat(listReplayedIndexes(CHECKPOINT)).endsWith(lastIntactIndex);
+
+    simulation.recoverLog(CHECKPOINT);
+    simulation.log.markVerified();
+    simulation.log.deleteDamagedFiles(simulation.log.getBaseIndex());
+    assertThat(simulation.disk.fileExists(SimulatedLog.DIRECTORY.resolve("damaged"))).isFalse();
+  }
+
+  @Test
   void replaysNoEarlierSegmentOfAnotherHistory() throws IOException {
     writeLogWithoutThirdSegment(3);
 
@@ -213,13 +246,14 @@ class DamagedLogTest {
     for (int count = 0; count < 50; count++) {
       simulation.commitCommand(30_000);
       simulation.log.purgeThrough(simulation.log.getDurableIndex(), 0);
+      simulation.log.deleteDamagedFiles(simulation.log.getDurableIndex());
       simulation.log.maintainSpareFiles();
     }
     Path damaged = SimulatedLog.DIRECTORY.resolve("damaged");
     assertThat(readFiles(damaged).values()).contains(content);
 
     simulation.log.markVerified();
-    simulation.log.maintainSpareFiles();
+    simulation.log.deleteDamagedFiles(simulation.log.getDurableIndex());
     assertThat(simulation.disk.fileExists(damaged)).isFalse();
   }
 
