@@ -12,3 +12,5 @@
 - **Cost.** A standalone server lists the directory twice per sample, every 20 ms, off the commit path. Its commits may leave as little as
   three quarters of `storage.min_free_space` free.
 - **Tests.** `NodeCopySpaceTest` and `NodeCopyFilesTest.unlistableDirectoryIsSkipped` fail without the fixes.
+- **Superseded.** The [node mirror](bug-09-write-into-damaged-leaf.md) replaced the copies, and this fix and its tests were removed with them.
+  The same case saves all 200 commits, which use 9 MiB.

@@ -8,6 +8,6 @@
 - **Fix.** The replay takes the newest linked segments that begin at or before the checkpoint, from `log/` or one directory in `log/damaged/`. It still checks the checkpoint's term.
   The same case now keeps 137 commits, with and without the start.
 - **Rejected.** Merging the directories: a lost segment's sequence number can be reused, which could link two histories.
-- **Limit.** A member without any checkpoint preserves no segments, as in bug 147.
+- **Limit.** A member without any checkpoint preserved no segments, until the fix for [bug 166](bug-166-preserved-segments-deleted-early.md).
 - **Cost.** An offline read of a log with a gap also reads the headers of the preserved files.
 - **Tests.** `DamagedLogTest.replaysPreservedSegmentsBeforeMissingSegment` and `replaysPreservedSegmentsIfTheLogDirectoryRetainsOnlyOne`.
