@@ -3,8 +3,10 @@
 - **Found by** an independent model-written test of large commits.
 - **Symptom.** With `-Xmx256m`, 50 jobs each put 130,000 keys into a map of their own, conflicted once, and took 15 s for the next attempt. The primary exited with `OutOfMemoryError` after 11 s, and two of three servers after 14 s. Version 0.2 fails too.
 - **Cause.** `RequestAdmission` counts a `Reserve` only until it is answered. After the grant, its request and locks stayed for up to 20 s outside every budget.
-- **Fix.** `Reservations` charges each grant to a pool for its size class, as `VoteResources` does for granted votes. If the pool is already exceeded, the grant expires at once. The attempt then runs without locks, its vote is validated like any other, and after a conflict `run` reserves again.
-- **Rejected without a trial.** After `OVERLOADED` a client repeats the upload until its timeout, although its commit might not conflict. After a permanent refusal, `client.reserve` throws, and `run` never reserves again.
-- **Result.** The case saves all 50 commits in 27 s, with one server and with three (one run each).
-- **Cost.** A reservation above a 32nd of the heap excludes other such reservations, even unrelated ones, so a contended job can conflict until its `retryTimeout` while others fill the pool. With a small writer to each job's map every 10 ms, 20 jobs with attempts of 0.5 s were all saved in 6 s, and 4 jobs with attempts of 5 s in 12 s (one run each).
+- **Fix.** `Reservations` charges each grant to `HeapShare.RESERVATIONS`, and a large one takes 8 bytes for each lock ([bug 25](bug-25-commit-admission.md)). If it does not fit, the grant expires at once. The attempt then runs without locks, its vote is validated like any other, and after a conflict `run` reserves again.
+- **Failed first.** Three pools by size class lay outside the summed budgets, and each could be exceeded by one reservation of any size. One above a 32nd of the heap excluded all others of its class.
+- **Rejected without a trial.** A reservation that waits for the budget stays in `RequestAdmission`, where it makes unrelated large votes fail. After `OVERLOADED` a client repeats the upload until its timeout, although its commit might not conflict. After a permanent refusal, `client.reserve` throws, and `run` never reserves again.
+- **Result.** The case saves all 50 commits in 27 s, with one server (one run).
+- **Cost.** The node cache has 4% of a heap of up to 5 GiB, instead of 8%.
+- **Open.** While other reservations hold about a million locks per 256 MiB, a contended large job can conflict until its `retryTimeout`. A fair queue needs a permit before the upload of a `Reserve`, which was not tried. Expected failure: `ReservationMemoryTest.reservationGetsTheBudgetWhenItsHolderCommits`.
 - **Test.** `ReservationMemoryTest.reservationsAboveTheBudgetExpireAndTheirVotesCommit`. Without the fix, all 20 reservations are held.

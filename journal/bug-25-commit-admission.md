@@ -56,14 +56,30 @@ So the refused leaves did not fit 0.2, and now fit only if the other budgets are
 `RangeLocks` had two `LinkedHashMap`s for each map, and now has two list entries. A new counter so takes 605 bytes on the primary, by heap histograms
 of 104,000 and 209,000, and is charged 742. Three writers of 209,000 counters and six writers of objects of up to 6 MB left at most 198 MiB in a minute.
 
-With conflicting puts, that load first exhausted the heaps of two primaries: a granted reservation, its vote and a waiting reservation are in
-memory together. So a reservation keeps the former charge for each map, and `run` continues without one that is refused. The same load then left 205 MiB.
+**Reservations.** With conflicting puts, that load first exhausted the heaps of two primaries, as it did in version 0.2: a granted reservation, its
+vote and a waiting reservation are in memory together. Refusing reservations above 115,000 maps per 256 MiB ended that, but let other writers starve such a transaction.
 
-**Open.** A transaction that writes over 115,000 maps per 256 MiB therefore gets no reservation, and others can starve it. Version 0.2 granted those, and lost
-two servers under the load above.
+A large reservation now keeps only sorted lock IDs (`SortedLocks`), which the lock table compares with other requests instead of inserting them.
+Its maps are decoded one at a time. That alone still ended a primary, because a vote with a reservation had its own upload permit beside another of the
+largest size. Two such uploads now share a seventh of the heap. The reserved one goes first, and the other is refused, and retried, if it waits for locks.
+
+Each row is one run of 60 s on three servers with `-Xmx256m`. Three jobs each add to 205,000 counters and write a key that changes every 10 ms,
+beside six writers of objects of up to 6 MB.
+
+| Design | Jobs' commits | Most left by a full collection |
+|---|---|---|
+| Reservation refused | 0 in 42 attempts | 148 MiB |
+| Sorted IDs | 5, and then the primary ended | 255 MiB |
+| Sorted IDs and the shared limit on uploads | 7 in 22 attempts | 190 MiB |
+
+While a large reservation exists, each vote's locks are sorted and compared with it. A map whose keys or ranges exceed the budget is reserved whole.
+Ranges of OIDs would bound every reservation, but delay unrelated writers, and were not tried.
+
+A vote whose reservation had expired kept the looser admission of a reserved one, and now gets the ordinary one. A handover decoded its root's
+whole reference list, up to 8 MiB, and now stops after the references that the root's entries explain.
 
 **Not covered.** Votes with a reservation, and commits below a 16th of the heap, are bounded only by their pools, beside the budget.
 
 **Tests.** `CommitShapesTest` shrinks commits until a server process with 256 MiB admits them; splits, counters and references
 ended that server before. `CommitAdmissionTest` covers the charges, concurrent commits and the new primary, and `LockSetTest` the locks.
-`RefusedReservationTest` covers `run`. Expected failure: `CommitAdmissionTest.countersOfAnAdmittedCommitCanBeReserved`.
+`RefusedReservationTest` covers `run`. `ReservationMemoryTest` and `CommitAdmissionTest.countersOfAnAdmittedCommitCanBeReserved` cover reservations, and `ExportedRootsTest` the handover.

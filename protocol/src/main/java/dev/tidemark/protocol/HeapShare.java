@@ -10,6 +10,9 @@ public enum HeapShare {
   /** Commits from their admission until they are applied, with the map nodes that they change. */
   COMMITS(38, 2L << 30),
 
+  /** The locks of granted reservations. */
+  RESERVATIONS(4, 256L << 20),
+
   /** The primary's memory of recently written keys. */
   RECENT_KEYS(10, Long.MAX_VALUE),
 

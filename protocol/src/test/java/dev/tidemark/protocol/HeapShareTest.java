@@ -16,6 +16,6 @@ class HeapShareTest {
             Arrays.stream(HeapShare.values()).mapToLong(share -> share.getBytes(heapBytes)).sum())
         .isLessThanOrEqualTo(heapBytes / 100 * 96);
     assertThat(HeapShare.NODE_CACHE.getBytes(heapBytes))
-        .isBetween(heapBytes / 100 * 8, heapBytes / 4);
+        .isBetween(heapBytes / 100 * 4, heapBytes / 4);
   }
 }

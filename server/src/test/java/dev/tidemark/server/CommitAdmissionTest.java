@@ -102,7 +102,6 @@ class CommitAdmissionTest {
   }
 
   @Test
-  @ExpectedFailure(bug = 25, message = "a heap of 16MiB")
   void countersOfAnAdmittedCommitCanBeReserved() {
     client.commit(createAdditions(9_000, MapWrite.Action.CREATE));
     Write[] additions = createAdditions(9_000, MapWrite.Action.UPDATE);
@@ -113,6 +112,12 @@ class CommitAdmissionTest {
                 new Message.Reserve(
                     7, tid, NO_OIDS, NO_OIDS, NO_OIDS, List.of(additions), 0, false)))
         .isInstanceOf(Message.Reserved.class);
+    server.scheduler.runFor(Duration.ofMillis(1));
+    long removalRequestId =
+        client.submit(client.createCommit(createWrite(9_000, 256, map -> map.remove(new byte[0]))));
+    assertThat(client.getReply(removalRequestId)).isNull();
+    assertThat(client.call(client.createVote(true, 7, NO_OIDS, additions)))
+        .isInstanceOf(Saved.class);
   }
 
   private static Write[] createAdditions(int counterCount, MapWrite.Action action) {

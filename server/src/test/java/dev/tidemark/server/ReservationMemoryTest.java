@@ -1,36 +1,52 @@
 package dev.tidemark.server;
 
 import static dev.tidemark.server.CommitAdmissionTest.createObject;
+import static dev.tidemark.server.CommitAdmissionTest.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.Message.Abort;
 import dev.tidemark.protocol.Message.AllocateOids;
 import dev.tidemark.protocol.Message.Done;
+import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.RenewReservation;
 import dev.tidemark.protocol.Message.Reserve;
 import dev.tidemark.protocol.Message.Reserved;
 import dev.tidemark.protocol.Message.Saved;
+import dev.tidemark.protocol.Message.Vote;
+import dev.tidemark.protocol.Message.Voted;
+import dev.tidemark.protocol.Write;
+import dev.tidemark.testing.ExpectedFailure;
+import dev.tidemark.tree.KeyInterval;
+import dev.tidemark.tree.MapWrite;
+import dev.tidemark.tree.TreeEntry;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The budget for granted reservations, with a heap of 16 MiB and so pools of 512 KiB. */
+/** The budget for granted reservations, which is 655 KiB with a heap of 16 MiB. */
 class ReservationMemoryTest {
   private static final int MIB = 1 << 20;
-  private static final int LARGE_OID_COUNT = 10_000;
+  private static final int LARGE_OID_COUNT = 40_000;
+  private static final long[] NO_OIDS = {};
 
   private final ScriptedServer server = new ScriptedServer(16 * MIB, MIB);
   private final ScriptedServer.Client client = server.connect();
 
   @BeforeEach
   void allocateOids() {
-    client.call(new AllocateOids(300_000, 0));
+    client.call(new AllocateOids(900_000, 0));
   }
 
   @ParameterizedTest
-  @CsvSource({"1000, 8", "10000, 1"})
+  @CsvSource({"600, 13", "10000, 6", "40000, 1"})
   void reservationsAboveTheBudgetExpireAndTheirVotesCommit(int oidCount, int expectedHeldCount) {
     LongStream.rangeClosed(1, 20).forEach(id -> reserveObjects(id, oidCount));
 
@@ -41,11 +57,11 @@ class ReservationMemoryTest {
 
   @Test
   void smallReservationIsHeldBesideALargeOne() {
-    reserveObjects(1, LARGE_OID_COUNT);
-    reserveObjects(2, 10);
+    reserveObjects(1, 72_800);
+    reserveObjects(3, 10);
 
     assertThat(isHeld(1)).isTrue();
-    assertThat(isHeld(2)).isTrue();
+    assertThat(isHeld(3)).isTrue();
   }
 
   @Test
@@ -74,6 +90,165 @@ class ReservationMemoryTest {
     server.scheduler.runFor(Duration.ofMillis(1));
 
     assertThat(isHeld(2)).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure(bug = 156, message = "reservation that found the budget full")
+  void reservationGetsTheBudgetWhenItsHolderCommits() {
+    reserveObjects(1, LARGE_OID_COUNT);
+    client.submit(new Reserve(2, listOids(2, LARGE_OID_COUNT)));
+    server.scheduler.runFor(Duration.ofMillis(1));
+    commitWithReservation(1);
+
+    assertThat(isHeld(2)).as("reservation that found the budget full").isTrue();
+  }
+
+  @Test
+  void largeReservationDelaysOnlyIncompatibleVotes() {
+    createMaps(3);
+    reserveMaps(
+        createPuts(1, 0, 5_000),
+        createWrite(2, 4096, map -> map.add(toKey(0), 1)),
+        createKeyCheck(3));
+    reserveObjects(2, 5_000);
+    client.call(new Reserve(3, 0, NO_OIDS, listOids(3, 5_000), NO_OIDS, List.of(), 0, false));
+
+    assertThat(isDelayed(createPuts(1, 4_999, 5_001))).isTrue();
+    assertThat(isDelayed(createPuts(1, 5_000, 5_001))).isFalse();
+    assertThat(isDelayed(createWrite(1, 4096, map -> map.reset(MapWrite.Action.CLEAR)))).isTrue();
+    assertThat(isDelayed(createPuts(2, 0, 1))).isTrue();
+    assertThat(isDelayed(createWrite(2, 4096, map -> map.add(toKey(0), 1)))).isFalse();
+    assertThat(isDelayed(createPuts(3, 0, 1))).isTrue();
+    assertThat(isDelayed(createPuts(3, 1, 2))).isFalse();
+    assertThat(isDelayed(createObject(getFirstOid(2) + 4_999, 1))).isTrue();
+    assertThat(isDelayed(createObject(getFirstOid(2) + 5_000, 1))).isFalse();
+    assertThat(isDelayed(createObject(getFirstOid(3), 1))).isTrue();
+    assertThat(isDelayed(client.createVote(false, 0, listOids(2, 1)))).isTrue();
+    assertThat(isDelayed(client.createVote(false, 0, listOids(3, 1)))).isFalse();
+  }
+
+  @Test
+  void mapsWhoseRangesDoNotFitAreReservedWhole() {
+    createMaps(2_001);
+    reserveMaps(
+        LongStream.rangeClosed(1, 2_000)
+            .mapToObj(ReservationMemoryTest::createKeyCheck)
+            .toArray(Write[]::new));
+
+    assertThat(isDelayed(createPuts(1, 1, 2))).isFalse();
+    assertThat(isDelayed(createPuts(2_000, 0, 1))).isTrue();
+    assertThat(isDelayed(createPuts(2_001, 0, 1))).isFalse();
+    assertThat(isDelayed(createKeyCheck(2_000))).isFalse();
+  }
+
+  @Test
+  void mapWhoseKeysDoNotFitIsReservedWhole() {
+    createMaps(2);
+    reserveMaps(createPuts(1, 0, 78_000));
+
+    assertThat(isDelayed(createPuts(1, 78_000, 78_001))).isTrue();
+    assertThat(isDelayed(createPuts(2, 0, 1))).isFalse();
+  }
+
+  @Test
+  void largeReservationWaitsForAGrantedVote() {
+    Vote vote = client.createVote(false, 0, NO_OIDS, createObject(getFirstOid(1), 1));
+    client.call(vote);
+    long requestId = client.submit(new Reserve(1, listOids(1, 5_000)));
+    assertThat(client.getReply(requestId)).isNull();
+
+    client.call(new Abort(vote.commitId()));
+
+    assertThat(client.getReply(requestId)).isInstanceOf(Reserved.class);
+  }
+
+  @Test
+  void queuedLargeReservationDoesNotDelayTheWritersOfItsOtherObjects() {
+    client.call(new Reserve(1, LongStream.rangeClosed(1, 1_000).toArray()));
+    long requestId = client.submit(new Reserve(2, LongStream.rangeClosed(1_000, 2_000).toArray()));
+    assertThat(client.getReply(requestId)).isNull();
+    assertThat(isDelayed(createObject(2_000, 1))).isFalse();
+
+    client.call(Reserve.createRelease(1));
+
+    assertThat(isDelayed(createObject(2_000, 1))).isTrue();
+  }
+
+  @Test
+  void voteWhoseReservationHasExpiredMustFitTheBudgetForCommits() {
+    reserveObjects(1, 1);
+    server.scheduler.runFor(Duration.ofSeconds(1));
+    client.call(client.createVote(false, 0, NO_OIDS, createObject(2, 2 * MIB)));
+
+    assertThat(
+            client.call(client.createVote(true, 1, NO_OIDS, createObject(getFirstOid(1), 2 * MIB))))
+        .isInstanceOfSatisfying(
+            Refused.class, refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.OVERLOADED));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reservedUploadGetsTheMemoryOfALargeVoteThatWaitsForIt(boolean voteArrivesFirst) {
+    reserveObjects(1, 1);
+    client.call(Reserve.createUpload(2, 2 * MIB, false));
+    long queuedRequestId = client.submit(Reserve.createUpload(3, 2 * MIB, false));
+    Vote vote = client.createCommit(createObject(getFirstOid(1), 2 * MIB));
+    Reserve reservedUpload = Reserve.createUpload(4, 2 * MIB, true);
+
+    long firstRequestId = client.submit(voteArrivesFirst ? vote : reservedUpload);
+    long secondRequestId = client.submit(voteArrivesFirst ? reservedUpload : vote);
+
+    assertThat(isHeld(4)).isFalse();
+    assertThat(client.getReply(voteArrivesFirst ? firstRequestId : secondRequestId))
+        .isInstanceOfSatisfying(
+            Refused.class, refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.OVERLOADED));
+    client.call(Reserve.createRelease(2));
+    assertThat(isHeld(4)).isTrue();
+    assertThat(client.getReply(queuedRequestId)).isNull();
+    client.call(Reserve.createRelease(4));
+    assertThat(client.getReply(queuedRequestId)).isInstanceOf(Reserved.class);
+  }
+
+  private void createMaps(int mapCount) {
+    client.commit(
+        LongStream.rangeClosed(1, mapCount)
+            .mapToObj(oid -> createWrite(oid, 4096, map -> map.reset(MapWrite.Action.CREATE)))
+            .toArray(Write[]::new));
+  }
+
+  private void reserveMaps(Write... writes) {
+    assertThat(client.call(new Reserve(1, 0, NO_OIDS, NO_OIDS, NO_OIDS, List.of(writes), 0, false)))
+        .isInstanceOf(Reserved.class);
+    server.scheduler.runFor(Duration.ofMillis(1));
+  }
+
+  private boolean isDelayed(Write write) {
+    return isDelayed(client.createVote(false, 0, NO_OIDS, write));
+  }
+
+  private boolean isDelayed(Vote vote) {
+    Message reply = client.call(vote);
+    client.call(new Abort(vote.commitId()));
+    if (reply != null) {
+      assertThat(reply).isInstanceOf(Voted.class);
+    }
+    return reply == null;
+  }
+
+  private static Write createPuts(long rootOid, int startKey, int endKey) {
+    return createWrite(
+        rootOid,
+        4096,
+        map ->
+            IntStream.range(startKey, endKey).forEach(key -> map.put(TreeEntry.ofKey(toKey(key)))));
+  }
+
+  private static Write createKeyCheck(long rootOid) {
+    return createWrite(rootOid, 4096, map -> map.checkCurrent(KeyInterval.ofKey(toKey(0))));
+  }
+
+  private static byte[] toKey(int key) {
+    return new byte[] {(byte) (key >> 16), (byte) (key >> 8), (byte) key};
   }
 
   private void reserveObjects(long reservationId, int oidCount) {

@@ -2,6 +2,7 @@ package dev.tidemark.tree;
 
 import dev.tidemark.protocol.ObjectKind;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 
 /**
  * Keeps the kind of a map's root while it is a plain object, from an export until the handover
@@ -23,8 +24,10 @@ public final class ExportedRoots {
   }
 
   /** Returns the kind in a plain root's reference list, or {@code PLAIN} if that states none. */
-  public static ObjectKind readKind(long rootOid, TreeNode root, long[] referencedOids) {
+  public static ObjectKind readKind(long rootOid, TreeNode root, LongStream references) {
     long[] entryOids = root.collectReferencedOids();
+    // A kind adds at most two OIDs, so a third shows that the list states none.
+    long[] referencedOids = references.limit(entryOids.length + 3L).toArray();
     for (ObjectKind kind : new ObjectKind[] {ObjectKind.ROOT, ObjectKind.UNCACHED_ROOT}) {
       if (Arrays.equals(referencedOids, appendKind(rootOid, kind, entryOids))) {
         return kind;

@@ -103,8 +103,7 @@ final class CommitCoordinator implements PrimaryEndpoint {
         votes.abort(abort.commitId());
         reply.accept(new Done(0));
       }
-      case Reserve reserve ->
-          votes.reserve(reserve, request.getMaps(), request.computePreparedHeapBytes(), reply);
+      case Reserve reserve -> votes.reserve(reserve, request.getReservedLocks(), reply);
       case RenewReservation renewal -> votes.renewReservation(renewal.reservationId(), reply);
       case QueryOutcome query -> queryOutcome(query.commitId(), reply);
       case AllocateOids allocation -> allocateOids(allocation, reply);

@@ -30,7 +30,7 @@ record CommitCost(long heapBytes, long diskBytes, long leafBytes) {
   /** A map's second entry among the {@link RangeLocks}. */
   private static final int RANGE_LOCK_HEAP_BYTES = 48;
 
-  /** A reservation is in memory together with its vote, and with a reservation that waits. */
+  /** The footprint of a reserved map, and its entries in the tables. */
   private static final int RESERVED_MAP_HEAP_BYTES = 656;
 
   /** The objects of a checked range, in both copies, without the bytes of its bounds. */
@@ -79,9 +79,11 @@ record CommitCost(long heapBytes, long diskBytes, long leafBytes) {
     return heapBytes;
   }
 
-  /** Returns what a reservation of {@code mapCount} maps needs beside its request. */
-  static long computeReservationHeapBytes(int mapCount) {
-    return (long) RESERVED_MAP_HEAP_BYTES * mapCount;
+  /** The same for a reservation of {@code mapCount} maps, unless it has {@link SortedLocks}. */
+  static long computeReservationHeapBytes(
+      long voteCostBytes, int mapCount, List<MapFootprint> decodedMaps) {
+    return computeRequestHeapBytes(voteCostBytes, decodedMaps)
+        + (long) RESERVED_MAP_HEAP_BYTES * mapCount;
   }
 
   /** Adds a generous bound on the nodes of {@code maps}. Returns null if one is cleared. */

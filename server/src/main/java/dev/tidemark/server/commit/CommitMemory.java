@@ -55,14 +55,28 @@ final class CommitMemory {
     return Math.min(MAX_POOL_BYTES, heapBytes / HEAP_BYTES_PER_POOL_BYTE);
   }
 
+  /** Returns what the granted reservations may take together. */
+  long getReservationBytes() {
+    return HeapShare.RESERVATIONS.getBytes(heapBytes);
+  }
+
+  /** Returns the part that is open to large reservations, which so cannot exclude small ones. */
+  long getLargeReservationBytes() {
+    return getReservationBytes() / 8 * 7;
+  }
+
   /** Returns 0 for a small vote, 1 for an announced one, and 2 for one that exceeds the pool. */
   int getSizeClass(long costBytes) {
     return costBytes > getPoolBytes() ? 2 : costBytes >= VoteCost.MIN_ANNOUNCED_BYTES ? 1 : 0;
   }
 
+  long getMaxCostBytes() {
+    return heapBytes / HEAP_BYTES_PER_COMMIT_BYTE;
+  }
+
   /** Returns the permanent refusal of a commit that costs {@code costBytes}, or null if it fits. */
   @Nullable Refused findRefusal(long costBytes) {
-    long maxCostBytes = heapBytes / HEAP_BYTES_PER_COMMIT_BYTE;
+    long maxCostBytes = getMaxCostBytes();
     return costBytes <= maxCostBytes
         ? null
         : createRefusal(costBytes, maxCostBytes, costBytes * HEAP_BYTES_PER_COMMIT_BYTE);

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The locks of one vote or reservation.
@@ -25,8 +26,14 @@ import java.util.stream.LongStream;
  * writes.
  *
  * @param maps their checked ranges, and the maps that are written whole, are {@link RangeLocks}
+ * @param sortedLocks what a large reservation has instead of {@code exclusiveIds} and {@code
+ *     sharedIds}
  */
-record LockSet(long[] exclusiveIds, long[] sharedIds, List<MapFootprint> maps) {
+record LockSet(
+    long[] exclusiveIds,
+    long[] sharedIds,
+    List<MapFootprint> maps,
+    @Nullable SortedLocks sortedLocks) {
   /** Locking millions of targets one by one would stall the commit scheduler for seconds. */
   private static final int MAX_LOCKED_TARGETS = 100_000;
 
@@ -37,6 +44,10 @@ record LockSet(long[] exclusiveIds, long[] sharedIds, List<MapFootprint> maps) {
    * Every map write shares this lock, and the check of a node below a root takes it exclusively.
    */
   private static final long ALL_NODES_LOCK = Long.MIN_VALUE + 1;
+
+  LockSet(long[] exclusiveIds, long[] sharedIds, List<MapFootprint> maps) {
+    this(exclusiveIds, sharedIds, maps, null);
+  }
 
   static LockSet createFromReserve(Reserve request, List<MapFootprint> maps) {
     return createFromOids(
@@ -114,6 +125,9 @@ record LockSet(long[] exclusiveIds, long[] sharedIds, List<MapFootprint> maps) {
 
   /** Includes the keys that {@link RangeLocks} has. */
   long countLocks() {
+    if (sortedLocks != null) {
+      return sortedLocks.countLocks();
+    }
     long count = (long) exclusiveIds.length + sharedIds.length;
     for (MapFootprint map : maps) {
       count += map.keyIds().length - map.getKeyLockCount();
@@ -122,7 +136,10 @@ record LockSet(long[] exclusiveIds, long[] sharedIds, List<MapFootprint> maps) {
   }
 
   boolean isEmpty() {
-    return exclusiveIds.length == 0 && sharedIds.length == 0 && maps.isEmpty();
+    return exclusiveIds.length == 0
+        && sharedIds.length == 0
+        && maps.isEmpty()
+        && sortedLocks == null;
   }
 
   private static void addExistenceLocks(LongArrayList lockIds, long[] oids) {

@@ -4,8 +4,10 @@ import dev.tidemark.protocol.Invariant;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,8 +43,11 @@ final class LockTable {
     /** The claims on locks that another request has named too. */
     private final List<Claim> queuedClaims = new ArrayList<>(0);
 
-    /** The requests that wait for one of its ranges, or for one of its keys in their ranges. */
+    /** The requests that wait for it because of {@link RangeLocks} or {@link SortedLocks}. */
     private final List<Request> rangeWaiters = new ArrayList<>(0);
+
+    /** The request in whose {@link #rangeWaiters} it is. */
+    private @Nullable Request rangeBlocker;
 
     private long ticket;
 
@@ -67,6 +72,17 @@ final class LockTable {
 
     List<MapFootprint> getMaps() {
       return locks.maps();
+    }
+
+    /** Leaves the previous blocker's list, which would otherwise retain an ended request. */
+    private void setRangeBlocker(@Nullable Request blocker) {
+      if (rangeBlocker != null) {
+        rangeBlocker.rangeWaiters.remove(this);
+      }
+      rangeBlocker = blocker;
+      if (blocker != null) {
+        blocker.rangeWaiters.add(this);
+      }
     }
 
     /** Returns whether it delays {@code other}, whose lock is incompatible with one of its own. */
@@ -106,6 +122,8 @@ final class LockTable {
 
   private final Long2ObjectOpenHashMap<Claim> queues = new Long2ObjectOpenHashMap<>(MIN_CAPACITY);
   private final RangeLocks rangeLocks = new RangeLocks();
+  private final SequencedSet<Request> requests = new LinkedHashSet<>();
+  private final SequencedSet<Request> requestsWithSortedLocks = new LinkedHashSet<>();
   private final PriorityQueue<Request> candidates =
       new PriorityQueue<>(Comparator.comparingLong(request -> request.ticket));
   private long lastTicket;
@@ -137,6 +155,10 @@ final class LockTable {
     insertClaims(request.locks.exclusiveIds(), request.soleExclusive);
     insertClaims(request.locks.sharedIds(), request.soleShared);
     rangeLocks.addRequest(request);
+    requests.add(request);
+    if (request.locks.sortedLocks() != null) {
+      requestsWithSortedLocks.add(request);
+    }
     addCandidate(request);
   }
 
@@ -174,11 +196,16 @@ final class LockTable {
     }
     request.queuedClaims.forEach(this::removeQueuedClaim);
     rangeLocks.removeRequest(request);
+    requests.remove(request);
+    requestsWithSortedLocks.remove(request);
+    request.setRangeBlocker(null);
     for (Request waiter : request.rangeWaiters) {
+      waiter.rangeBlocker = null;
       if (waiter.state == State.BLOCKED) {
         addCandidate(waiter);
       }
     }
+    request.rangeWaiters.clear();
   }
 
   private void removeQueuedClaim(Claim released) {
@@ -254,9 +281,27 @@ final class LockTable {
 
   private boolean areRangesGrantable(Request request) {
     Request blocker = rangeLocks.findBlocker(request);
-    if (blocker != null) {
-      blocker.rangeWaiters.add(request);
+    request.setRangeBlocker(blocker != null ? blocker : findSortedLockBlocker(request));
+    return request.rangeBlocker == null;
+  }
+
+  /** Like {@link RangeLocks#findBlocker}, for the pairs in which one has {@link SortedLocks}. */
+  private @Nullable Request findSortedLockBlocker(Request request) {
+    if (requestsWithSortedLocks.isEmpty()) {
+      return null;
     }
-    return blocker == null;
+    SortedLocks ownLocks = SortedLocks.createFromLockSet(request.locks);
+    SequencedSet<Request> others =
+        request.locks.sortedLocks() != null ? requests : requestsWithSortedLocks;
+    for (Request other : others.reversed()) {
+      if (other.precedes(request, false)) {
+        SortedLocks otherLocks = SortedLocks.createFromLockSet(other.locks);
+        if (otherLocks.writesLockOf(ownLocks)
+            || (other.precedes(request, true) && ownLocks.writesLockOf(otherLocks))) {
+          return other;
+        }
+      }
+    }
+    return null;
   }
 }

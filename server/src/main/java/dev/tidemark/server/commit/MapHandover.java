@@ -65,7 +65,7 @@ final class MapHandover {
         ExportedRoots.readKind(
             rootOid,
             NodeEnvelopes.decodeNode(rootOid, root),
-            Envelope.getReferencedOids(Compression.expand(root)));
+            Envelope.streamReferencedOids(Compression.expand(root)));
     uncached = exportedKind.isRoot() ? exportedKind.isUncached() : uncached;
     Long2LongOpenHashMap plainTids = new Long2LongOpenHashMap();
     // No map stores its limit, so a write through another handle may have left larger nodes.

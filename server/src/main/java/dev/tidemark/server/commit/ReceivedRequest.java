@@ -27,6 +27,7 @@ final class ReceivedRequest {
   private boolean prepared;
   private @Nullable Refused refusal;
   private @Nullable Footprint footprint;
+  private @Nullable ReservedLocks reservedLocks;
 
   ReceivedRequest(PrimaryRequest message) {
     this.message = message;
@@ -80,6 +81,10 @@ final class ReceivedRequest {
       return tooLarge != null ? tooLarge : refusal;
     }
     prepared = true;
+    if (message instanceof Reserve reserve) {
+      refusal = prepareReservation(reserve, memory);
+      return refusal;
+    }
     String error = RequestChecks.findError(message, maps);
     refusal =
         error != null
@@ -93,15 +98,18 @@ final class ReceivedRequest {
     return refusal;
   }
 
-  /** Returns the heap that a prepared request takes, with its locks. */
-  long computePreparedHeapBytes() {
-    return OVERHEAD_BYTES + computeHeapBytes(maps);
+  private @Nullable Refused prepareReservation(Reserve reserve, CommitMemory memory) {
+    ReservedLocks.Builder builder = new ReservedLocks.Builder(reserve, costBytes, memory);
+    String error = RequestChecks.findReserveError(reserve, builder::addMap);
+    if (error != null) {
+      return new Refused(ErrorCode.INVALID_REQUEST, error);
+    }
+    reservedLocks = builder.build();
+    return null;
   }
 
   private long computeHeapBytes(List<MapFootprint> decodedMaps) {
-    int reservedMapCount = message instanceof Reserve reserve ? reserve.mapWrites().size() : 0;
-    return CommitCost.computeRequestHeapBytes(costBytes, decodedMaps)
-        + CommitCost.computeReservationHeapBytes(reservedMapCount);
+    return CommitCost.computeRequestHeapBytes(costBytes, decodedMaps);
   }
 
   /** Returns the footprint of a prepared vote. */
@@ -109,8 +117,8 @@ final class ReceivedRequest {
     return Objects.requireNonNull(footprint);
   }
 
-  /** Returns the maps of a prepared vote or reservation. */
-  List<MapFootprint> getMaps() {
-    return maps;
+  /** Returns the locks of a prepared reservation. */
+  ReservedLocks getReservedLocks() {
+    return Objects.requireNonNull(reservedLocks);
   }
 }

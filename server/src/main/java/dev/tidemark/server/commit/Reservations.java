@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * LockTable} delays others too, and also lasts only while it is renewed.
  *
  * <p>The {@link RequestAdmission} counts a reservation only until its grant. From then on its locks
- * are charged to a pool for its size class. If that pool is full, the grant expires at once: after
+ * are charged to the budget for reservations. If they do not fit, the grant expires at once: after
  * a refusal the client would repeat the upload or fail, whereas now it runs its attempt.
  */
 final class Reservations {
@@ -44,6 +44,9 @@ final class Reservations {
    */
   private static final long GRACE_NANOS_PER_LOCK = 2_000;
 
+  /** A reservation up to this size may use the part of the budget that larger ones leave. */
+  private static final long MAX_SMALL_RESERVATION_BYTES = 32 << 10;
+
   private static final Refused ENDED =
       new Refused(ErrorCode.VOTE_EXPIRED, "The reservation has expired or was consumed");
 
@@ -57,10 +60,12 @@ final class Reservations {
 
   private final class Reservation {
     final long sequence = ++reservationCount;
-    final Reserve request;
+    final long id;
     final LockSet lockSet;
     final long heapBytes;
-    final int sizeClass;
+
+    /** Null once it is granted or refused, since no budget counts it from then on. */
+    @Nullable Reserve request;
 
     /** Null until it leaves the {@link ReservationQueue}. */
     LockTable.@Nullable Request locks;
@@ -77,10 +82,10 @@ final class Reservations {
     long chargedBytes;
 
     Reservation(Reserve request, LockSet lockSet, long heapBytes, Consumer<PrimaryReply> reply) {
+      this.id = request.reservationId();
       this.request = request;
       this.lockSet = lockSet;
       this.heapBytes = heapBytes;
-      this.sizeClass = memory.getSizeClass(heapBytes);
       this.reply = reply;
     }
 
@@ -90,24 +95,28 @@ final class Reservations {
       lockTable.acquire(acquired);
       if (reply != null) {
         expiryNanos = scheduler.getNanos() + getWaitTimeoutNanos();
-        scheduleWaitExpiry(request.reservationId(), sequence, getWaitTimeoutNanos());
+        scheduleWaitExpiry(id, sequence, getWaitTimeoutNanos());
       }
     }
 
     private void grantLocks() {
       long grantTid = lastTid.getAsLong();
       keyPin = recentKeys.pinAfter(grantTid);
-      boolean fitsPool = grantedBytesBySizeClass[sizeClass] <= memory.getPoolBytes();
-      if (fitsPool && reply != null) {
+      long limitBytes =
+          heapBytes <= MAX_SMALL_RESERVATION_BYTES
+              ? memory.getReservationBytes()
+              : memory.getLargeReservationBytes();
+      boolean fitsBudget = grantedBytes + heapBytes <= limitBytes;
+      if (fitsBudget && reply != null) {
         chargedBytes = heapBytes;
-        grantedBytesBySizeClass[sizeClass] += chargedBytes;
+        grantedBytes += chargedBytes;
       }
       grant(grantTid);
-      if (!fitsPool) {
+      if (!fitsBudget) {
         expiryNanos = scheduler.getNanos();
         maxExpiryNanos = expiryNanos;
         // The timer defers the release until the lock table's callback has returned.
-        scheduleExpiry(request.reservationId(), 0);
+        scheduleExpiry(id, 0);
       }
     }
 
@@ -116,10 +125,12 @@ final class Reservations {
       expiryNanos = nowNanos + getTimeoutNanos();
       maxExpiryNanos =
           nowNanos + Math.max(getTimeoutNanos(), Limits.MAX_RESERVATION_DURATION.toNanos());
-      scheduleExpiry(request.reservationId(), periodNanos);
-      answer(
-          new Reserved(
-              TimeUnit.NANOSECONDS.toMillis(periodNanos), listChangedOids(request), requiredTid));
+      scheduleExpiry(id, periodNanos);
+      if (request != null) {
+        answer(
+            new Reserved(
+                TimeUnit.NANOSECONDS.toMillis(periodNanos), listChangedOids(request), requiredTid));
+      }
     }
 
     long getTimeoutNanos() {
@@ -133,6 +144,7 @@ final class Reservations {
     void answer(PrimaryReply answer) {
       Consumer<PrimaryReply> pending = reply;
       reply = null;
+      request = null;
       if (pending != null) {
         pending.accept(answer);
       }
@@ -146,12 +158,12 @@ final class Reservations {
   private final RecentKeys recentKeys;
   private final UploadPermits uploadPermits;
   private final CommitMemory memory;
-  private final long[] grantedBytesBySizeClass = new long[CommitMemory.SIZE_CLASS_COUNT];
   private final Scheduler scheduler;
   private final long periodNanos;
   private final LongSupplier lastTid;
   private final LongUnaryOperator currentTids;
   private long reservationCount;
+  private long grantedBytes;
 
   Reservations(
       LockTable lockTable,
@@ -172,23 +184,42 @@ final class Reservations {
   }
 
   /** A replacement queues behind the waiters, so that it cannot starve them. */
-  void reserve(
-      Reserve request, List<MapFootprint> maps, long heapBytes, Consumer<PrimaryReply> reply) {
+  void reserve(Reserve request, ReservedLocks locks, Consumer<PrimaryReply> reply) {
     release(request.reservationId());
-    LockSet lockSet = LockSet.createFromReserve(request, maps);
+    LockSet lockSet = locks.lockSet();
     if (lockSet.isEmpty() && request.uploadBytes() == 0) {
       reply.accept(new Done(0));
       return;
     }
-    Reservation reservation = new Reservation(request, lockSet, heapBytes, reply);
+    Reservation reservation = new Reservation(request, lockSet, locks.heapBytes(), reply);
     reservations.put(request.reservationId(), reservation);
     if (request.uploadBytes() == 0) {
-      queue.add(reservation, lockSet.exclusiveIds());
+      queue.add(reservation, listQueueIds(reservation));
     } else {
       reservation.uploadPermit =
           uploadPermits.acquire(
               request.uploadBytes(), request.holdsLocks(), () -> reservation.grant(0));
     }
+  }
+
+  /**
+   * Returns the locks at which {@code reservation} queues. The queue's table would take several
+   * times the memory of {@link SortedLocks}, so one ID represents all of those, and a reservation
+   * also queues at the IDs of the earlier ones that it overlaps.
+   */
+  private long[] listQueueIds(Reservation reservation) {
+    SortedLocks locks = reservation.lockSet.sortedLocks();
+    if (locks == null) {
+      return reservation.lockSet.exclusiveIds();
+    }
+    LongArrayList queueIds = new LongArrayList();
+    for (Reservation other : reservations.values()) {
+      SortedLocks otherLocks = other.lockSet.sortedLocks();
+      if (otherLocks != null && locks.sharesExclusiveLock(otherLocks)) {
+        queueIds.add(Long.MAX_VALUE - other.sequence);
+      }
+    }
+    return queueIds.toLongArray();
   }
 
   /**
@@ -217,7 +248,7 @@ final class Reservations {
     if (reservation == null) {
       return null;
     }
-    grantedBytesBySizeClass[reservation.sizeClass] -= reservation.chargedBytes;
+    grantedBytes -= reservation.chargedBytes;
     reservation.answer(ENDED);
     if (reservation.uploadPermit != null) {
       uploadPermits.release(reservation.uploadPermit);
@@ -225,6 +256,10 @@ final class Reservations {
     }
     queue.remove(reservation);
     return reservation.locks == null ? null : new Consumed(reservation.locks, reservation.keyPin);
+  }
+
+  boolean isReservedUploadWaiting() {
+    return uploadPermits.isReservedUploadWaiting();
   }
 
   void close(Refused refusal) {
@@ -279,7 +314,7 @@ final class Reservations {
             new Refused(
                 ErrorCode.OVERLOADED,
                 "The reservation waited for " + MAX_AWAITED_EXPIRIES + " others that expired"));
-        release(waiter.request.reservationId());
+        release(waiter.id);
       }
     }
     release(reservationId);

@@ -10,6 +10,9 @@ import java.util.SequencedSet;
  * <p>Votes that fit the pool share it. Each larger one runs alone beside them, so a queue of the
  * largest votes delays no smaller one. A vote that consumes a reservation has the same room again,
  * because the votes that fill the first may be waiting for its locks.
+ *
+ * <p>Two votes above the pool together cost no more than the largest commit. If they would, the one
+ * with a reservation goes first, and {@link Votes} refuses the other if it waits for locks.
  */
 final class UploadPermits {
   /** One vote's request. */
@@ -31,7 +34,9 @@ final class UploadPermits {
   }
 
   private final CommitMemory memory;
-  private final Lane[] lanes = {new Lane(), new Lane(), new Lane(), new Lane()};
+  private final Lane oversized = new Lane();
+  private final Lane reservedOversized = new Lane();
+  private final Lane[] lanes = {new Lane(), new Lane(), oversized, reservedOversized};
 
   UploadPermits(CommitMemory memory) {
     this.memory = memory;
@@ -51,13 +56,30 @@ final class UploadPermits {
     if (!permit.lane.waiting.remove(permit)) {
       permit.lane.grantedBytes -= permit.costBytes;
     }
-    grantWaiting(permit.lane);
+    for (Lane lane : lanes) {
+      grantWaiting(lane);
+    }
+  }
+
+  /** Returns whether a vote that exceeds the pool and has a reservation waits for its permit. */
+  boolean isReservedUploadWaiting() {
+    return !reservedOversized.waiting.isEmpty();
+  }
+
+  private boolean fitsLane(Lane lane, long costBytes) {
+    if (lane.grantedBytes > 0) {
+      return lane.grantedBytes + costBytes <= memory.getPoolBytes();
+    }
+    long otherBytes = oversized.grantedBytes + reservedOversized.grantedBytes;
+    boolean fitsTogether = otherBytes == 0 || otherBytes + costBytes <= memory.getMaxCostBytes();
+    if (lane.equals(oversized)) {
+      return fitsTogether && !isReservedUploadWaiting();
+    }
+    return fitsTogether || !lane.equals(reservedOversized);
   }
 
   private void grantWaiting(Lane lane) {
-    while (!lane.waiting.isEmpty()
-        && (lane.grantedBytes == 0
-            || lane.grantedBytes + lane.waiting.getFirst().costBytes <= memory.getPoolBytes())) {
+    while (!lane.waiting.isEmpty() && fitsLane(lane, lane.waiting.getFirst().costBytes)) {
       Permit permit = lane.waiting.removeFirst();
       lane.grantedBytes += permit.costBytes;
       permit.onGranted.run();

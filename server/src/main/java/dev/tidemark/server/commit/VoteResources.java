@@ -35,8 +35,9 @@ final class VoteResources {
     chargedNodeBytes = store.getWrittenNodeBytes();
   }
 
-  Charge createCharge(Footprint footprint) {
-    return new Charge(footprint);
+  /** {@code hasReservation} is false if the vote names a reservation that has expired. */
+  Charge createCharge(Footprint footprint, boolean hasReservation) {
+    return new Charge(footprint, hasReservation);
   }
 
   boolean isHeapOvercommitted() {
@@ -51,6 +52,7 @@ final class VoteResources {
   /** What one vote holds of the budgets. */
   final class Charge {
     private final Footprint footprint;
+    private final boolean hasReservation;
     private final long voteCostBytes;
     private final int sizeClass;
     private final CommitCost costWithoutNodes;
@@ -58,7 +60,8 @@ final class VoteResources {
     private long largeHeapBytes;
     private boolean waiting;
 
-    private Charge(Footprint footprint) {
+    private Charge(Footprint footprint, boolean hasReservation) {
+      this.hasReservation = hasReservation;
       this.footprint = footprint;
       voteCostBytes = ReceivedRequest.computeCostBytes(footprint.vote());
       sizeClass = memory.getSizeClass(voteCostBytes);
@@ -93,9 +96,7 @@ final class VoteResources {
         return null;
       }
       long otherBytes = largeCommitHeapBytes - largeHeapBytes;
-      if (otherBytes > 0
-          && footprint.vote().reservationId() == 0
-          && !memory.fitsHeap(otherBytes + heapBytes)) {
+      if (otherBytes > 0 && !hasReservation && !memory.fitsHeap(otherBytes + heapBytes)) {
         return createHeapRefusal();
       }
       largeHeapBytes = heapBytes;
@@ -124,6 +125,11 @@ final class VoteResources {
       return largeHeapBytes > 0 && isHeapOvercommitted() ? createHeapRefusal() : null;
     }
 
+    /** Returns whether a vote with a reservation may be waiting for its upload permit. */
+    boolean isOversizedWithoutReservation() {
+      return voteCostBytes > memory.getPoolBytes() && !hasReservation;
+    }
+
     private Refused createHeapRefusal() {
       context.counters().overloadRefusals.increment();
       return new Refused(
@@ -143,7 +149,7 @@ final class VoteResources {
      * {@link RequestAdmission}'s pool for small votes to those that need not wait.
      */
     @Nullable Refused startWait() {
-      if (waiting || sizeClass > 0 || footprint.vote().reservationId() != 0) {
+      if (waiting || sizeClass > 0 || hasReservation) {
         return null;
       }
       if (waitingBytes + getHeldBytes() > memory.getPoolBytes() / 4 * 3) {

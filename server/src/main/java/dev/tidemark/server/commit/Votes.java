@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,9 +76,11 @@ final class Votes {
     conflictIndex.startAfter(epochTid);
   }
 
-  void reserve(
-      Reserve request, List<MapFootprint> maps, long heapBytes, Consumer<PrimaryReply> reply) {
-    reservations.reserve(request, maps, heapBytes, reply);
+  void reserve(Reserve request, ReservedLocks locks, Consumer<PrimaryReply> reply) {
+    reservations.reserve(request, locks, reply);
+    if (request.uploadBytes() > 0 && reservations.isReservedUploadWaiting()) {
+      refuseBlockedVotes(PendingCommit::findPermitRefusal);
+    }
   }
 
   void renewReservation(long reservationId, Consumer<PrimaryReply> reply) {
@@ -97,8 +100,7 @@ final class Votes {
       return;
     }
     Reservations.Consumed reserved = reservations.consume(vote.reservationId());
-    PendingCommit commit =
-        new PendingCommit(footprint, reserved == null ? null : reserved.keyPin(), reply);
+    PendingCommit commit = new PendingCommit(footprint, reserved, reply);
     // Before its locks take memory. A vote with a reservation is never refused here.
     Refused refusal = commit.charge.admitHeap(commit.charge.getCostWithoutNodes().heapBytes());
     if (refusal != null) {
@@ -106,7 +108,7 @@ final class Votes {
       return;
     }
     if (reserved != null && resources.isHeapOvercommitted()) {
-      refuseBlockedLargeVotes();
+      refuseBlockedVotes(other -> other.charge.findExcessRefusal());
     }
     commits.put(vote.commitId(), commit);
     if (commit.awaitHandover()) {
@@ -121,9 +123,9 @@ final class Votes {
   }
 
   /** Frees memory for a vote with a reservation. The clients retry. */
-  private void refuseBlockedLargeVotes() {
+  private void refuseBlockedVotes(Function<PendingCommit, @Nullable Refused> refusals) {
     for (PendingCommit commit : List.copyOf(commits.values())) {
-      Refused refusal = commit.blocked ? commit.charge.findExcessRefusal() : null;
+      Refused refusal = commit.blocked ? refusals.apply(commit) : null;
       if (refusal != null) {
         commit.end(refusal);
       }
@@ -196,12 +198,14 @@ final class Votes {
     long maxExpiryNanos;
 
     PendingCommit(
-        Footprint footprint, RecentKeys.@Nullable Pin keyPin, Consumer<PrimaryReply> reply) {
+        Footprint footprint,
+        Reservations.@Nullable Consumed reserved,
+        Consumer<PrimaryReply> reply) {
       this.vote = footprint.vote();
       this.footprint = footprint;
-      this.charge = resources.createCharge(footprint);
+      this.charge = resources.createCharge(footprint, reserved != null);
       this.reply = reply;
-      this.keyPin = keyPin;
+      this.keyPin = reserved == null ? null : reserved.keyPin();
       this.locks =
           new LockTable.Request(footprint.locks(), false, this::onGranted, this::onBlocked);
     }
@@ -259,13 +263,24 @@ final class Votes {
         reject(rejection);
         return;
       }
-      Refused refusal = charge.startWait();
+      Refused refusal = findPermitRefusal();
+      refusal = refusal != null ? refusal : charge.startWait();
       if (refusal != null) {
         end(refusal);
       } else if (!blocked) {
         scheduleWaitExpiry(vote.commitId(), sequence, waitTimeoutNanos);
       }
       blocked = refusal == null;
+    }
+
+    /** Returns a refusal if the holder of its locks may be waiting for its upload permit. */
+    @Nullable Refused findPermitRefusal() {
+      if (!charge.isOversizedWithoutReservation() || !reservations.isReservedUploadWaiting()) {
+        return null;
+      }
+      context.counters().overloadRefusals.increment();
+      return new Refused(
+          ErrorCode.OVERLOADED, "A large commit with a reservation needs this vote's memory");
     }
 
     /** Ends a vote that waits for locks. It was never proposed, so its client may repeat it. */
@@ -388,6 +403,7 @@ final class Votes {
 
     private void removeCommit() {
       commits.remove(vote.commitId());
+      blocked = false;
       charge.releaseMemory();
       conflictIndex.getRecentKeys().unpin(keyPin);
     }

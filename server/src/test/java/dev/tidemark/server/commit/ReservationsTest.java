@@ -68,11 +68,15 @@ class ReservationsTest {
 
   private void reserve(long id, long... oids) {
     pendingOidsById.put(id, oids);
-    reservations.reserve(new Reserve(id, oids), List.of(), 0, _ -> holderIds.add(id));
+    reservations.reserve(new Reserve(id, oids), createLocks(oids), _ -> holderIds.add(id));
+  }
+
+  private static ReservedLocks createLocks(long... oids) {
+    return new ReservedLocks(new LockSet(oids, new long[0], List.of()), 0);
   }
 
   private void release(Long id) {
-    reservations.reserve(Reserve.createRelease(id), List.of(), 0, _ -> {});
+    reservations.reserve(Reserve.createRelease(id), createLocks(), _ -> {});
     pendingOidsById.remove(id);
     holderIds.remove(id);
   }

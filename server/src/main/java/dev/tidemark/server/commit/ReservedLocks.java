@@ -1,0 +1,85 @@
+package dev.tidemark.server.commit;
+
+import dev.tidemark.protocol.Message.Reserve;
+import dev.tidemark.protocol.VoteCost;
+import dev.tidemark.protocol.Write;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The locks of a reservation, and the heap that they take while it is granted. */
+record ReservedLocks(LockSet lockSet, long heapBytes) {
+  /**
+   * Takes a reservation's maps as they are decoded, so that a large one never holds them all.
+   *
+   * <p>A reservation above a 16th of the budget gets {@link SortedLocks}. Only its maps with
+   * checked ranges stay in the tables, up to half the budget. A map whose ranges or keys do not fit
+   * is locked whole.
+   */
+  static final class Builder {
+    private static final int INDEXED_SHARE_DIVISOR = 16;
+    private static final long[] NO_IDS = {};
+
+    private final Reserve request;
+    private final boolean large;
+    private final long maxIndexedBytes;
+    private final List<MapFootprint> indexedMaps = new ArrayList<>(0);
+    private final SortedLocks.Builder sortedLocks = new SortedLocks.Builder();
+    private long indexedBytes;
+    private long remainingBytes;
+
+    Builder(Reserve request, long costBytes, CommitMemory memory) {
+      this.request = request;
+      maxIndexedBytes = memory.getReservationBytes() / 2;
+      int mapCount = request.mapWrites().size();
+      large =
+          CommitCost.computeReservationHeapBytes(costBytes, mapCount, List.of())
+              > memory.getReservationBytes() / INDEXED_SHARE_DIVISOR;
+      // A root can be both written and locked whole, and all deletes share one more lock.
+      remainingBytes =
+          memory.getLargeReservationBytes()
+              - ReceivedRequest.OVERHEAD_BYTES
+              - Long.BYTES * (request.getOidCount() + 2L * mapCount + 1);
+    }
+
+    /** {@code map} is the decoded form of {@code write}. */
+    void addMap(Write write, MapFootprint map) {
+      long mapBytes =
+          CommitCost.computeReservationHeapBytes(
+              VoteCost.computeBytes(List.of(write), 0), 1, List.of(map));
+      long keyBytes = (long) Long.BYTES * map.keyIds().length;
+      boolean keepsRanges =
+          map.hasRanges()
+              && mapBytes <= Math.min(maxIndexedBytes - indexedBytes, remainingBytes - keyBytes);
+      if (!large || keepsRanges) {
+        indexedMaps.add(map);
+        indexedBytes += mapBytes;
+        remainingBytes -= mapBytes;
+      }
+      if (!large) {
+        return;
+      }
+      boolean locksWholeMap =
+          map.writesEveryKey() || (map.hasRanges() && !keepsRanges) || keyBytes > remainingBytes;
+      sortedLocks.addRoot(map, locksWholeMap);
+      if (!locksWholeMap) {
+        sortedLocks.addKeys(map);
+        remainingBytes -= keyBytes;
+      }
+    }
+
+    ReservedLocks build() {
+      long heapBytes = ReceivedRequest.OVERHEAD_BYTES + indexedBytes;
+      if (!large) {
+        long objectCostBytes = VoteCost.computeBytes(List.of(), request.getOidCount());
+        return new ReservedLocks(
+            LockSet.createFromReserve(request, indexedMaps),
+            heapBytes + CommitCost.computeRequestHeapBytes(objectCostBytes, List.of()));
+      }
+      sortedLocks.addLockIds(LockSet.createFromReserve(request, List.of()));
+      SortedLocks sorted = sortedLocks.build();
+      return new ReservedLocks(
+          new LockSet(NO_IDS, NO_IDS, indexedMaps, sorted),
+          heapBytes + Long.BYTES * sorted.countLocks());
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package dev.tidemark.server.commit;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+
+/**
+ * Locks as sorted arrays, which take 8 bytes for each object, key or map. A large reservation has
+ * this form: the {@link LockTable} compares it with other requests instead of inserting it.
+ * Immutable.
+ */
+final class SortedLocks {
+  private final long[] exclusiveIds;
+  private final long[] sharedIds;
+  private final long[] writtenRootOids;
+
+  /** The maps in which it excludes every other writer. */
+  private final long[] lockedRootOids;
+
+  private SortedLocks(Builder builder) {
+    exclusiveIds = toSortedArray(builder.exclusiveIds);
+    sharedIds = toSortedArray(builder.sharedIds);
+    writtenRootOids = toSortedArray(builder.writtenRootOids);
+    lockedRootOids = toSortedArray(builder.lockedRootOids);
+  }
+
+  /** Returns all of {@code locks} except the checked ranges of its {@code maps}. */
+  static SortedLocks createFromLockSet(LockSet locks) {
+    if (locks.sortedLocks() != null) {
+      return locks.sortedLocks();
+    }
+    Builder builder = new Builder();
+    builder.addLockIds(locks);
+    for (MapFootprint map : locks.maps()) {
+      builder.addRoot(map, map.writesEveryKey());
+      if (map.locksKeysAsRanges()) {
+        builder.addKeys(map);
+      }
+    }
+    return builder.build();
+  }
+
+  long countLocks() {
+    return (long) exclusiveIds.length
+        + sharedIds.length
+        + writtenRootOids.length
+        + lockedRootOids.length;
+  }
+
+  boolean sharesExclusiveLock(SortedLocks other) {
+    return haveCommonId(exclusiveIds, other.exclusiveIds);
+  }
+
+  /** Returns whether it writes an object, key or map that {@code other} locks in any mode. */
+  boolean writesLockOf(SortedLocks other) {
+    return sharesExclusiveLock(other)
+        || haveCommonId(exclusiveIds, other.sharedIds)
+        || haveCommonId(writtenRootOids, other.lockedRootOids);
+  }
+
+  private static boolean haveCommonId(long[] firstIds, long[] secondIds) {
+    if (firstIds.length > secondIds.length) {
+      return haveCommonId(secondIds, firstIds);
+    }
+    int startIndex = 0;
+    for (long id : firstIds) {
+      if (startIndex == secondIds.length) {
+        return false;
+      }
+      if (id >= secondIds[startIndex]) {
+        int index = Arrays.binarySearch(secondIds, startIndex, secondIds.length, id);
+        if (index >= 0) {
+          return true;
+        }
+        startIndex = -index - 1;
+      }
+    }
+    return false;
+  }
+
+  private static long[] toSortedArray(LongArrayList ids) {
+    long[] sortedIds = ids.toLongArray();
+    Arrays.sort(sortedIds);
+    return sortedIds;
+  }
+
+  /** Collects locks, and keeps no reference to their request or footprints. */
+  static final class Builder {
+    private final LongArrayList exclusiveIds = new LongArrayList();
+    private final LongArrayList sharedIds = new LongArrayList();
+    private final LongArrayList writtenRootOids = new LongArrayList();
+    private final LongArrayList lockedRootOids = new LongArrayList();
+
+    void addLockIds(LockSet locks) {
+      exclusiveIds.addElements(exclusiveIds.size(), locks.exclusiveIds());
+      sharedIds.addElements(sharedIds.size(), locks.sharedIds());
+    }
+
+    void addRoot(MapFootprint map, boolean locksWholeMap) {
+      if (!map.write().isReadOnly()) {
+        writtenRootOids.add(map.rootOid());
+      }
+      if (locksWholeMap) {
+        lockedRootOids.add(map.rootOid());
+      }
+    }
+
+    void addKeys(MapFootprint map) {
+      for (int index = 0; index < map.keyIds().length; index++) {
+        (map.isAddition(index) ? sharedIds : exclusiveIds).add(map.keyIds()[index]);
+      }
+    }
+
+    SortedLocks build() {
+      return new SortedLocks(this);
+    }
+  }
+}
