@@ -6,9 +6,11 @@
 - **Cause.** Only the claimer dropped its block of OIDs.
 - **Fix.** Every claim is logged, also one of issued OIDs. A server announces the highest that it has applied before the next pong, and
   a client uses its block only under a lease. A claim so reaches other clients as a commit does: within a lease, or at `beginLatest`.
-- **Cost.** One more log entry for a claim of issued OIDs, which now needs the `write` role too.
-- **Test.** `ClaimedOidsTest.claimReachesOtherClientsWithTheirNextLease`.
+  A ZODB worker discards its own block at each transaction. A block is at most an eighth of what the transaction has allocated, so OIDs stay dense.
+- **Cost.** One more log entry for a claim of issued OIDs, which now needs the `write` role too. A ZODB transaction asks the agent for each of its
+  first 16 OIDs, instead of once for 64.
+- **Test.** `ClaimedOidsTest.claimReachesOtherClientsWithTheirNextLease` and `test_oids.py`.
 - **What remains.** The notice does not make the claim immediate. A client behind a silent partition cannot learn of it, and allocates
   until its lease ends. So either each create takes a round trip, or each claim waits for the longest lease, which servers do not know;
-  the agent claims in every vote that creates chosen OIDs. A ZODB worker also keeps its own block of 64, and clients of 0.2 ignore
-  the notice. Expected failures: `ClaimedOidsTest.noClientAllocatesAnOidBelowAClaim` and `test_worker_allocates_no_oid_below_a_claim`.
+  the agent claims in every vote that creates chosen OIDs. A running ZODB transaction also keeps its block, and clients of 0.2 ignore
+  the notice. Expected failure: `ClaimedOidsTest.noClientAllocatesAnOidBelowAClaim`.
