@@ -74,6 +74,8 @@ final class Encoder {
       throw new SchemaException("Cannot encode " + value.getClass().getName() + ": " + reason, e);
     }
     if (inheritance != null) {
+      MovedRecords.listMovedFields(value, Objects.requireNonNull(previous).value())
+          .forEach(changes::recordDisplacement);
       changes.checkNoFieldLost();
     }
     return new Encoded(output.toByteArray(), encoder.referencedOids.toLongArray());

@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  * The records that one write or one transaction removes and adds. A record that is removed and
  * added with the same {@link UnknownFields} was kept or moved. Any other removal drops its fields.
  * That is intended only if every written instance that can replace the record is known to be
- * another one: it is current in the snapshot, or a result of {@code clearFields}. One thread uses
- * it at a time.
+ * another one: it is current in the snapshot, or a result of {@code clearFields}. A new instance
+ * beside a moved record is refused too: it may be the modified copy of an archived original. One
+ * thread uses it at a time.
  */
 final class RecordChanges {
   /** Limits the encoded size of the values whose records a transaction retains. */
@@ -48,6 +49,11 @@ final class RecordChanges {
 
   /** By type, one removal that {@link #changes} had no capacity for. No addition cancels it. */
   private final Map<Class<?>, UnknownFields> uncountedRemovals = new HashMap<>();
+
+  /**
+   * By type, the fields of one record that left its position, whether or not it is stored again.
+   */
+  private final Map<Class<?>, UnknownFields> displacedFields = new HashMap<>();
 
   /** The written instances without unknown fields, until {@link #classifyInstances}. */
   private final List<Written> unclassifiedInstances = new ArrayList<>();
@@ -84,6 +90,11 @@ final class RecordChanges {
         previous.value(), item -> countRecord(item, UnknownFields.find(item), -1));
   }
 
+  /** Notes that a record with {@code fields} was moved or removed. */
+  void recordDisplacement(UnknownFields fields) {
+    displacedFields.putIfAbsent(fields.type, fields);
+  }
+
   /** Counts the record {@code original} as written again with {@code fields}. */
   void addRecord(Object original, @Nullable UnknownFields fields) {
     countRecord(original, fields, 1);
@@ -105,6 +116,9 @@ final class RecordChanges {
     boolean hasCapacity = changeBytes < MAX_RETAINED_BYTES;
     write.changes.forEach(
         (key, change) -> {
+          if (change.count() < 0) {
+            recordDisplacement(change.fields());
+          }
           if (hasCapacity || changes.containsKey(key)) {
             changes.merge(key, change, Change::addChange);
           } else if (change.count() < 0) {
@@ -114,6 +128,7 @@ final class RecordChanges {
     if (!write.changes.isEmpty()) {
       changeBytes += sizeBytes + (long) write.changes.size() * RECORD_OVERHEAD_BYTES;
     }
+    write.displacedFields.values().forEach(this::recordDisplacement);
     newTypes.addAll(write.newTypes);
     earlierFields.addAll(write.earlierFields);
     unclassifiedInstances.addAll(write.unclassifiedInstances);
@@ -125,6 +140,7 @@ final class RecordChanges {
 
   /** Throws if a written instance may be a removed record without its current unknown fields. */
   void checkNoFieldLost() {
+    displacedFields.values().forEach(this::checkNoNewInstance);
     Map<Class<?>, Set<UnknownFields>> droppedByType = new HashMap<>();
     uncountedRemovals.forEach((type, fields) -> droppedByType.put(type, Set.of(fields)));
     for (Change change : changes.values()) {
@@ -144,10 +160,7 @@ final class RecordChanges {
    */
   private void checkRemoval(
       Class<?> type, Set<UnknownFields> dropped, Map<ValueSource, Boolean> isUnchangedBySource) {
-    classifyInstances();
-    if (newTypes.stream().anyMatch(newType -> TypeFilter.canReplace(newType, type))) {
-      throw dropped.iterator().next().createAmbiguityException();
-    }
+    checkNoNewInstance(dropped.iterator().next());
     for (UnknownFields earlier : earlierFields) {
       if (TypeFilter.canReplace(earlier.type, type)
           && !isUnchangedBySource.computeIfAbsent(
@@ -157,6 +170,13 @@ final class RecordChanges {
           throw dropped.iterator().next().createAmbiguityException();
         }
       }
+    }
+  }
+
+  private void checkNoNewInstance(UnknownFields fields) {
+    classifyInstances();
+    if (newTypes.stream().anyMatch(newType -> TypeFilter.canReplace(newType, fields.type))) {
+      throw fields.createAmbiguityException();
     }
   }
 

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A new instance that replaces a nested record or a map value may be its modified copy or a
  * different record. If the replaced one has unknown fields, the write is refused unless the two are
  * equal, or {@link #copyFields} or {@link #clearFields} says which it is. The same applies to
- * another subtype of a sealed interface, and to a removal and an addition in one transaction.
+ * another subtype of a sealed interface, and to a removal or move and an addition in one
+ * transaction.
  */
 public final class UnknownFields {
   /** A record has no room for the fields, so a weak identity map attaches them. */
@@ -171,7 +172,7 @@ public final class UnknownFields {
 
   SchemaException createAmbiguityException() {
     return new SchemaException(
-        "The transaction replaces or removes a %s with the stored fields %s, which this code version lacks, and it is unknown whether a new instance that it writes is the same record. Store UnknownFields.copyFields(original, modified) if it is, with an original from this transaction, and UnknownFields.clearFields(value) if it is not; or list obsolete fields in @StoredType(removedFields)"
+        "The transaction replaces, moves or removes a %s with the stored fields %s, which this code version lacks, and it is unknown whether a new instance that it writes is the same record. Store UnknownFields.copyFields(original, modified) if it is, with an original from this transaction, and UnknownFields.clearFields(value) if it is not; or list obsolete fields in @StoredType(removedFields)"
             .formatted(type.getName(), values.keySet()));
   }
 

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.objects.ObjectDatabase.Action;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -34,6 +35,9 @@ class FieldLossTest {
     @StoredType(name = "Archive")
     record Archive(PersistentSortedMap<Integer, Article> articles) {}
 
+    @StoredType(name = "Page")
+    record Page(Optional<Article> current, List<Issue> issues, Map<String, Article> revisions) {}
+
     @StoredType(name = "Teaser")
     record Teaser(Draft draft) {
       public Teaser {
@@ -54,20 +58,23 @@ class FieldLossTest {
 
   record Teaser(Draft draft) {}
 
+  record Page(Optional<Article> current, List<Issue> issues, Map<String, Article> revisions) {}
+
   @RegisterExtension static final TestDatabase SERVER = new TestDatabase();
 
   private static final Draft TIDE = new Draft("Tide", "print");
   private static final Draft GALE = new Draft("Gale", "web");
 
   private final ObjectDatabase newCode =
-      SERVER.openDatabase(Article.class, Issue.class, Archive.class, Teaser.class);
+      SERVER.openDatabase(Article.class, Issue.class, Archive.class, Teaser.class, Page.class);
   private final ObjectDatabase oldCode =
       ObjectDatabase.open(
           newCode.getClient(),
           Old.Article.class,
           Old.Issue.class,
           Old.Archive.class,
-          Old.Teaser.class);
+          Old.Teaser.class,
+          Old.Page.class);
   private final PersistentSortedMap<Integer, Article> newMap =
       newCode.run(
           tx ->
@@ -174,11 +181,69 @@ class FieldLossTest {
   }
 
   @Test
+  void modifiedCopyBesideItsMovedOriginalNeedsCopyFields() {
+    Ref<Old.Page> page = createWithNewCode(new Page(Optional.of(TIDE), List.of(), Map.of()));
+    Old.Draft modified = new Old.Draft("High tide");
+    assertRefused(tx -> tx.update(page, old -> archiveCurrent(old, modified)));
+    assertRefused(
+        tx -> {
+          tx.update(page, old -> archiveCurrent(old, null));
+          tx.update(page, old -> new Old.Page(Optional.of(modified), List.of(), old.revisions()));
+        });
+    oldCode.run(
+        tx ->
+            tx.update(
+                page,
+                old ->
+                    archiveCurrent(
+                        old, copyFields((Record) old.current().orElseThrow(), modified))));
+    assertThat(readWithNewCode(page))
+        .isEqualTo(
+            new Page(Optional.of(new Draft("High tide", "print")), List.of(), Map.of("1", TIDE)));
+  }
+
+  @Test
+  void modifiedCopyBesideAnOriginalUnderAnotherKeyIsRefused() {
+    Ref<Old.Page> page =
+        createWithNewCode(new Page(Optional.empty(), List.of(), Map.of("1", TIDE)));
+    Old.Draft modified = new Old.Draft("High tide");
+    assertRefused(
+        tx -> {
+          Old.Article original = tx.get(page).revisions().get("1");
+          tx.set(
+              page,
+              new Old.Page(Optional.empty(), List.of(), Map.of("1", modified, "2", original)));
+        });
+    assertRefused(
+        tx -> {
+          oldMap.put(tx, 3, oldMap.remove(tx, 1).orElseThrow());
+          oldMap.put(tx, 1, modified);
+        });
+  }
+
+  @Test
+  void recordMovesBetweenListsButNotInsideOne() {
+    List<Issue> issues = List.of(new Issue(List.of(TIDE)), new Issue(List.of(GALE)));
+    Ref<Old.Page> page = createWithNewCode(new Page(Optional.empty(), issues, Map.of()));
+    List<Old.Issue> oldIssues = readWithOldCode(page).issues();
+    Old.Article tide = oldIssues.getFirst().articles().getFirst();
+    Old.Article gale = oldIssues.getLast().articles().getFirst();
+    Old.Article fog = new Old.Draft("Fog");
+    assertRefused(tx -> tx.set(page, createPage(List.of(List.of(fog), List.of(gale, tide)))));
+    oldCode.run(
+        tx -> tx.set(page, createPage(List.of(List.of(gale), List.of(fog, tide), List.of(fog)))));
+    Draft storedFog = new Draft("Fog", null);
+    assertThat(((Page) readWithNewCode(page)).issues())
+        .map(Issue::articles)
+        .containsExactly(List.of(GALE), List.of(storedFog, TIDE), List.of(storedFog));
+  }
+
+  @Test
   void movesAndUnambiguousRemovalsSucceed() {
     oldCode.run(
         tx -> {
           Old.Article moved = oldMap.remove(tx, 1).orElseThrow();
-          oldMap.put(tx, 1, new Old.Draft("Ebb"));
+          oldMap.put(tx, 1, clearFields(new Old.Draft("Ebb")));
           oldMap.put(tx, 3, copyFields((Record) moved, new Old.Draft("High tide")));
         });
     oldCode.run(
@@ -392,6 +457,15 @@ class FieldLossTest {
   void recordWhoseConstructorDiscardedFieldsIsNotWritten() {
     Ref<Old.Teaser> teaser = createWithNewCode(new Teaser(TIDE));
     assertRefused(tx -> tx.create(tx.get(teaser)));
+  }
+
+  private static Old.Page archiveCurrent(Old.Page page, Old.Article replacement) {
+    return new Old.Page(
+        Optional.ofNullable(replacement), List.of(), Map.of("1", page.current().orElseThrow()));
+  }
+
+  private static Old.Page createPage(List<List<Old.Article>> issues) {
+    return new Old.Page(Optional.empty(), issues.stream().map(Old.Issue::new).toList(), Map.of());
   }
 
   private static <V> Map<Integer, V> createEntries(int keyCount, Function<Integer, V> values) {

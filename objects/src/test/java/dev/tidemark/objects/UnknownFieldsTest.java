@@ -72,13 +72,11 @@ class UnknownFieldsTest {
 
   @Test
   void equalRecordDoesNotInheritFromOneThatMoved() {
-    Article actual =
-        rewriteArticle(
-            old ->
-                new OldArticle(
-                    new OldPerson("Ann", new OldAddress("NL")),
-                    List.of(old.author(), old.editors().getFirst())));
-    assertThat(actual)
+    OldPerson copy = new OldPerson("Ann", new OldAddress("NL"));
+    assertThatThrownBy(() -> moveAndReplaceAuthor(copy)).isInstanceOf(SchemaException.class);
+    OldPerson other =
+        UnknownFields.clearFields(new OldPerson("Ann", UnknownFields.clearFields(copy.address())));
+    assertThat(moveAndReplaceAuthor(other))
         .isEqualTo(
             new Article(new Person("Ann", new Address("NL", null), null), List.of(ANN, BOB)));
   }
@@ -116,6 +114,11 @@ class UnknownFieldsTest {
     Object bob = decodeWithOldCode(BOB).value();
     assertThatThrownBy(() -> OLD.encodeObject(bob, OLD.decodeObject(1, data)))
         .hasMessageContaining("[email, phone]");
+  }
+
+  private static Article moveAndReplaceAuthor(OldPerson author) {
+    return rewriteArticle(
+        old -> new OldArticle(author, List.of(old.author(), old.editors().getFirst())));
   }
 
   private static Person replaceAuthor(UnaryOperator<OldPerson> change) {
