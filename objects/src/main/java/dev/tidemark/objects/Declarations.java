@@ -1,6 +1,8 @@
 package dev.tidemark.objects;
 
+import dev.tidemark.client.RefusedException;
 import dev.tidemark.objects.StoredCollection.StoredIndex;
+import dev.tidemark.protocol.ErrorCode;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -129,6 +131,11 @@ final class Declarations<T> {
         member = snapshot.findDecoded(oid);
       } catch (SchemaException _) {
         continue; // A subtype that this code version lacks prevents no use of the other members.
+      } catch (RefusedException refusal) {
+        if (refusal.getCode() != ErrorCode.DAMAGED_RECORD) {
+          throw refusal;
+        }
+        continue; // Replacing a damaged member needs the open collection.
       }
       if (member != null && member.findChecksum(stored.id()).isPresent()) {
         var _ = computeStoredEntries(stored, oid, member);

@@ -1,13 +1,17 @@
 package dev.tidemark.objects;
 
+import dev.tidemark.client.MapHandle;
 import dev.tidemark.client.MapWriter;
 import dev.tidemark.objects.Index.Kind;
 import dev.tidemark.objects.Membership.Mark;
 import dev.tidemark.objects.StoredCollection.State;
 import dev.tidemark.objects.StoredCollection.StoredIndex;
+import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.TreeEntry;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -84,6 +88,53 @@ final class MemberWriter<T> {
         });
   }
 
+  /**
+   * Like {@link #writeMember}, for a member whose record cannot be read. It scans every index for
+   * the member's entries.
+   */
+  void writeDamagedMember(
+      ObjectTransaction transaction,
+      long oid,
+      @Nullable Object value,
+      Consumer<Membership> objectWrite) {
+    Map<MapHandle, List<byte[]>> keysByIndex;
+    // Only a write of the member changes its entries, so the scan needs no read checks.
+    try (ObjectSnapshot separate = transaction.database.beginAt(transaction.getSnapshotTid())) {
+      keysByIndex = separate.readWithoutCacheAdmission(() -> scanEntryKeys(separate, oid));
+    }
+    writeMember(
+        transaction,
+        oid,
+        null,
+        value,
+        membership -> {
+          objectWrite.accept(membership);
+          transaction.runOrDoom(
+              () -> {
+                keysByIndex.forEach(
+                    (handle, keys) -> keys.forEach(transaction.openMap(handle)::remove));
+                return true;
+              });
+        });
+  }
+
+  private Map<MapHandle, List<byte[]>> scanEntryKeys(ObjectSnapshot snapshot, long oid) {
+    Map<MapHandle, List<byte[]>> keysByIndex = new HashMap<>();
+    for (StoredIndex stored : snapshot.get(definitions).indexes()) {
+      if (stored.state() != State.DROPPING) {
+        Index<T, ?, ?> index = declarations.getDeclaration(stored);
+        keysByIndex.put(
+            stored.getHandle(),
+            EntryStreams.streamCursor(
+                    snapshot.openMap(stored.getHandle()).openCursor(KeyInterval.ALL, false))
+                .filter(entry -> MemberEntries.readMemberOid(index, entry) == oid)
+                .map(TreeEntry::key)
+                .toList());
+      }
+    }
+    return keysByIndex;
+  }
+
   private void checkUnique(
       ObjectTransaction transaction,
       StoredCollection collection,
@@ -97,6 +148,9 @@ final class MemberWriter<T> {
             key -> {
               TreeEntry existing = transaction.openMap(change.index().getHandle()).findEntry(key);
               if (existing != null) {
+                if (MemberEntries.readMemberOid(index, existing) == oid) {
+                  return; // A damaged member keeps its key.
+                }
                 throw new UniqueViolationException(
                     declarations.collectionName,
                     index.name,

@@ -3,7 +3,9 @@ package dev.tidemark.objects;
 import dev.tidemark.client.MapHandle;
 import dev.tidemark.client.MapWriter;
 import dev.tidemark.client.References;
+import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.Transaction;
+import dev.tidemark.protocol.ErrorCode;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Map;
 import java.util.Objects;
@@ -70,7 +72,8 @@ public final class ObjectTransaction extends ObjectSnapshot {
 
   /**
    * Replaces an object, and its index entries if it is a member of a collection. Stored fields that
-   * this code version lacks survive.
+   * this code version lacks survive. A member whose record is damaged accepts only a result of
+   * {@link UnknownFields#clearFields}.
    *
    * @throws ObjectNotFoundException if the object neither exists nor was allocated here
    * @throws SchemaException if {@code value} would not read back equal, such a field could be lost,
@@ -82,9 +85,16 @@ public final class ObjectTransaction extends ObjectSnapshot {
     if (allocatedOids.contains(oid)) {
       createAt(oid, value, null);
       allocatedOids.remove(oid);
-    } else {
-      replaceObject(oid, getDecoded(oid), value);
+      return this;
     }
+    Decoded previous;
+    try {
+      previous = getDecoded(oid);
+    } catch (RefusedException refusal) {
+      replaceDamagedMember(oid, value, refusal);
+      return this;
+    }
+    replaceObject(oid, previous, value);
     return this;
   }
 
@@ -106,7 +116,16 @@ public final class ObjectTransaction extends ObjectSnapshot {
     }
     long oid = reference.oid();
     Decoded cached = findCached(oid);
-    byte[] data = cached == null ? transaction.loadVersion(oid).data() : null;
+    byte[] data;
+    try {
+      data = cached == null ? transaction.loadVersion(oid).data() : null;
+    } catch (RefusedException refusal) {
+      getWriterOfDamagedMember(oid, refusal)
+          .writeDamagedMember(
+              this, oid, null, _ -> guard.runTypedWrite(() -> transaction.delete(oid)));
+      writeCount++;
+      return this;
+    }
     // Only a member must be decodable. The type of any other object may be unknown.
     Decoded stored =
         data != null && ObjectHeader.isMember(data)
@@ -248,6 +267,33 @@ public final class ObjectTransaction extends ObjectSnapshot {
               .formatted(get(new Ref<StoredCollection>(collectionOid)).name()));
     }
     return collection.writer;
+  }
+
+  private void replaceDamagedMember(long oid, Object value, RefusedException loadRefusal) {
+    MemberWriter<?> writer = getWriterOfDamagedMember(oid, loadRefusal);
+    UnknownFields fields = UnknownFields.find(value);
+    if (fields == null || !fields.isCleared()) {
+      throw new RefusedException(
+          loadRefusal.getCode(),
+          "%s. If no server has object %s intact, replace it with UnknownFields.clearFields(value)"
+              .formatted(loadRefusal.getMessage(), oid));
+    }
+    writer.writeDamagedMember(
+        this, oid, value, membership -> storeAt(oid, value, null, membership));
+  }
+
+  /** Throws {@code loadRefusal} unless {@code oid} is a damaged member of an open collection. */
+  private MemberWriter<?> getWriterOfDamagedMember(long oid, RefusedException loadRefusal) {
+    if (loadRefusal.getCode() == ErrorCode.DAMAGED_RECORD) {
+      byte[] key = StoredCollection.createMemberEntry(oid).key();
+      for (IndexedCollection<?> collection : database.collectionByOid.values()) {
+        Optional<StoredCollection> stored = find(collection.definitions);
+        if (stored.isPresent() && openMap(stored.get().getMembersHandle()).findEntry(key) != null) {
+          return collection.writer;
+        }
+      }
+    }
+    throw loadRefusal;
   }
 
   private void storeRoots(Map<String, Ref<?>> roots) {

@@ -2,7 +2,8 @@ package dev.tidemark.protocol;
 
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
-import java.util.OptionalLong;
+import java.nio.charset.StandardCharsets;
+import java.util.stream.LongStream;
 
 /**
  * The part of a typed object's CBOR header that servers read. Each method reads {@code data} from
@@ -29,6 +30,10 @@ public final class TypedObjects {
   private static final int SHORT_PREFIX = 0xd9d9f783;
   private static final int LONG_PREFIX = 0xd9d9f785;
   private static final int MEMBER_PREFIX = 0xd9d9f786;
+
+  /** {@code tag 55799 [1, "tidemark.Collection",} */
+  private static final byte[] COLLECTION_PREFIX =
+      "\331\331\367\203\001\163tidemark.Collection".getBytes(StandardCharsets.ISO_8859_1);
 
   /** The first byte of a non-negative integer key is this plus the integer's length. */
   private static final int ZERO_KEY = 0x20;
@@ -64,19 +69,27 @@ public final class TypedObjects {
     }
   }
 
-  /** Returns the OID of the first reference in {@code data}, if that is a typed object with one. */
-  public static OptionalLong findFirstReference(ByteBuffer data) {
+  /** Returns whether {@code data} holds the definitions of an indexed collection. */
+  public static boolean isCollection(ByteBuffer data) {
+    int length = COLLECTION_PREFIX.length;
+    return data.remaining() > length
+        && data.slice(data.position(), length).equals(ByteBuffer.wrap(COLLECTION_PREFIX));
+  }
+
+  /** Returns the OID of each reference in {@code data}, in order, if that is a typed object. */
+  public static LongStream streamReferences(ByteBuffer data) {
     if (!isTypedObject(data)) {
-      return OptionalLong.empty();
+      return LongStream.empty();
     }
     ByteBuffer input = data.slice();
+    LongStream.Builder oids = LongStream.builder();
     try {
       while (input.hasRemaining()) {
         int initialByte = Byte.toUnsignedInt(input.get(input.position()));
         int majorType = initialByte >> 5;
         long argument = readArgument(input);
         if (majorType == TAG_TYPE && argument == REFERENCE_TAG) {
-          return OptionalLong.of(readArgument(input));
+          oids.add(readArgument(input));
         }
         // The chunks of a string of indefinite length are items of their own.
         if ((majorType == BYTE_STRING_TYPE || majorType == TEXT_STRING_TYPE)
@@ -84,9 +97,9 @@ public final class TypedObjects {
           input = input.slice().position(Math.toIntExact(argument));
         }
       }
-      return OptionalLong.empty();
+      return oids.build().filter(oid -> oid >= 0 && oid <= Limits.MAX_OID);
     } catch (BufferUnderflowException | IllegalArgumentException | ArithmeticException _) {
-      return OptionalLong.empty(); // An application's own bytes may have the same prefix.
+      return LongStream.empty(); // An application's own bytes may have the same prefix.
     }
   }
 

@@ -11,6 +11,8 @@ import dev.tidemark.protocol.Write;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.tree.KeyInterval;
+import dev.tidemark.tree.NodeEnvelopes;
+import dev.tidemark.tree.NodeSource;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.BufferUnderflowException;
@@ -67,8 +69,7 @@ final class MemberGuard {
           && !writtenOids.contains(collectionOid)) {
         return createRefusal(oid, collectionOid);
       }
-      Version previous = findIntactVersion(versions, oid, publishedTid);
-      long previousOid = findCollectionOid(previous == null ? null : previous.envelope());
+      long previousOid = findStoredCollectionOid(versions, oid, publishedTid);
       // A deleted collection has no indexes to maintain, and its OID cannot be written again.
       if (previousOid == TypedObjects.NO_COLLECTION
           || writtenOids.contains(previousOid)
@@ -98,7 +99,8 @@ final class MemberGuard {
    * counts.
    */
   private static List<MapFootprint> selectMemberMaps(Footprint footprint, Version definitions) {
-    OptionalLong rootOid = TypedObjects.findFirstReference(viewData(definitions.envelope()));
+    OptionalLong rootOid =
+        TypedObjects.streamReferences(viewData(definitions.envelope())).findFirst();
     return footprint.maps().stream()
         .filter(map -> rootOid.isEmpty() || map.rootOid() == rootOid.getAsLong())
         .toList();
@@ -127,10 +129,41 @@ final class MemberGuard {
     return false;
   }
 
+  /** Returns the collection of the stored object {@code oid}, also if its record is damaged. */
+  private long findStoredCollectionOid(ReplacedVersions versions, long oid, long tid) {
+    Version version = findIntactVersion(versions, oid, tid);
+    if (version != null) {
+      return findCollectionOid(version.envelope());
+    }
+    return oid == ROOT_OID || store.getCurrentTid(oid) <= 0
+        ? TypedObjects.NO_COLLECTION
+        : searchMemberMaps(versions, oid, tid);
+  }
+
   /**
-   * Returns null for an absent record, and for one that is damaged on every server, which only a
-   * byte-level write can replace.
+   * Returns the named root whose map of members has {@code oid}. It throws if object 0 is damaged,
+   * so that must be replaced first.
    */
+  private long searchMemberMaps(ReplacedVersions versions, long oid, long tid) {
+    NodeSource nodes =
+        nodeOid -> NodeEnvelopes.decodeNode(nodeOid, versions.loadVersion(nodeOid, tid).envelope());
+    ByteBuffer roots = viewData(versions.loadVersion(ROOT_OID, tid).envelope());
+    for (long namedOid : TypedObjects.streamReferences(roots).toArray()) {
+      Version named = findIntactVersion(versions, namedOid, tid);
+      ByteBuffer data = viewData(named == null ? null : named.envelope());
+      if (TypedObjects.isCollection(data)
+          && TypedObjects.streamReferences(data)
+              .limit(1)
+              .filter(mapOid -> store.getCurrentTid(mapOid) > 0)
+              .anyMatch(
+                  mapOid -> nodes.findEntry(mapOid, TypedObjects.encodeMemberKey(oid)) != null)) {
+        return namedOid;
+      }
+    }
+    return TypedObjects.NO_COLLECTION;
+  }
+
+  /** Returns null for an absent record, and for one that is damaged on every server. */
   private @Nullable Version findIntactVersion(ReplacedVersions versions, long oid, long tid) {
     try {
       return store.getCurrentTid(oid) > 0 ? versions.loadVersion(oid, tid) : null;

@@ -1,0 +1,138 @@
+package dev.tidemark.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.client.RefusedException;
+import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.client.Transaction;
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.testkit.EmbeddedServer;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The only server has no intact record of one member, nor of a named root that is no member. */
+class DamagedMemberTest {
+  record Post(String slug, String title) {}
+
+  private static final String MARKER = "q7x2k9w4z1v8";
+  private static final Post INTACT_POST = new Post("gale", "old wind");
+  private static final Index<Post, String, String> BY_SLUG =
+      Index.declareUnique("bySlug", Post.class, String.class, Post::slug)
+          .including(String.class, post -> post.title().substring(0, 3));
+  private static final Index<Post, String, Void> BY_INITIAL =
+      Index.declareMultiValued(
+          "byInitial",
+          Post.class,
+          String.class,
+          post -> Stream.of(post.title().split(" ")).map(word -> word.substring(0, 1)).toList());
+
+  @TempDir Path directory;
+  private EmbeddedServer server;
+  private TidemarkClient client;
+  private ObjectDatabase database;
+  private IndexedCollection<Post> posts;
+  private Ref<Post> member;
+  private Ref<Post> nonMember;
+  private byte[] memberData;
+
+  @BeforeEach
+  void createDamagedDatabase() throws IOException {
+    openDatabase();
+    member = database.run(tx -> posts.insert(tx, new Post("tide", "old " + MARKER)));
+    database.run(tx -> posts.insert(tx, INTACT_POST));
+    nonMember =
+        database.run(tx -> tx.getOrCreateRoot("note", Post.class, () -> new Post("fog", MARKER)));
+    memberData = client.read(tx -> tx.load(member.oid()));
+    server.getServer().getCore().takeCheckpoint();
+    closeDatabase();
+    try (Stream<Path> files = Files.walk(directory)) {
+      for (Path file : files.filter(path -> path.endsWith("objects/00000001.segment")).toList()) {
+        String content = Files.readString(file, StandardCharsets.ISO_8859_1);
+        Files.writeString(
+            file,
+            content.replace(MARKER, "-".repeat(MARKER.length())),
+            StandardCharsets.ISO_8859_1);
+      }
+    }
+    openDatabase();
+    for (Ref<Post> reference : List.of(member, nonMember)) {
+      assertThatThrownBy(() -> database.read(tx -> tx.get(reference)))
+          .isInstanceOfSatisfying(
+              RefusedException.class,
+              refusal -> assertThat(refusal.getCode()).isEqualTo(ErrorCode.DAMAGED_RECORD));
+    }
+  }
+
+  @AfterEach
+  void closeDatabase() {
+    client.close();
+    server.close();
+  }
+
+  @Test
+  void byteLevelWriteReplacesOnlyTheNonMember() {
+    for (Consumer<Transaction> write :
+        List.<Consumer<Transaction>>of(
+            tx -> tx.delete(member.oid()),
+            tx -> tx.store(member.oid(), new byte[1]),
+            tx -> tx.allowDanglingReferences().store(member.oid(), memberData),
+            tx -> tx.checkCurrent(posts.definitions.oid()).delete(member.oid()))) {
+      try (Transaction transaction = client.begin()) {
+        write.accept(transaction);
+        assertThatThrownBy(transaction::commit)
+            .isInstanceOf(RefusedException.class)
+            .hasMessageContaining("indexed collection " + posts.definitions.oid());
+      }
+    }
+    client.run(tx -> tx.store(nonMember.oid(), new byte[1]));
+    assertThat(client.<byte[]>read(tx -> tx.load(nonMember.oid()))).hasSize(1);
+  }
+
+  @Test
+  void deleteRemovesTheEntries() {
+    database.run(tx -> tx.delete(member));
+    try (ObjectSnapshot snapshot = database.beginLatest()) {
+      assertThat(posts.select(snapshot, BY_INITIAL).equalTo("o").listValues())
+          .containsExactly(INTACT_POST);
+      assertThat(posts.checkIndexes(snapshot)).isEqualTo(new IndexReport(1, 3, List.of()));
+    }
+  }
+
+  @Test
+  void setWithClearedFieldsReplacesTheEntries() {
+    Post replacement = new Post("tide", "new");
+    assertThatThrownBy(() -> database.run(tx -> tx.set(member, replacement)))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("clearFields");
+    database.execute(
+        tx -> {
+          assertThatThrownBy(() -> tx.set(member, UnknownFields.clearFields(INTACT_POST)))
+              .isInstanceOf(UniqueViolationException.class);
+          assertThat(tx.getWriteCount()).isZero();
+          tx.set(member, UnknownFields.clearFields(replacement));
+        });
+    try (ObjectSnapshot snapshot = database.beginLatest()) {
+      assertThat(posts.find(snapshot, BY_SLUG, "tide")).contains(new Member<>(member, replacement));
+      assertThat(posts.select(snapshot, BY_SLUG).listIncluded()).containsExactly("old", "new");
+      assertThat(posts.checkIndexes(snapshot)).isEqualTo(new IndexReport(2, 5, List.of()));
+    }
+  }
+
+  private void openDatabase() {
+    server = EmbeddedServer.start(directory, Map.of());
+    client = server.createClientBuilder().connect();
+    database = ObjectDatabase.open(client, Post.class);
+    posts = database.openCollection("posts", Post.class, BY_SLUG, BY_INITIAL);
+  }
+}
