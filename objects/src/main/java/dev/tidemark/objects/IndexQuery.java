@@ -12,8 +12,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -138,14 +140,16 @@ public final class IndexQuery<T, K, V> {
 
   /** Returns the members' values. Those that are not cached are loaded together. */
   public List<T> listValues() {
-    return snapshot.getAll(listReferences(readEntries(1)));
+    return loadValues(readEntries(1));
   }
 
   /** Like {@link #listValues}, with each member's reference. */
   public List<Member<T>> listMembers() {
-    List<Ref<T>> references = listReferences(readEntries(1));
-    Iterator<T> values = snapshot.getAll(references).iterator();
-    return references.stream().map(reference -> new Member<>(reference, values.next())).toList();
+    List<TreeEntry> entries = readEntries(1);
+    Iterator<T> values = loadValues(entries).iterator();
+    return listReferences(entries).stream()
+        .map(reference -> new Member<>(reference, values.next()))
+        .toList();
   }
 
   /** Returns the values that the entries {@linkplain Index#including include}, nulls among them. */
@@ -159,9 +163,7 @@ public final class IndexQuery<T, K, V> {
     List<TreeEntry> withoutValue = new ArrayList<>(entries);
     withoutValue.removeIf(entry -> entry.value().length > 0);
     Iterator<T> members =
-        withoutValue.isEmpty()
-            ? Collections.emptyIterator()
-            : snapshot.getAll(listReferences(withoutValue)).iterator();
+        withoutValue.isEmpty() ? Collections.emptyIterator() : loadValues(withoutValue).iterator();
     List<V> values = new ArrayList<>(entries.size());
     for (TreeEntry entry : entries) {
       values.add(
@@ -198,7 +200,9 @@ public final class IndexQuery<T, K, V> {
       return Optional.empty();
     }
     Ref<T> reference = new Ref<>(MemberEntries.readMemberOid(index, entry));
-    return Optional.of(new Member<>(reference, snapshot.get(reference)));
+    T value = snapshot.get(reference);
+    checkEntry(entry, computeEntries(reference.oid(), value));
+    return Optional.of(new Member<>(reference, value));
   }
 
   void loadPaths(Collection<? extends K> keys) {
@@ -224,6 +228,41 @@ public final class IndexQuery<T, K, V> {
       entries.add(entry);
     }
     return entries;
+  }
+
+  private List<T> loadValues(List<TreeEntry> entries) {
+    List<Ref<T>> references = listReferences(entries);
+    List<T> values = snapshot.getAll(references);
+    // A range of a multi-valued index repeats its members.
+    Map<Ref<T>, List<Integer>> positionsByMember = new HashMap<>();
+    for (int position = 0; position < entries.size(); position++) {
+      positionsByMember
+          .computeIfAbsent(references.get(position), _ -> new ArrayList<>(1))
+          .add(position);
+    }
+    positionsByMember.forEach(
+        (member, positions) -> {
+          MemberEntries expected = computeEntries(member.oid(), values.get(positions.getFirst()));
+          positions.forEach(position -> checkEntry(entries.get(position), expected));
+        });
+    return values;
+  }
+
+  private MemberEntries computeEntries(long oid, T value) {
+    return index.memberType.isInstance(value)
+        ? MemberEntries.computeEntries(index, oid, value)
+        : MemberEntries.createEmpty(index);
+  }
+
+  private void checkEntry(TreeEntry entry, MemberEntries expectedEntries) {
+    if (!expectedEntries.containsEntryKey(entry.key())) {
+      throw new SchemaException(
+          "The index %s has object %s under the key %s, but its functions give another key or sort value: another code version declares it differently, or a byte-level write replaced the object. Build the index under a new name, and drop this one"
+              .formatted(
+                  index.name,
+                  MemberEntries.readMemberOid(index, entry),
+                  index.keyCodec.decode(entry.key())));
+    }
   }
 
   private List<Ref<T>> listReferences(List<TreeEntry> entries) {

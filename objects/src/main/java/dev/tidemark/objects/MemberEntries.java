@@ -122,6 +122,14 @@ final class MemberEntries {
     return checksum;
   }
 
+  /** Returns whether one of the entries has {@code entryKey}. */
+  boolean containsEntryKey(byte[] entryKey) {
+    int end = entryKey.length - suffix.length;
+    return end >= 0
+        && Arrays.equals(entryKey, end, entryKey.length, suffix, 0, suffix.length)
+        && slots[findSlot(computeCrc(new CRC32C(), entryKey, 0, end), entryKey, 0, end)] != 0;
+  }
+
   /** Visits the entry keys that {@code other} lacks. */
   void visitKeysNotIn(MemberEntries other, Consumer<byte[]> visitor) {
     boolean isComparable = other.getCount() > 0 && Arrays.equals(suffix, other.suffix);

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -269,6 +270,33 @@ class IndexedCollectionTest {
             "bySlug", Post.class, String.class, value -> value.day() == 39 ? null : value.slug());
     other.openCollection(name, Post.class, skipsOne, BY_SECTION, BY_WORD);
     assertWritesRefused(other, post, "bySlug");
+  }
+
+  @Test
+  void queryRefusesAMemberThatLacksTheKeyOfItsEntry() {
+    insertPosts(20);
+    ObjectDatabase other = SERVER.openDatabase(Post.class);
+    var lowerCaseSlug =
+        Index.declareUnique(
+            "bySlug", Post.class, String.class, post -> post.slug().toLowerCase(Locale.ROOT));
+    var absoluteDay =
+        Index.declareMultiValued(
+                "byWord", Post.class, String.class, post -> List.of(post.body().split(" ")))
+            .orderedBy(int.class, post -> Math.abs(post.day()));
+    var changed = other.openCollection(name, Post.class, lowerCaseSlug, BY_SECTION, absoluteDay);
+    Ref<Post> post = other.run(tx -> changed.insert(tx, new Post("Tide", "news", -7, "t", "all")));
+    try (ObjectSnapshot snapshot = database.beginLatest()) {
+      for (Supplier<?> query :
+          List.<Supplier<?>>of(
+              () -> posts.find(snapshot, BY_SLUG, "tide"),
+              () -> posts.select(snapshot, BY_SLUG).startingWith("t").listValues(),
+              () -> posts.select(snapshot, BY_WORD).equalTo("all").listMembers())) {
+        assertThatThrownBy(query::get)
+            .isInstanceOf(SchemaException.class)
+            .hasMessageContaining("object " + post.oid());
+      }
+      assertThat(posts.find(snapshot, BY_SLUG, "s19")).isPresent();
+    }
   }
 
   @Test
