@@ -35,6 +35,7 @@ public final class IndexQuery<T, K, V> {
   private final ObjectSnapshot snapshot;
   private final Index<T, K, V> index;
   private final MapHandle handle;
+  private final Ref<StoredCollection> definitions;
 
   // Assigned only on a new copy.
   private KeyInterval interval = KeyInterval.ALL;
@@ -43,10 +44,15 @@ public final class IndexQuery<T, K, V> {
   private boolean descending;
   private int limit = Integer.MAX_VALUE;
 
-  IndexQuery(ObjectSnapshot snapshot, Index<T, K, V> index, MapHandle handle) {
+  IndexQuery(
+      ObjectSnapshot snapshot,
+      Index<T, K, V> index,
+      MapHandle handle,
+      Ref<StoredCollection> definitions) {
     this.snapshot = snapshot;
     this.index = index;
     this.handle = handle;
+    this.definitions = definitions;
   }
 
   public IndexQuery<T, K, V> equalTo(K key) {
@@ -182,9 +188,11 @@ public final class IndexQuery<T, K, V> {
 
   /**
    * Makes the commit conflict if an entry under the selected keys, present or absent, is written
-   * after the snapshot. The limit does not narrow the check.
+   * after the snapshot, or if a build or drop of an index starts or ends. The limit does not narrow
+   * the check.
    */
   public IndexQuery<T, K, V> checkCurrent(ObjectTransaction transaction) {
+    transaction.checkCurrent(definitions); // Writers skip an index that is being dropped.
     transaction.openMap(handle).checkCurrent(interval);
     if (intersection != null) {
       byte[] second = intersection.second();
@@ -312,7 +320,7 @@ public final class IndexQuery<T, K, V> {
   }
 
   private IndexQuery<T, K, V> copyQuery() {
-    IndexQuery<T, K, V> copy = new IndexQuery<>(snapshot, index, handle);
+    IndexQuery<T, K, V> copy = new IndexQuery<>(snapshot, index, handle, definitions);
     copy.interval = interval;
     copy.intersection = intersection;
     copy.lastKey = lastKey;

@@ -125,7 +125,7 @@ public final class IndexedCollection<T> {
       throw new IncompleteIndexException(collection.name(), index.name, snapshot.getSnapshotTid());
     }
     var _ = declarations.getSampledDeclaration(snapshot, collection, stored, false);
-    return new IndexQuery<>(snapshot, index, stored.getHandle());
+    return new IndexQuery<>(snapshot, index, stored.getHandle(), definitions);
   }
 
   /** Returns whether queries can use {@code index} in {@code snapshot}. */

@@ -218,6 +218,17 @@ class IndexedCollectionTest {
   }
 
   @Test
+  void queryCheckConflictsWithAnInsertDuringADrop() {
+    try (ObjectTransaction reader = database.begin()) {
+      posts.select(reader, BY_SECTION).equalTo("news").checkCurrent(reader);
+      reader.create(createPost(0));
+      database.run(tx -> posts.lifecycle.startDrop(tx, BY_SECTION.getName()));
+      database.run(tx -> posts.insert(tx, new Post("s", "news", 1, "t", "a")));
+      assertThatThrownBy(reader::commit).isInstanceOf(ConflictException.class);
+    }
+  }
+
+  @Test
   void codeWithoutAnIndexReadsButCannotWrite() {
     Ref<Post> post = insertPosts(1).getFirst();
     ObjectDatabase other = SERVER.openDatabase(Post.class);
