@@ -82,7 +82,7 @@ final class Declarations<T> {
         || (sample.memberCount() < (isWrite ? SAMPLE_SIZE : 1)
             && sample.snapshotTid() != snapshot.getSnapshotTid())) {
       // A snapshot of its own keeps these reads out of a serializable transaction's checks.
-      try (ObjectSnapshot separate = snapshot.database.beginAt(snapshot.getSnapshotTid())) {
+      try (ObjectSnapshot separate = snapshot.beginSeparateSnapshot()) {
         samples.put(stored.root().oid(), checkSample(separate, collection, stored));
       }
     }

@@ -30,7 +30,9 @@ final class FieldLossCheck {
         readRecords,
         source -> {
           // A snapshot of its own lacks this transaction's writes, and adds no read check.
-          try (ObjectSnapshot separate = database.beginAt(snapshotTid)) {
+          try (ObjectSnapshot separate =
+              new ObjectSnapshot(
+                  database, ObjectSnapshot.beginSeparateRead(database.getClient(), transaction))) {
             return source.isUnchanged(separate);
           }
         });

@@ -71,7 +71,7 @@ final class IndexVerifier {
     Scan scan = lastScan;
     if (scan.findResult(snapshot, index) == null) {
       // A snapshot of its own keeps these reads out of a serializable transaction's checks.
-      try (ObjectSnapshot separate = database.beginAt(snapshot.getSnapshotTid())) {
+      try (ObjectSnapshot separate = snapshot.beginSeparateSnapshot()) {
         scan = startScan(collection);
         while (scan.nextOid() != END_OF_SCAN) {
           scan = scanBatch(separate, collection, scan);

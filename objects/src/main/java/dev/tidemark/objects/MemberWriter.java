@@ -99,7 +99,7 @@ final class MemberWriter<T> {
       Consumer<Membership> objectWrite) {
     Map<MapHandle, List<byte[]>> keysByIndex;
     // Only a write of the member changes its entries, so the scan needs no read checks.
-    try (ObjectSnapshot separate = transaction.database.beginAt(transaction.getSnapshotTid())) {
+    try (ObjectSnapshot separate = transaction.beginSeparateSnapshot()) {
       keysByIndex = separate.readWithoutCacheAdmission(() -> scanEntryKeys(separate, oid));
     }
     writeMember(

@@ -156,6 +156,21 @@ public sealed class ObjectSnapshot implements AutoCloseable permits ObjectTransa
     }
   }
 
+  /** Returns a typed view of {@link #beginSeparateRead}. */
+  ObjectSnapshot beginSeparateSnapshot() {
+    return new ObjectSnapshot(database, beginSeparateRead(database.getClient(), transaction));
+  }
+
+  /**
+   * Begins a read with the snapshot and the cache admission of {@code transaction}, but without its
+   * writes and read checks.
+   */
+  static ReadTransaction beginSeparateRead(TidemarkClient client, ReadTransaction transaction) {
+    ReadTransaction separate = client.beginAt(transaction.getSnapshotTid());
+    separate.setCacheAdmission(transaction.isCacheAdmissionEnabled());
+    return separate;
+  }
+
   Map<String, Ref<?>> getRoots() {
     return find(ROOTS).map(Roots::entries).orElse(Map.of());
   }

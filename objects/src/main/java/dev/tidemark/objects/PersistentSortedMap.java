@@ -346,7 +346,7 @@ public final class PersistentSortedMap<K, V> {
       return map;
     }
     // A cursor of the transaction retains a checksum of each entry, so only own writes use one.
-    try (ObjectSnapshot separate = transaction.database.beginAt(transaction.getSnapshotTid())) {
+    try (ObjectSnapshot separate = transaction.beginSeparateSnapshot()) {
       MapReader entries = map.getWriteCount() > 0 ? map : separate.openMap(handle);
       EntryStreams.streamCursor(entries.openCursor(KeyInterval.ALL, false))
           .forEach(entry -> recordUnreadRemoval(transaction, entry));
@@ -395,7 +395,7 @@ public final class PersistentSortedMap<K, V> {
   /** Throws unless the lowest or the highest stored key decodes. Returns false if there is none. */
   private boolean checkKeySample(ObjectSnapshot snapshot) {
     // A snapshot of its own keeps these reads out of a serializable transaction's checks.
-    try (ObjectSnapshot separate = snapshot.database.beginAt(snapshot.getSnapshotTid())) {
+    try (ObjectSnapshot separate = snapshot.beginSeparateSnapshot()) {
       KeyRange<K, K> keys = new KeyRange<>(separate, this, this::decodeKey);
       try {
         return keys.findFirst().isPresent();

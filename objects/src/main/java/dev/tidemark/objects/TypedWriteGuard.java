@@ -64,7 +64,7 @@ final class TypedWriteGuard implements WriteGuard {
       checkNotMember(oid, data);
     } else if (uncheckedOids.contains(oid) && ObjectHeader.isMember(data)) {
       // This write would hide the unchecked replacement from the primary.
-      try (ReadTransaction snapshot = client.beginAt(transaction.getSnapshotTid())) {
+      try (ReadTransaction snapshot = ObjectSnapshot.beginSeparateRead(client, transaction)) {
         checkReplacedVersion(snapshot, oid);
       }
       uncheckedOids.remove(oid);

@@ -98,6 +98,29 @@ class BatchWorkTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void clearFollowsCacheAdmission(boolean isEnabled) {
+    PersistentSortedMap<Integer, Draft> map =
+        SERVER
+            .openDatabase(Draft.class)
+            .run(
+                tx -> {
+                  var created = PersistentSortedMap.create(tx, Integer.class, Draft.class, 256);
+                  for (int key = 0; key < 500; key++) {
+                    created.put(tx, key, new Draft(key));
+                  }
+                  return created;
+                });
+    ObjectDatabase other = SERVER.openDatabase(Draft.class);
+    try (ObjectTransaction transaction = other.begin()) {
+      transaction.unwrap().setCacheAdmission(isEnabled);
+      map.clear(transaction);
+
+      assertThat(other.getClient().getStatistics().cacheEntryCount() > 0).isEqualTo(isEnabled);
+    }
+  }
+
   record Outlier(int number) {}
 
   @Test
