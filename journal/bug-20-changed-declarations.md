@@ -26,4 +26,6 @@ normalizes stored values now makes them unreadable until it is changed. A handle
 (`SchemaMismatchTest.adoptedEnumNameRefusesStringKeys`). Before that, a set of the enum constant `NEWS` and a set of the string "NEWS"
 have identical bytes in the handle and the nodes, except for the root's OID (compared on data that 0.2.0 wrote). So code that declares
 `String` cannot distinguish them, and must accept or refuse both. Refusing both would stop every program of 0.2 that writes string keys, to prevent an exception that loses
-nothing. Expected failure: `handleWithoutEnumNameRefusesWritesOfStrings`.
+nothing. A migration has the same bytes as its input, so it needs the application to state the type, which is `adoptKeyType`. A handle format that
+0.2 cannot rewrite would stop its clients.
+Expected failure: `handleWithoutEnumNameRefusesWritesOfStrings`.

@@ -35,8 +35,8 @@ code, whether or not it had written an entry.
 
 **Two more bypasses.**
 - `MemberGuard` took an unreadable record for a non-member, also if its repair had only timed out. It now refuses the commit with `DAMAGED_RECORD`
-  unless every other server has answered that it lacks the record. So in a typed database, overwriting a damaged object needs all members up. A member that
-  no server has intact can still be replaced, and its entries stay: nothing else can remove that record. Test: `MemberGuardTest`.
+  unless every other server has answered that it lacks the record. So in a typed database, overwriting a damaged object needs all members up. For a member that
+  no server has intact, see [bug 160](bug-160-damaged-member-keeps-entries.md). Test: `MemberGuardTest`.
 - An independent model-written test of the clients stored a non-member's bytes over a member, wrapped the transaction, and called `add`. The primary saw one
   member replace another, and the old entries stayed. A typed write that makes such an object a member now loads its version at the snapshot.
   Test: `memberThatWasReplacedBeforeWrapCannotBeAdded`.
@@ -44,12 +44,18 @@ code, whether or not it had written an entry.
 Two suspicions did not reproduce, and have tests: `replaceWithMap` is refused like any other replacement, and a constructor with a random default does not
 rewrite the definitions.
 
+**Queries check their results.** A query that loads a member applies the index's functions to it, and throws unless they give the entry's key and sort value. So it never returns a
+member under a key that the member lacks. It does not compare the checksum, which would refuse a correct match when a newer JDK splits another word of the text differently. A cached `listValues` of 20 members with
+1,000 words each took 793 to 939 µs, against 58 to 108 µs with the client of 0.2.0, and a `find` 0.67 to 0.73 against 0.42 to 0.76 µs (three alternating runs on a busy host, each the best of 15 rounds).
+Test: `queryRefusesAMemberThatLacksTheKeyOfItsEntry`.
+
 **Open.** No check can prevent the remaining duplicates. Process A has the function `f` and inserts `u`. Process B then inserts `v`,
 where `f(u) = f(v)`. B's function `g` equals `f` except at `v`, so it takes another key, and A finds two members with one key. Compare
 this with the run in which A has `g` too, and both inserts must be saved. A stores results for finitely many values; choose `v` outside
 them. Then B and the servers see the same bytes in both runs, so they decide alike. Only the code differs, but its equivalence is
 undecidable, and a comparison of its hash would refuse every new build. A could detect the damage afterwards, by reading every member
-that others write; `checkIndexes` does that.
+that others write; `checkIndexes` does that. The argument holds for any stored format. A lookup of the absent key, and a query that reads only entries, load no member to check.
+A mandatory version number for each function would refuse every program of 0.2, and a new index name already is one.
 
 **Tests.** `IndexedCollectionTest.serversRefuseByteLevelWritesOfMembers`, `byteLevelWriteBesideATypedOneIsRefused`,
 `byteLevelWriteKeepsUniqueKeys`, `byteLevelWriteThatChecksTheDefinitionsIsRefused`

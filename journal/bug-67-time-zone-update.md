@@ -16,4 +16,7 @@
 public factory validates the offset against the zone's rules, `ZoneId` is sealed, and a provider cannot register an ID twice. So only
 deserialization creates one. The error now names the cause, and the remedy: a `String` component reads the stored text.
 
+A format change does not help: the stored text is already complete, and the obstacle is the construction of the Java value. The private constructor needs
+`--add-opens` in the application's JVM, or the deprecated `Unsafe`. Refusing future dates at the write would break programs of 0.2, and updates also correct past offsets.
+
 **Test.** Expected failure: `ZoneUpdateTest.offsetOfEarlierRulesIsKept`.

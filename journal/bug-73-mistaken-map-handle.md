@@ -20,8 +20,16 @@ accepts one shape. One in its envelope makes servers of 0.2 and 0.3 compute diff
 Existing maps and earlier exports have neither the size nor, in an export, the kind, and equal bytes can come from either handle.
 
 No check can fix those. `NodeEnvelopes.encodeNode` has no size parameter, so an empty map of 256 and one of 4,096 bytes a node are stored alike. A write with 4,096 must be refused
-for the first and saved for the second, from equal states. The same holds for the kind in an old export. New maps could store their size once no member runs 0.2.
-That needs a replicated format switch, and was not tried.
+for the first and saved for the second, from equal states. The same holds for the kind in an old export.
+
+**Failed attempt: the size in a new root's envelope** (`experiments/node-size-in-root/changes.patch`, on c766ea1d). The reference list is the only part of a root that
+clients of 0.2 let grow, and each element must name an existing object. So a new root listed its own OID once for each doubling of its size, and the primary refused a larger class.
+The expected failure below passed, and a client of 0.2.0 wrote the map. But with one of three servers on 0.2.0, `verify` reported that the servers disagree about the root, and still did
+after the last upgrade. Without the patch, both runs were clean. Diverged replicas are worse than this bug, which loses no entry.
+
+That leaves a format that is switched on only after the last member of 0.2 is gone, and that excludes such members afterwards. It was not built: it changes consensus and the upgrade, and
+would still miss every existing map and, with this encoding, sizes within one doubling. A separate object for the size needs no switch, but doubles the objects of a counter, and clients of 0.2 would
+not delete it.
 
 **Tests.** `MapHandoverTest.nodesOfALargerHandleAreTakenOver` and `removalOfAStoredKeyAboveTheHandlesLimitIsNotIgnored`;
 `UncachedMapOperationsTest.importedMapKeepsItsKindAfterAWriteThroughAWrongHandle`. Expected failure:

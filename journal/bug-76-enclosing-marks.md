@@ -15,6 +15,10 @@ mark as a part of a word. A query that uses `splitText` finds the text; `createK
 - A rule for each index does not help a query that splits its own text, which does not know the index.
 - Clients of 0.2 would have to lose queries as well as writes, in every collection: any function may call `Words` for some member.
 
+A migration reaches only declared indexes, so the first point holds with any format. Two variants fail too:
+- Returning the whole word beside its parts makes a query for all keys of `splitText` miss the texts that 0.2 indexed.
+- Throwing in `createKey` at such a word breaks programs that split text themselves, for which that key is correct.
+
 A correction needs a second tokenizer under a new name.
 
 **Test.** Expected failure: `WordsTest.enclosingMarkIsPartOfAWord`.
