@@ -124,9 +124,7 @@ class DiskFaultTest {
         }
       }
       cluster.startServer(0);
-      waitUntil(
-          "the damage stops the server",
-          () -> cluster.getProcess(0).filter(ProcessHandle::isAlive).isEmpty());
+      waitUntil("the damage stops the server", () -> cluster.getProcess(0).isEmpty());
 
       restartServer(cluster, 0);
       assertThat(readLog(cluster, 0)).containsPattern("Moved the damaged state.*Index file");

@@ -188,9 +188,7 @@ class LostFilesTest {
   }
 
   private static void waitForStop(LocalCluster cluster, int index) {
-    TestCluster.waitUntil(
-        "the server stops",
-        () -> cluster.getProcess(index).filter(ProcessHandle::isAlive).isEmpty());
+    TestCluster.waitUntil("the server stops", () -> cluster.getProcess(index).isEmpty());
   }
 
   private static long createObject(String servers) {
