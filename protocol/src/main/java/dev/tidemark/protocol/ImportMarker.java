@@ -17,7 +17,10 @@ public final class ImportMarker {
 
   private ImportMarker() {}
 
-  /** Returns whether a commit with {@code label} may store the marker. Any commit may delete it. */
+  /**
+   * Returns whether a commit with {@code label} may store the marker. Any commit may delete it
+   * while it exists.
+   */
   public static boolean isImportLabel(String label) {
     return label.equals(LABEL) || label.equals(ZODB_LABEL);
   }

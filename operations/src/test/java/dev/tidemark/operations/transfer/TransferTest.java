@@ -395,6 +395,15 @@ class TransferTest {
   }
 
   @Test
+  void applicationCannotDeleteAnAbsentMarker() {
+    assertThatThrownBy(() -> reader.begin().delete(ImportMarker.OID).commit())
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("was never allocated");
+
+    assertThat(reader.beginLatest().loadVersion(ImportMarker.OID).startTid()).isZero();
+  }
+
+  @Test
   void applicationCannotStoreTheMarkerButCanDeleteIt() throws IOException {
     assertThatThrownBy(() -> reader.begin().store(ImportMarker.OID, DATA).commit())
         .isInstanceOf(RefusedException.class)

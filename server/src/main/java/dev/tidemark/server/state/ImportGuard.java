@@ -43,8 +43,10 @@ public final class ImportGuard {
   public static @Nullable Refused findRefusal(Vote vote, ObjectStore store, ReplicatedState state) {
     boolean writesMarker =
         !vote.writes().isEmpty() && vote.writes().getLast().oid() == ImportMarker.OID;
+    // The tombstone of an absent marker would count as the end of an import.
     if (writesMarker
-        && vote.writes().getLast().envelope() != null
+        && (vote.writes().getLast().envelope() != null
+            || store.getCurrentTid(ImportMarker.OID) <= 0)
         && isMarker(ImportMarker.OID, state)
         && !ImportMarker.isImportLabel(vote.label())) {
       return RESERVED;
