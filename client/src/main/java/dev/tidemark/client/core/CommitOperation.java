@@ -140,6 +140,7 @@ final class CommitOperation extends Operation<Long> implements Link.ReplyHandler
   @Override
   public void onLinkLost() {
     if (attempt != null) {
+      uploadPermit.recordLostLink();
       queryOutcome();
     }
   }

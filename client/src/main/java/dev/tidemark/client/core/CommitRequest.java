@@ -79,7 +79,7 @@ record CommitRequest(
   /** Returns the size under which an upload is announced, and refused if it can never fit. */
   long computeUploadBytes() {
     return Math.max(
-        VoteCost.MIN_ANNOUNCED_BYTES,
+        Math.min(computeCostBytes(), VoteCost.MIN_ANNOUNCED_BYTES),
         VoteCost.computeLimitedBytes(
             compressedWrites, (long) checkedOids.length + addedReferences.length));
   }

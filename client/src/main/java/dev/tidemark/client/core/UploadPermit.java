@@ -4,16 +4,22 @@ import dev.tidemark.client.UnavailableException;
 import dev.tidemark.protocol.Message.Reserve;
 import dev.tidemark.protocol.Units;
 import dev.tidemark.protocol.VoteCost;
+import dev.tidemark.protocol.wire.Frames;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes an operation wait with a large vote until the servers have the memory for it. A vote that
  * can never fit is refused before any of it is sent. Confined to the session's scheduler.
+ *
+ * <p>A server disconnects the sender of a chunked vote when its budget for partly received messages
+ * is full. So after a lost connection every chunked vote needs a permit, or the repeated uploads
+ * would fill that budget again.
  */
 final class UploadPermit {
   private final Operation<?> operation;
   private final CommitRequest request;
   private @Nullable HeldReservation reservation;
+  private int minAnnouncedBytes = VoteCost.MIN_ANNOUNCED_BYTES;
 
   UploadPermit(Operation<?> operation, CommitRequest request) {
     this.operation = operation;
@@ -25,7 +31,7 @@ final class UploadPermit {
     if (reservation != null) {
       return !isWaiting();
     }
-    if (request.computeCostBytes() < VoteCost.MIN_ANNOUNCED_BYTES) {
+    if (request.computeCostBytes() < minAnnouncedBytes) {
       return true;
     }
     long uploadBytes = request.computeUploadBytes();
@@ -49,6 +55,11 @@ final class UploadPermit {
         });
     operation.session.startOperation(requested.getAcquisition());
     return false;
+  }
+
+  /** Call it if the connection ends while the vote is unanswered. */
+  void recordLostLink() {
+    minAnnouncedBytes = Frames.CHUNK_BYTES;
   }
 
   /** Call it once the vote is answered or lost. */

@@ -71,6 +71,7 @@ final class VoteOperation extends Operation<VoteOperation.Grant> implements Link
 
   @Override
   public void onLinkLost() {
+    uploadPermit.recordLostLink();
     uploadPermit.release();
     restart();
   }

@@ -8,6 +8,7 @@ import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message.Conflict;
 import dev.tidemark.protocol.Message.Done;
+import dev.tidemark.protocol.Message.QueryOutcome;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.RenewReservation;
 import dev.tidemark.protocol.Message.Reserve;
@@ -18,6 +19,8 @@ import dev.tidemark.protocol.VoteCost;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reservations of locks and of memory, from the client's side. */
 class HeldReservationTest extends ScriptedSession {
@@ -81,6 +84,27 @@ class HeldReservationTest extends ScriptedSession {
         .hasMessageContaining("heap");
     expectRelease(permit.message().reservationId());
     server.expectNothing();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void chunkedVoteNeedsAPermitAfterALostConnection(boolean twoPhase) {
+    WritableSnapshot transaction = begin();
+    transaction.write(X, WritableSnapshot.AS_READ, Envelope.encode(new byte[100_000], new long[0]));
+    var _ = twoPhase ? transaction.vote() : transaction.commit();
+    server.expect(Vote.class);
+
+    reconnect();
+    if (!twoPhase) {
+      server.reply(server.expect(QueryOutcome.class), new Refused(ErrorCode.NOT_SAVED, "fenced"));
+    }
+    scheduler.advance(Duration.ofMillis(10));
+
+    Request<Reserve> permit = server.expect(Reserve.class);
+    assertThat(permit.message().uploadBytes()).isBetween(100_000L, 101_000L);
+    server.expectNothing();
+    server.reply(permit, GRANT);
+    server.expect(Vote.class);
   }
 
   private CompletableFuture<Long> commitLargeObject() {

@@ -28,7 +28,7 @@ public final class Frames {
 
   static final int MAGIC = 0x54444d4b;
   static final int PREAMBLE_BYTES = Integer.BYTES + Short.BYTES;
-  static final int CHUNK_BYTES = 64 << 10;
+  public static final int CHUNK_BYTES = 64 << 10;
 
   /** The number of chunked messages that may be in progress in one direction. */
   static final int LANE_COUNT = 4;
