@@ -181,6 +181,15 @@ class TestWrapperThatRefusesTheProbe:
     def test_stack_without_transformation_is_accepted(self, shared_deployment):
         open_read_only(shared_deployment, lambda storage: storage).close()
 
+    def test_connections_cannot_commit(self, shared_deployment):
+        with closing(open_read_only(shared_deployment, lambda storage: storage)) as database:
+            manager, root = open_connection(database)
+            root["written"] = True
+            with pytest.raises(ReadOnlyError):
+                manager.commit()
+            manager.abort()
+            assert "written" not in root
+
 
 @pytest.mark.parametrize("wrap", [HexStorage, lambda storage: HexStorage(HexStorage(storage))])
 def test_applied_wrapper_is_accepted_behind_a_read_only_one(deployment, wrap):

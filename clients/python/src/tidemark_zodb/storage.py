@@ -74,6 +74,7 @@ class TidemarkStorage:
     ) -> None:
         self.socket_path = str(Path(socket_path).absolute())
         self._read_only = read_only
+        self._is_wrapper_read_only: Callable[[], bool] = lambda: False
         self._server_sync = server_sync
         self._pool = ConnectionPool(Endpoint(self.socket_path, timeout))
         self._snapshots = SnapshotTracker(self._pool, server_sync)
@@ -94,6 +95,10 @@ class TidemarkStorage:
         instance._pool.endpoint = endpoint
         instance._wrapping = self._wrapping.derive_for_instance()
         instance._reads_snapshots = True
+        # A wrapper that forwards this call does not see the instance's commits.
+        connection = find_caller(Connection, "__init__")
+        if connection is not None:
+            instance._is_wrapper_read_only = connection.db().storage.isReadOnly
         return instance
 
     def before_instance(self, before: bytes) -> HistoricalInstance:
@@ -335,7 +340,7 @@ class TidemarkStorage:
         return commit
 
     def _check_writable(self) -> None:
-        if self._read_only:
+        if self.isReadOnly():
             raise ReadOnlyError()
 
     # Description, and what Tidemark does not do.
@@ -352,7 +357,7 @@ class TidemarkStorage:
         return f"tidemark:{endpoint.database_id}:{endpoint.cluster_id}"
 
     def isReadOnly(self) -> bool:
-        return self._read_only
+        return self._read_only or self._is_wrapper_read_only()
 
     def getSize(self) -> int:
         """Return 0, which stands for an unknown size; ``tidemark status`` reports disk use."""
