@@ -343,6 +343,34 @@ class CommitAdmissionTest {
     assertThat(moved).isInstanceOf(Saved.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"CLEAR", "DELETE"})
+  void danglingReferenceMayMoveOutOfARemovedMapButNotMultiply(MapWrite.Action action) {
+    long[] targetOids = {2};
+    createMap(5_000);
+    client.commit(createObject(2, 1));
+    client.commit(createWrite(ROOT_OID, 4096, map -> map.put(createLink(1, targetOids))));
+    client.commit(new Write(2, Write.BLIND, null));
+    client.commit(createMaps(3, 1));
+    Consumer<MapChanges> reset = map -> map.reset(action);
+    Consumer<MapChanges> put = map -> map.put(createLink(1, targetOids));
+    Write removal = createWrite(ROOT_OID, 4096, reset);
+    Write copy = createWrite(3, 4096, put);
+    List<Write> duplication =
+        action == MapWrite.Action.CLEAR
+            ? List.of(createWrite(ROOT_OID, 4096, reset.andThen(put)), copy)
+            : List.of(
+                removal,
+                createWrite(3, 4096, put.andThen(map -> map.put(createLink(2, targetOids)))));
+
+    Message duplicated = client.call(client.createVote(true, 0, NO_OIDS, targetOids, duplication));
+    Message moved =
+        client.call(client.createVote(true, 0, NO_OIDS, targetOids, List.of(removal, copy)));
+
+    assertThat(((Refused) duplicated).code()).isEqualTo(ErrorCode.DANGLING_REFERENCE);
+    assertThat(moved).isInstanceOf(Saved.class);
+  }
+
   @Test
   void additionsDoNotConflictAcrossAFailover() {
     createMap(0);

@@ -6,6 +6,7 @@ import dev.tidemark.server.state.NodeCachingStore;
 import dev.tidemark.tree.KeyOperations;
 import dev.tidemark.tree.NodeSource;
 import dev.tidemark.tree.TreeEntry;
+import dev.tidemark.tree.TreeNode;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -45,9 +46,14 @@ final class DanglingReferences {
       boolean created = map.write().action().isCreate();
       for (int index = 0; index < operations.getCount(); index++) {
         TreeEntry entry = operations.getEntry(index);
-        references.compareLists(
-            streamReferences(created ? null : nodes.findEntry(map.rootOid(), entry.key())),
-            streamReferences(entry));
+        TreeEntry previous = created ? null : nodes.findEntry(map.rootOid(), entry.key());
+        references.compareLists(streamReferences(previous), streamReferences(entry));
+        if (map.writesEveryKey()) {
+          // Otherwise subtractSubtree would subtract this entry a second time.
+          streamReferences(previous)
+              .filter(absentTargets::contains)
+              .forEach(oid -> references.countChanges.addTo(oid, 1));
+        }
       }
     }
     for (Write write : footprint.objectWrites()) {
@@ -55,12 +61,28 @@ final class DanglingReferences {
         references.gainedTargets.remove(write.oid());
       }
     }
-    return references
-        .gainedTargets
-        .longStream()
-        .filter(oid -> references.countChanges.get(oid) > 0)
-        .sorted()
-        .toArray();
+    references.gainedTargets.removeIf((long oid) -> references.countChanges.get(oid) <= 0);
+    for (MapFootprint map : footprint.maps()) {
+      if (map.writesEveryKey() && !map.write().action().isCreate()) {
+        references.subtractSubtree(nodes, map.rootOid());
+      }
+    }
+    return references.gainedTargets.longStream().sorted().toArray();
+  }
+
+  /** Subtracts the references of a cleared or deleted subtree, until no target has gained any. */
+  private void subtractSubtree(NodeSource nodes, long nodeOid) {
+    if (gainedTargets.isEmpty()) {
+      return;
+    }
+    TreeNode node = nodes.getNode(nodeOid);
+    for (long oid : node.collectReferencedOids()) {
+      if (!node.isLeaf()) {
+        subtractSubtree(nodes, oid);
+      } else if (gainedTargets.contains(oid) && countChanges.addTo(oid, -1) == 1) {
+        gainedTargets.remove(oid);
+      }
+    }
   }
 
   private void compareLists(LongStream previous, LongStream current) {
