@@ -24,7 +24,7 @@ public final class CommitRecord {
 
   /** The fields, whose tags are stored and never reused. */
   public enum Field {
-    /** {@code micros:8 [alternativeMicros:8]}. */
+    /** {@code micros:8 [[clientAhead:1] alternativeMicros:8]}. Version 0.2 reads only both ends. */
     TIME(1),
     /** UTF-8. */
     CLIENT_NAME(2),
@@ -43,6 +43,8 @@ public final class CommitRecord {
       this.tag = tag;
     }
   }
+
+  private static final int MAX_TIME_BYTES = 2 * Long.BYTES + 1;
 
   private final byte[] bytes;
 
@@ -93,19 +95,25 @@ public final class CommitRecord {
   }
 
   public CommitRecord withTime(CommitTime time) {
-    ByteBuffer value = ByteBuffer.allocate((time.isDisputed() ? 2 : 1) * Long.BYTES);
+    ByteBuffer value = ByteBuffer.allocate(MAX_TIME_BYTES);
     value.putLong(time.micros());
     if (time.isDisputed()) {
+      if (time.clientAhead()) {
+        value.put((byte) 1);
+      }
       value.putLong(time.alternativeMicros());
     }
-    return withField(Field.TIME, value.array());
+    return withField(Field.TIME, Arrays.copyOf(value.array(), value.position()));
   }
 
   /** Returns null for a commit from before version 0.2, whose TID is its only timestamp. */
   public @Nullable CommitTime getTime() {
     ByteBuffer value = ByteBuffer.wrap(getField(Field.TIME));
     return value.hasRemaining()
-        ? new CommitTime(value.getLong(0), value.getLong(value.limit() - Long.BYTES))
+        ? new CommitTime(
+            value.getLong(0),
+            value.getLong(value.limit() - Long.BYTES),
+            value.limit() == MAX_TIME_BYTES && value.get(Long.BYTES) != 0)
         : null;
   }
 

@@ -8,9 +8,14 @@ package dev.tidemark.protocol;
  * @param alternativeMicros equal to {@code micros}, unless the primary's wall clock disagreed and
  *     no other clock decided between the two; then it is the wall clock's reading. On a standalone
  *     server it can also be a client's reading
+ * @param clientAhead whether a client's clock disputed {@code micros} with a later time
  */
-public record CommitTime(long micros, long alternativeMicros) {
+public record CommitTime(long micros, long alternativeMicros, boolean clientAhead) {
   public static final CommitTime UNKNOWN = createExact(0);
+
+  public CommitTime(long micros, long alternativeMicros) {
+    this(micros, alternativeMicros, false);
+  }
 
   public static CommitTime createExact(long micros) {
     return new CommitTime(micros, micros);

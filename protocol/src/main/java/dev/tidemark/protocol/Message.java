@@ -109,7 +109,10 @@ public sealed interface Message {
    */
   record Pong(long sendNanos) implements Message {}
 
-  /** The client's clocks, in answer to {@link ReservedRequestIds#CLOCK_QUERY}. */
+  /**
+   * The client's clocks. With request ID 0 it answers {@link ReservedRequestIds#CLOCK_QUERY}; with
+   * another it precedes a commit. It has no reply.
+   */
   record ClockReading(long wallMicros, long monotonicNanos) implements Message {}
 
   /** Shows that a server which cannot answer a hello or ping yet is running. Renews no lease. */

@@ -23,6 +23,8 @@ final class Link {
     void onLinkLost();
   }
 
+  private static final long MIN_COMMIT_READING_INTERVAL_MICROS = 100_000;
+
   final String address;
   final long openNanos;
   final PendingFills fills = new PendingFills();
@@ -42,6 +44,8 @@ final class Link {
   private long lastRequestId;
   private long receivedChunkCount;
   private boolean flushNeeded;
+  private boolean clockQueryReceived;
+  private long lastCommitReadingMicros;
 
   /** Opens the connection; its events go to {@code session}. */
   Link(String address, Session session, Connector connector) {
@@ -79,10 +83,28 @@ final class Link {
 
   /** Sends a request and returns its ID. */
   long sendRequest(Message message, ReplyHandler handler) {
+    if (clockQueryReceived
+        && (message instanceof Message.Vote || message instanceof Message.Finish)) {
+      sendCommitReading();
+    }
     requests.put(++lastRequestId, handler);
     connection.send(lastRequestId, message);
     flushNeeded = true;
     return lastRequestId;
+  }
+
+  /** Lets a server whose clocks were paused detect that before it dates the next commit. */
+  private void sendCommitReading() {
+    Message.ClockReading reading = readClocks();
+    if (Math.abs(reading.wallMicros() - lastCommitReadingMicros)
+        >= MIN_COMMIT_READING_INTERVAL_MICROS) {
+      lastCommitReadingMicros = reading.wallMicros();
+      sendAndForget(reading);
+    }
+  }
+
+  private Message.ClockReading readClocks() {
+    return new Message.ClockReading(session.scheduler.getWallNanos() / 1000, session.getNanos());
   }
 
   /** Sends a request whose reply is of no interest. */
@@ -128,7 +150,8 @@ final class Link {
 
   void deliverReply(long requestId, Message reply) {
     if (requestId == ReservedRequestIds.CLOCK_QUERY) {
-      send(new Message.ClockReading(session.scheduler.getWallNanos() / 1000, session.getNanos()));
+      clockQueryReceived = true;
+      send(readClocks());
     } else if (requestId == ReservedRequestIds.CLAIM_NOTICE
         && reply instanceof Message.OidBlock unclaimed) {
       session.oidPool.discardOidsBelow(unclaimed.firstOid());

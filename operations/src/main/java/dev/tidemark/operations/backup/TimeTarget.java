@@ -13,7 +13,7 @@ import java.util.stream.LongStream;
  * certainly not after the time, the next one certainly is, and no later one contradicts that.
  *
  * <p>A recorded time is not trusted if it lies in the future, or well before that of an earlier
- * commit.
+ * commit. This machine's clock never overrules a client's, because it may be the server's clock.
  */
 final class TimeTarget {
   /** Twice the difference that the servers tolerate between their clocks. */
@@ -53,7 +53,7 @@ final class TimeTarget {
     long maxMicros = nowMicros + (time.isDisputed() ? MAX_DISPUTED_LEAD_MICROS : TOLERANCE_MICROS);
     long[] candidates =
         LongStream.of(time.micros(), time.alternativeMicros())
-            .filter(micros -> time.isKnown() && micros <= maxMicros)
+            .filter(micros -> time.isKnown() && (time.clientAhead() || micros <= maxMicros))
             .toArray();
     if (candidates.length == 0) {
       undecided |= firstAfterTid == 0;

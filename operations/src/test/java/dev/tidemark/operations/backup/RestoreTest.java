@@ -29,11 +29,14 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a restore refuses, and what the restored cluster must not take from its ancestor. */
@@ -230,6 +233,52 @@ class RestoreTest {
         .doesNotContain("Restored through TID " + laterTid);
   }
 
+  /**
+   * To a server, a pause of all its clocks is a forward step of its client's. The restore shares
+   * the server's clock.
+   */
+  @ParameterizedTest
+  @CsvSource({"PT1H, false", "PT1H, true", "P2D, false"})
+  void commitAfterAMachinePauseIsNotSelectedByAnEarlierTime(
+      Duration pause, boolean twoPhase, @TempDir Path original) throws Exception {
+    TidemarkClientBuilder builder = createServer(original);
+    AtomicBoolean paused = new AtomicBoolean();
+    ClockReadingFilter filter =
+        (requestId, reading) -> {
+          if (!paused.get()) {
+            return Optional.of(reading);
+          }
+          // The commit arrives before the answer to any query.
+          return requestId == 0
+              ? Optional.empty()
+              : Optional.of(
+                  new Message.ClockReading(
+                      reading.wallMicros() + pause.toNanos() / 1000,
+                      reading.monotonicNanos() + pause.toNanos()));
+        };
+    long laterTid;
+    try (TidemarkServer _ = startServer(original, InstantSource.system(), filter);
+        TidemarkClient client = builder.connect()) {
+      storeRoot(client);
+      var transaction = client.begin().store(TidemarkClient.ROOT_OID, new byte[1]);
+      if (twoPhase) {
+        transaction.vote();
+      }
+      paused.set(true);
+      // Exceeds the client's minimum interval between readings, as a real pause does.
+      Thread.sleep(150);
+      laterTid = twoPhase ? transaction.finish() : transaction.commit();
+    }
+    Instant timeDuringPause = Instant.now();
+    try (EmbeddedServer server = EmbeddedServer.start(original, Map.of())) {
+      storeRoot(server);
+      runBackup(server);
+    }
+
+    runRestore("--to=" + timeDuringPause).assertFailure(ExitCode.USAGE, "a clock was wrong");
+    runRestore("--to=" + laterTid).assertSuccess();
+  }
+
   @Test
   void secondRestoreStartsAboveTheAllocationsOfTheFirst() {
     createBackup();
@@ -337,6 +386,15 @@ class RestoreTest {
   /** Starts a server that gets no {@code ClockReading}, as with clients of version 0.2. */
   private static TidemarkServer startServerWithoutClockReadings(Path directory, InstantSource clock)
       throws IOException {
+    return startServer(directory, clock, (_, _) -> Optional.empty());
+  }
+
+  private interface ClockReadingFilter {
+    Optional<Message.ClockReading> filterReading(long requestId, Message.ClockReading reading);
+  }
+
+  private static TidemarkServer startServer(
+      Path directory, InstantSource clock, ClockReadingFilter filter) throws IOException {
     TidemarkServer server =
         TidemarkServer.start(
             ServerConfig.read(
@@ -346,7 +404,7 @@ class RestoreTest {
               @Override
               public ConnectionHandler accept(
                   Connection connection, Function<Connection, ConnectionHandler> core) {
-                return omitClockReadings(core.apply(connection));
+                return filterClockReadings(core.apply(connection), filter);
               }
 
               @Override
@@ -358,11 +416,16 @@ class RestoreTest {
     return server;
   }
 
-  private static ConnectionHandler omitClockReadings(ConnectionHandler handler) {
+  private static ConnectionHandler filterClockReadings(
+      ConnectionHandler handler, ClockReadingFilter filter) {
     return new ConnectionHandler() {
       @Override
       public void onMessage(long requestId, Message message) {
-        if (!(message instanceof Message.ClockReading)) {
+        if (message instanceof Message.ClockReading reading) {
+          filter
+              .filterReading(requestId, reading)
+              .ifPresent(filtered -> handler.onMessage(requestId, filtered));
+        } else {
           handler.onMessage(requestId, message);
         }
       }

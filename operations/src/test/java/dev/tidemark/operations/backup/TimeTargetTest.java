@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidemark.protocol.CommitTime;
 import dev.tidemark.server.command.CommandException;
-import dev.tidemark.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -69,14 +68,13 @@ class TimeTargetTest {
   }
 
   @Test
-  @ExpectedFailure(bug = 57, message = "a target two days before the second commit")
   void clockThatIsTwoDaysSlowDoesNotSelectALaterCommit() {
     long lagMicros = TimeUnit.DAYS.toMicros(2);
     TimeTarget target = new TimeTarget(toMicros(250), toMicros(10_000));
     target.addCommit(1, CommitTime.createExact(toMicros(100)));
     // A client has supplied the correct times as alternatives.
-    target.addCommit(2, new CommitTime(toMicros(200), toMicros(200) + lagMicros));
-    target.addCommit(3, new CommitTime(toMicros(300), toMicros(300) + lagMicros));
+    target.addCommit(2, new CommitTime(toMicros(200), toMicros(200) + lagMicros, true));
+    target.addCommit(3, new CommitTime(toMicros(300), toMicros(300) + lagMicros, true));
 
     assertThat(catchThrowable(target::findTid))
         .as("a target two days before the second commit")

@@ -36,6 +36,10 @@ public final class ClientClocks {
       return monotonicNanos - queryNanos >= 0 && replyNanos - monotonicNanos >= 0;
     }
 
+    boolean isExpired(long nowNanos) {
+      return nowNanos - replyNanos >= READING_LIFETIME_NANOS;
+    }
+
     long computeMinMicros(long nowNanos) {
       return wallMicros + (nowNanos - replyNanos) / 1000;
     }
@@ -63,11 +67,29 @@ public final class ClientClocks {
     if (reading.wallMicros() >= MIN_WALL_MICROS && reading.wallMicros() <= MAX_WALL_MICROS) {
       Readings previous = readingsByAddress.get(address);
       Reading first =
-          previous == null || previous.first().hasOtherOffset(reading) ? reading : previous.first();
+          previous == null
+                  || previous.first().hasOtherOffset(reading)
+                  || previous.last().hasOtherOffset(reading)
+              ? reading
+              : previous.first();
       readingsByAddress.putLast(address, new Readings(first, reading));
       if (readingsByAddress.size() > MAX_READING_COUNT) {
         readingsByAddress.pollFirstEntry();
       }
+    }
+  }
+
+  /**
+   * Records a reading that precedes a commit, if it proves that the client's clock has gained on
+   * the server's. Its bounds are wider than those of an answer to a query, so it otherwise adds
+   * nothing.
+   */
+  public synchronized void recordCommitReading(String address, Reading reading) {
+    Readings previous = readingsByAddress.get(address);
+    if (previous == null
+        || reading.wallMicros()
+            > previous.last().computeMinMicros(reading.replyNanos()) + TOLERANCE_MICROS / 2) {
+      recordReading(address, reading);
     }
   }
 
@@ -78,32 +100,44 @@ public final class ClientClocks {
         .removeIf(readings -> nowNanos - readings.last().replyNanos() > CONNECTED_READING_NANOS);
   }
 
-  /** Returns a client's time if that disputes {@code serverMicros}, and otherwise the latter. */
+  /**
+   * Returns a client's time if that disputes {@code serverMicros}, and otherwise the latter. Of
+   * several it returns the latest if that is ahead, since the readings that were queued during a
+   * pause arrive in any order; otherwise the earliest.
+   */
   synchronized long findAlternativeMicros(long serverMicros, long nowNanos) {
-    long alternativeMicros = serverMicros;
-    long disputeAgeNanos = Long.MAX_VALUE;
-    long confirmationAgeNanos = Long.MAX_VALUE;
+    long confirmationAgeNanos = findConfirmationAgeNanos(serverMicros, nowNanos);
+    long earliestMicros = serverMicros;
+    long latestMicros = serverMicros;
     for (Readings readings : readingsByAddress.values()) {
       Reading reading = readings.last();
-      long ageNanos = nowNanos - reading.replyNanos();
-      if (ageNanos >= READING_LIFETIME_NANOS) {
-        continue;
-      }
       long minMicros = reading.computeMinMicros(nowNanos);
-      long maxMicros = reading.computeMaxMicros(nowNanos);
-      if (minMicros > serverMicros + TOLERANCE_MICROS
-          || maxMicros < serverMicros - TOLERANCE_MICROS) {
-        long firstAgeNanos = nowNanos - readings.first().replyNanos();
-        if (firstAgeNanos <= disputeAgeNanos) {
-          disputeAgeNanos = firstAgeNanos;
-          alternativeMicros = minMicros;
-        }
-      } else if (minMicros >= serverMicros - TOLERANCE_MICROS
-          && maxMicros <= serverMicros + TOLERANCE_MICROS
-          && !reading.sharesServerClock()) {
-        confirmationAgeNanos = Math.min(confirmationAgeNanos, ageNanos);
+      if (!reading.isExpired(nowNanos)
+          && nowNanos - readings.first().replyNanos() < confirmationAgeNanos
+          && (minMicros > serverMicros + TOLERANCE_MICROS
+              || reading.computeMaxMicros(nowNanos) < serverMicros - TOLERANCE_MICROS)) {
+        earliestMicros = Math.min(earliestMicros, minMicros);
+        latestMicros = Math.max(latestMicros, minMicros);
       }
     }
-    return confirmationAgeNanos <= disputeAgeNanos ? serverMicros : alternativeMicros;
+    return latestMicros > serverMicros ? latestMicros : earliestMicros;
+  }
+
+  /**
+   * Returns the age of the last confirmation of {@code serverMicros}, or {@code Long.MAX_VALUE}. It
+   * counts from the query, because a pause may lie between the reading and its arrival.
+   */
+  private long findConfirmationAgeNanos(long serverMicros, long nowNanos) {
+    long ageNanos = Long.MAX_VALUE;
+    for (Readings readings : readingsByAddress.values()) {
+      Reading reading = readings.last();
+      if (!reading.isExpired(nowNanos)
+          && reading.computeMinMicros(nowNanos) >= serverMicros - TOLERANCE_MICROS
+          && reading.computeMaxMicros(nowNanos) <= serverMicros + TOLERANCE_MICROS
+          && !reading.sharesServerClock()) {
+        ageNanos = Math.min(ageNanos, nowNanos - reading.queryNanos());
+      }
+    }
+    return ageNanos;
   }
 }

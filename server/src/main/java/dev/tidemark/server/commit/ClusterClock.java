@@ -100,8 +100,7 @@ public final class ClusterClock {
       known = true;
       offsetMicros = wallOffsetMicros;
       lastAgreementMicros = uptimeMicros;
-      return new CommitTime(
-          wallMicros, clientClocks.findAlternativeMicros(wallMicros, monotonicNanos.getAsLong()));
+      return createCommitTime(wallMicros, wallMicros);
     }
     if (!known) {
       return CommitTime.UNKNOWN;
@@ -109,18 +108,21 @@ public final class ClusterClock {
     long micros = uptimeMicros + offsetMicros;
     // Without a second wall clock, a suspended machine and a wrong wall clock look the same.
     boolean confirmed = countAgreeing(listVoterOffsets(uptimeMicros), offsetMicros) > 0;
-    return new CommitTime(micros, confirmed ? micros : selectAlternativeMicros(micros, wallMicros));
+    return confirmed ? CommitTime.createExact(micros) : createCommitTime(micros, wallMicros);
   }
 
   /**
-   * Returns {@code wallMicros} or a client's time, whichever is farther from {@code micros}. If
-   * they lie on different sides of it, the later one keeps the commit out of restores to earlier
-   * times.
+   * The alternative is {@code wallMicros} or a client's time, whichever is farther from {@code
+   * micros}. If they lie on different sides of it, the later one keeps the commit out of restores
+   * to earlier times.
    */
-  private long selectAlternativeMicros(long micros, long wallMicros) {
+  private CommitTime createCommitTime(long micros, long wallMicros) {
     long clientMicros = clientClocks.findAlternativeMicros(micros, monotonicNanos.getAsLong());
     long latestMicros = Math.max(wallMicros, clientMicros);
-    return latestMicros > micros ? latestMicros : Math.min(wallMicros, clientMicros);
+    return new CommitTime(
+        micros,
+        latestMicros > micros ? latestMicros : Math.min(wallMicros, clientMicros),
+        /* clientAhead= */ clientMicros > micros);
   }
 
   /**

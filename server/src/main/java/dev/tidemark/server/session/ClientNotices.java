@@ -7,6 +7,7 @@ import dev.tidemark.protocol.ReservedRequestIds;
 import dev.tidemark.protocol.transport.Connection;
 import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.server.commit.ClientClocks;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -22,6 +23,9 @@ final class ClientNotices {
   private long notifiedOid;
   private long clockQueryNanos;
   private boolean clockQueryOpen;
+
+  /** The time of the last answered query, which precedes every later reading. */
+  private OptionalLong answeredQueryNanos = OptionalLong.empty();
 
   ClientNotices(Connection connection, SessionContext context) {
     this.connection = connection;
@@ -46,19 +50,24 @@ final class ClientNotices {
     }
   }
 
-  /** Ignores a reading that was not asked for. */
-  void recordClockReading(ClockReading reading) {
-    if (clockQueryOpen) {
+  /** A {@code requestId} of 0 marks an answer. Readings before the first answer are ignored. */
+  void recordClockReading(long requestId, ClockReading reading) {
+    if (requestId == 0 && clockQueryOpen) {
       clockQueryOpen = false;
+      answeredQueryNanos = OptionalLong.of(clockQueryNanos);
+      context.clientClocks().recordReading(connection.getRemoteAddress(), addTimeBounds(reading));
+    } else if (requestId != 0 && answeredQueryNanos.isPresent()) {
       context
           .clientClocks()
-          .recordReading(
-              connection.getRemoteAddress(),
-              new ClientClocks.Reading(
-                  reading.wallMicros(),
-                  reading.monotonicNanos(),
-                  clockQueryNanos,
-                  connection.getScheduler().getNanos()));
+          .recordCommitReading(connection.getRemoteAddress(), addTimeBounds(reading));
     }
+  }
+
+  private ClientClocks.Reading addTimeBounds(ClockReading reading) {
+    return new ClientClocks.Reading(
+        reading.wallMicros(),
+        reading.monotonicNanos(),
+        answeredQueryNanos.orElseThrow(),
+        connection.getScheduler().getNanos());
   }
 }

@@ -123,7 +123,7 @@ final class ClientSession extends Session {
       case FindTid(long minimumTid) ->
           answerFromChangeLog(
               requestId, () -> new FoundTid(context.catchUpReader().findTid(minimumTid)));
-      case Message.ClockReading reading -> notices.recordClockReading(reading);
+      case Message.ClockReading reading -> notices.recordClockReading(requestId, reading);
       case Barrier _ -> closeOnUnexpected(message);
       case Vote vote when vote.snapshotTid() > sentTid || vote.commitId().baseTid() > sentTid ->
           connection.send(

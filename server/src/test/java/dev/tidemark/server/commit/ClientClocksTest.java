@@ -59,6 +59,33 @@ class ClientClocksTest {
   }
 
   @Test
+  void olderQueuedReadingsDoNotOverruleTheLatestAfterAPause() {
+    advanceTime(Duration.ofMillis(1));
+    clocks.recordCommitReading(
+        "late", new ClientClocks.Reading(START_MICROS + 4_000_000, -1, 0, nowNanos));
+    advanceTime(Duration.ofMillis(1));
+    clocks.recordCommitReading(
+        "early", new ClientClocks.Reading(START_MICROS + 2_000_000, -1, 0, nowNanos));
+    assertThat(findAlternativeOffset()).isEqualTo(3_999_000);
+
+    clocks.recordReading(
+        "before the pause", new ClientClocks.Reading(START_MICROS, -1, 0, nowNanos));
+    assertThat(findAlternativeOffset()).isEqualTo(3_999_000);
+  }
+
+  @Test
+  void commitReadingDoesNotReplaceAConfirmation() {
+    recordReading("wrong", HOUR_MICROS, false);
+    recordReading("correct", 0, false);
+    advanceTime(Duration.ofSeconds(2));
+
+    clocks.recordCommitReading(
+        "correct", new ClientClocks.Reading(getServerMicros(), -1, 0, nowNanos));
+
+    assertThat(findAlternativeOffset()).isZero();
+  }
+
+  @Test
   void stepDiscardsTheReadingsOfClientsThatHaveLeft() {
     recordReading("departed", -HOUR_MICROS, true);
     advanceTime(Duration.ofMinutes(10));

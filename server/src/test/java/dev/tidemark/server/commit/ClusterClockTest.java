@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.protocol.CommitTime;
 import dev.tidemark.protocol.Tids;
-import dev.tidemark.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -128,11 +127,10 @@ class ClusterClockTest {
     wallErrorMicros[0] = steppedErrorMicros;
 
     assertThat(clock.readCommitTime())
-        .isEqualTo(new CommitTime(START_MICROS - 20_000_000, START_MICROS));
+        .isEqualTo(new CommitTime(START_MICROS - 20_000_000, START_MICROS, true));
   }
 
   @Test
-  @ExpectedFailure(bug = 57, message = "the time of the first commit after the pause")
   void firstCommitAfterAMachinePauseHasNoUndisputedEarlierTime() {
     voterIds = List.of(0);
     ClusterClock clock = clocks.getFirst();
@@ -143,6 +141,10 @@ class ClusterClockTest {
     assertTimeIsCorrect(0);
     // The pause stops the server's wall clock and monotonic clock, so elapsedMicros stays 0.
     long resumeMicros = START_MICROS + 4_000_000;
+    clock
+        .getClientClocks()
+        .recordCommitReading(
+            "client", new ClientClocks.Reading(resumeMicros, -1, getNanos(), getNanos()));
 
     assertThat(clock.readCommitTime())
         .as("the time of the first commit after the pause")
