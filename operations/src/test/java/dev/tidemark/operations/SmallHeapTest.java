@@ -2,14 +2,20 @@ package dev.tidemark.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.client.References;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.operations.backup.BackupCommand;
+import dev.tidemark.operations.backup.RestoreCommand;
 import dev.tidemark.operations.transfer.ExportCommand;
+import dev.tidemark.protocol.Compression;
+import dev.tidemark.protocol.Envelope;
 import dev.tidemark.server.command.Commands;
 import dev.tidemark.testkit.EmbeddedServer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -43,8 +49,44 @@ class SmallHeapTest {
     }
   }
 
-  /** Returns the command's output. */
+  /** As an array, the list would take 229 MiB. */
+  @Test
+  void backupAndRestoreTransferALongReferenceList() throws Exception {
+    long[] references = new long[30_000_000];
+    Path restored = directory.resolve("restored");
+    try (EmbeddedServer server = EmbeddedServer.start();
+        TidemarkClient client = server.createClientBuilder().connect()) {
+      references[1] = client.<Long>run(transaction -> transaction.create(new byte[1]));
+      runCommand("backup", server);
+      client
+          .begin()
+          .store(TidemarkClient.ROOT_OID, new byte[1], References.of(references))
+          .commit();
+
+      runCommand("backup", server);
+    }
+    runCommand("restore", "--input=" + directory.resolve("backup"), "--directory=" + restored);
+
+    try (EmbeddedServer server = EmbeddedServer.start(restored, Map.of())) {
+      var store = server.getServer().getReplica().getStore();
+      byte[] envelope =
+          Objects.requireNonNull(
+              store.load(TidemarkClient.ROOT_OID, store.getLastTid()).envelope());
+      var restoredOids = Envelope.streamReferencedOids(Compression.expand(envelope)).iterator();
+      assertThat(Arrays.stream(references).allMatch(oid -> oid == restoredOids.nextLong()))
+          .isTrue();
+      assertThat(restoredOids.hasNext()).isFalse();
+    }
+  }
+
   private String runCommand(String name, EmbeddedServer server) throws Exception {
+    return runCommand(
+        name, "--servers=" + server.getAddress(), "--output=" + directory.resolve(name));
+  }
+
+  /** Returns the command's output. */
+  private String runCommand(String name, String sourceOption, String targetOption)
+      throws Exception {
     Path output = directory.resolve("output");
     Process process =
         new ProcessBuilder(
@@ -55,8 +97,8 @@ class SmallHeapTest {
                 System.getProperty("java.class.path"),
                 SmallHeapTest.class.getName(),
                 name,
-                "--servers=" + server.getAddress(),
-                "--output=" + directory.resolve(name))
+                sourceOption,
+                targetOption)
             .redirectErrorStream(true)
             .redirectOutput(output.toFile())
             .start();
@@ -65,7 +107,12 @@ class SmallHeapTest {
   }
 
   public static void main(String[] arguments) {
-    Object command = arguments[0].equals("backup") ? new BackupCommand() : new ExportCommand();
+    Object command =
+        switch (arguments[0]) {
+          case "backup" -> new BackupCommand();
+          case "restore" -> new RestoreCommand();
+          default -> new ExportCommand();
+        };
     System.exit(
         Commands.createCommandLine(command)
             .execute(Arrays.copyOfRange(arguments, 1, arguments.length)));

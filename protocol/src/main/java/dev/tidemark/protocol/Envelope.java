@@ -38,14 +38,22 @@ public final class Envelope {
 
   public static byte[] encode(
       ObjectKind kind, byte[] data, long[] referencedOids, boolean complete) {
-    ByteBuffer references = ByteBuffer.allocate(Varints.MAX_BYTES * (referencedOids.length + 1));
-    Varints.put(references, referencedOids.length);
+    ByteBuffer oidVarints = ByteBuffer.allocate(Varints.MAX_BYTES * referencedOids.length);
     for (long oid : referencedOids) {
-      Varints.put(references, oid);
+      Varints.put(oidVarints, oid);
     }
-    ByteBuffer envelope = ByteBuffer.allocate(HEADER_BYTES + references.position() + data.length);
-    byte format = complete && referencedOids.length == 0 ? FORMAT_NO_REFERENCES : FORMAT_PLAIN;
-    envelope.putInt(0).put(encodeType(kind, format)).put(references.flip()).put(data);
+    return encode(kind, data, referencedOids.length, oidVarints.flip(), complete);
+  }
+
+  /** Consumes {@code oidVarints}, which holds {@code referenceCount} encoded OIDs. */
+  public static byte[] encode(
+      ObjectKind kind, byte[] data, int referenceCount, ByteBuffer oidVarints, boolean complete) {
+    ByteBuffer count = ByteBuffer.allocate(Varints.MAX_BYTES);
+    Varints.put(count, referenceCount);
+    ByteBuffer envelope =
+        ByteBuffer.allocate(HEADER_BYTES + count.position() + oidVarints.remaining() + data.length);
+    byte format = complete && referenceCount == 0 ? FORMAT_NO_REFERENCES : FORMAT_PLAIN;
+    envelope.putInt(0).put(encodeType(kind, format)).put(count.flip()).put(oidVarints).put(data);
     return envelope.putInt(0, computeChecksum(envelope.array())).array();
   }
 

@@ -10,6 +10,7 @@ import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.tree.ExportedRoots;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,13 +23,18 @@ import org.jspecify.annotations.Nullable;
 public record ArchivedObject(
     long oid,
     byte @Nullable [] data,
-    long[] references,
+    ReferenceList references,
     boolean referencesComplete,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) int kind) {
   /** Creates a plain object. */
   public ArchivedObject(
       long oid, byte @Nullable [] data, long[] references, boolean referencesComplete) {
-    this(oid, data, references, referencesComplete, ObjectKind.PLAIN.getCode());
+    this(
+        oid,
+        data,
+        ReferenceList.encodeOids(LongStream.of(references)),
+        referencesComplete,
+        ObjectKind.PLAIN.getCode());
   }
 
   /** In format version 1, {@code referencesComplete} is absent and an empty list is unknown. */
@@ -37,14 +43,14 @@ public record ArchivedObject(
       @JsonProperty(value = "oid", required = true) long oid,
       @JsonProperty(value = "data", required = true) @JsonSetter(nulls = Nulls.SET)
           byte @Nullable [] data,
-      @JsonProperty(value = "references", required = true) long[] references,
+      @JsonProperty(value = "references", required = true) ReferenceList references,
       @JsonProperty("referencesComplete") @JsonSetter(nulls = Nulls.SET) @Nullable Boolean complete,
       @JsonProperty("kind") @JsonSetter(nulls = Nulls.SET) @Nullable Integer kind) {
     return new ArchivedObject(
         oid,
         data,
         references,
-        Objects.requireNonNullElse(complete, references.length > 0),
+        Objects.requireNonNullElse(complete, references.getCount() > 0),
         Objects.requireNonNullElse(kind, ObjectKind.PLAIN.getCode()));
   }
 
@@ -58,6 +64,6 @@ public record ArchivedObject(
 
   @JsonIgnore
   public int getSizeBytes() {
-    return (data == null ? 0 : data.length) + Long.BYTES * references.length;
+    return (data == null ? 0 : data.length) + Long.BYTES * references.getCount();
   }
 }

@@ -1,6 +1,7 @@
 package dev.tidemark.operations.backup;
 
 import dev.tidemark.operations.archive.ArchivedObject;
+import dev.tidemark.operations.archive.ReferenceList;
 import dev.tidemark.operations.backup.BackupManifest.ArchivedCommit;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
@@ -96,7 +97,7 @@ final class CommitDownload {
     return new ArchivedObject(
         item.oid(),
         Envelope.getData(envelope),
-        Envelope.getReferencedOids(envelope),
+        ReferenceList.encodeOids(Envelope.streamReferencedOids(envelope)),
         Envelope.hasCompleteReferences(envelope),
         Envelope.getKind(envelope).getCode());
   }

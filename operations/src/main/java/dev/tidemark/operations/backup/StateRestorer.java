@@ -123,7 +123,8 @@ final class StateRestorer {
                   Envelope.encode(
                       ObjectKind.fromCode(object.kind()),
                       data,
-                      object.references(),
+                      object.references().getCount(),
+                      object.references().viewVarints(),
                       object.referencesComplete()));
       writes.add(new Write(object.oid(), Write.BLIND, envelope));
     }

@@ -129,12 +129,12 @@ final class Importer {
         throw createInvalidObjectError(
             "object %s exceeds %s bytes".formatted(oid, Limits.MAX_OBJECT_BYTES));
       }
-      if (LongStream.of(object.references()).anyMatch(each -> each < 0 || each > Limits.MAX_OID)) {
+      if (object.references().streamOids().anyMatch(each -> each < 0 || each > Limits.MAX_OID)) {
         throw createInvalidObjectError(
             "object %s refers to an OID outside [0, %s]".formatted(oid, Limits.MAX_OID));
       }
       exportedOids.addLong(oid);
-      referencedOids.add(object.references());
+      referencedOids.add(object.references().streamOids().toArray());
     }
   }
 
@@ -235,7 +235,9 @@ final class Importer {
     transaction.create(
         object.oid(),
         requireData(object),
-        object.referencesComplete() ? References.of(object.references()) : References.UNKNOWN);
+        object.referencesComplete()
+            ? References.of(object.references().streamOids().toArray())
+            : References.UNKNOWN);
   }
 
   /** Returns false if an interrupted run has already written {@code oids}. */
