@@ -79,14 +79,20 @@ public final class RestoreCommand implements Callable<Integer> {
       try (DirectoryLock _ = DirectoryLock.acquire(directory)) {
         // After a failure, earlier contents are unchanged and must stay usable.
         staged.beginStaging(/* keepMarker= */ presentEntries.isEmpty());
+        boolean installationStarted = false;
         try {
           restorer.restoreInto(staged.getState());
           if (cluster.hasServers()) {
             staged.createServers(manifest.position().databaseId());
           }
-          staged.installEntries(staged.listStagedEntries(presentEntries), presentEntries);
+          List<Path> stagedEntries = staged.listStagedEntries(presentEntries);
+          installationStarted = true;
+          staged.installEntries(stagedEntries, presentEntries);
         } catch (IOException | RuntimeException failure) {
           staged.discardStaging(failure);
+          if (!installationStarted) {
+            restorer.getCounter().releaseIndex(failure);
+          }
           throw failure;
         }
         staged.completeStaging();

@@ -7,23 +7,29 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers the restores of a backup, so that their clusters issue different OIDs and TIDs. Each
  * creates an empty file {@code restore-N}, which needs no lock beside a running backup.
  */
 final class RestoreCounter {
-  private RestoreCounter() {}
+  private final Archive archive;
+  private @Nullable Path createdFile;
+
+  RestoreCounter(Archive archive) {
+    this.archive = archive;
+  }
 
   /** Returns an index that no recorded restore has, and records it if the backup is writable. */
-  static int acquireIndex(Archive archive) {
+  int acquireIndex() {
     for (int index = 0; ; index++) {
       Path file = archive.resolve("restore-" + index);
       if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
         continue;
       }
       try {
-        Files.createFile(file);
+        createdFile = Files.createFile(file);
         DurableFiles.syncDirectory(archive.resolve("."));
       } catch (FileAlreadyExistsException _) {
         continue;
@@ -33,6 +39,18 @@ final class RestoreCounter {
                 .formatted(failure));
       }
       return index;
+    }
+  }
+
+  /** Undoes {@link #acquireIndex} after {@code failure}. No cluster may have that index. */
+  void releaseIndex(Exception failure) {
+    if (createdFile != null) {
+      try {
+        Files.delete(createdFile);
+        createdFile = null;
+      } catch (IOException deleteFailure) {
+        failure.addSuppressed(deleteFailure);
+      }
     }
   }
 }

@@ -31,6 +31,7 @@ final class StateRestorer {
   private final Archive archive;
   private final BackupManifest manifest;
   private final long targetTid;
+  private final RestoreCounter counter;
 
   StateRestorer(Archive archive, BackupManifest manifest, long targetTid) {
     manifest.checkBaseIsComplete();
@@ -42,6 +43,11 @@ final class StateRestorer {
     this.archive = archive;
     this.manifest = manifest;
     this.targetTid = targetTid;
+    this.counter = new RestoreCounter(archive);
+  }
+
+  RestoreCounter getCounter() {
+    return counter;
   }
 
   void restoreInto(StateDirectory state) throws IOException {
@@ -64,7 +70,7 @@ final class StateRestorer {
             manifest.position().tid(),
             manifest.nextOid(),
             Instant.EPOCH.plus(manifest.updateTimeMicros(), ChronoUnit.MICROS),
-            RestoreCounter.acquireIndex(archive)));
+            counter.acquireIndex()));
   }
 
   private StateDirectory getBase() {

@@ -279,6 +279,19 @@ class RestoreTest {
     runRestore("--to=" + laterTid).assertSuccess();
   }
 
+  /** A skipped index can give two consecutive restores the same TID residue. */
+  @Test
+  void refusedRestoreIsNotCounted(@TempDir Path emptyAuthority) {
+    createBackup();
+    runRestore().assertSuccess();
+
+    runRestore("--force", "--servers=127.0.0.1:7400", "--authority=" + emptyAuthority)
+        .assertFailure(ExitCode.USAGE);
+
+    assertThat(backup.resolve("restore-0")).exists();
+    assertThat(backup.resolve("restore-1")).doesNotExist();
+  }
+
   @Test
   void secondRestoreStartsAboveTheAllocationsOfTheFirst() {
     createBackup();

@@ -32,6 +32,7 @@ class ReplacedAuthorityTest {
 
       assertThat(cluster.getDirectory().listMemberIds()).containsExactly(0, 1, 2);
       Files.move(authority, directory.resolve("untrusted"));
+      assertThat(runMember(ExitCode.USAGE, arguments)).contains("No such file", "authority");
       Files.move(trustedAuthority, authority);
       runMember(ExitCode.SUCCESS, arguments);
     }
