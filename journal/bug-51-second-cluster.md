@@ -28,3 +28,8 @@
 through a client, they have the same disks and messages as after a recovery of A. They must commit in the first execution, so they do in the
 second. That covers a successor that is down or cut off, one whose certificates are of another authority, and the time until the
 next request of one at new addresses. `formerMajorityDoesNotServeWhileItsSuccessorIsDown` is the expected failure.
+
+The argument uses no property of a format or a protocol, so no change of one helps. It leaves three options, and each breaks a promise.
+If B and C wait for A after a restart, a majority no longer serves. If `recover` needs the consent of B or C, it cannot run after their loss.
+If they need a lease from an arbiter, its loss stops a healthy cluster. Likewise, `recover` has the same input whether B and C are lost or
+only unreachable, so it cannot detect a mistaken run. It refuses while any of them answers, and retirement deletes nothing.

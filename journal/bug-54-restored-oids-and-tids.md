@@ -7,6 +7,7 @@
 | A second restore issued OIDs that the first had allocated seconds earlier | The first OID depended only on the backup and its age | The backup counts its restores, and each skips 2^30 more OIDs: twice the burst that a primary permits |
 | `beginAtLeast` accepted 59 of 17,449 TIDs of an ancestor that still committed | Both clusters took TIDs from the same microsecond clock | Each cluster's TIDs have one even residue modulo 8, which follows from its first TID |
 | Such a TID was accepted once it was older than the change log | Nothing else identified it | The checkpoint records the last TID without the residue; later ones are checked by it |
+| Two consecutive restores could share a residue | A refused restore between them had taken an index | A restore that fails before it installs a file deletes its `restore-N`. A killed one keeps it |
 | A restore issued OIDs that were claimed after the backup | The margin is finite | None |
 
 The count wraps at 64. Adding up all earlier restores would let a nightly drill exhaust the OIDs.
@@ -14,7 +15,8 @@ The count wraps at 64. Adding up all earlier restores would let a nightly drill 
 **Cost.** Above 125,000 commits a second, TIDs run ahead of the clock. A restore writes an empty file into the backup,
 and skips up to 2^36 more OIDs. The checkpoint has 8 more bytes, which 0.2 ignores.
 
-**Tests.** `RestoreTest.secondRestoreStartsAboveTheAllocationsOfTheFirst` and `ancestorTidThatEqualsAnOwnTidIsRefused`; `SuccessorTest`.
+**Tests.** `RestoreTest.secondRestoreStartsAboveTheAllocationsOfTheFirst`, `ancestorTidThatEqualsAnOwnTidIsRefused` and
+`refusedRestoreIsNotCounted`; `SuccessorTest`.
 
 ## What remains, and why
 
@@ -37,3 +39,9 @@ clock. Disjoint ranges of 2^30 for each second would use up all OIDs in 17 minut
 their number halves the commit rate up to which TIDs follow the clock. Servers of 0.2 use none, and a successor does not
 keep its ancestors' record of which TIDs had one.
 Expected failure: `RestoreTest.tidOfARestoreFromAnotherCopyIsRefused`.
+
+**A format change does not help.** The argument about claims holds for any content of the backup, which is complete before the histories
+differ. It holds for allocations too, since the old cluster may allocate any unissued OID. Applications keep OIDs and TIDs outside the
+database as plain `long` values, so a cluster ID in a file or a message does not accompany them. It would have to be part of the number:
+but all 40 bits of an OID are usable, and a TID is documented as a time in microseconds. Any number of restores can be made from copies
+that know nothing of each other, so random residues would make a collision rarer, and exclude none.

@@ -23,14 +23,29 @@
 - **Tests.** `RestoreTest.slowClockDoesNotSelectALaterCommit`, `ClientClocksTest`, `ClusterClockTest`, `TimeTargetTest`.
 - **What remains.** If every client shares the server's clock or runs 0.2, all inputs equal those of a correct clock at an earlier time,
   so no rule can tell the two apart. Expected failure: `RestoreTest.slowClockWithoutASecondClockDoesNotSelectALaterCommit`.
-- **Failed attempt for a clock that is over a day slow.** A restore with that clock sees the clients' times as far in the future, and
-  drops them. Never dropping an alternative was tried. It refuses what 0.2 restores, a time during a forward step of the server's wall
-  clock: `BackupTest.restoresToATimeWhileTheClockIsAheadAndKeepsTidsNearIt` failed. Both cases record the same pair of times, so it was
-  undone. A record of which clock gave the alternative could separate them; that format change was not tried. Expected failure:
-  `TimeTargetTest.clockThatIsTwoDaysSlowDoesNotSelectALaterCommit`.
-- **Also open: the first commit after a pause,** found by an independent model-written test of restores. The server's machine paused for
-  4 s with all its clocks, and a client with a correct clock committed meanwhile. `restore` exited with 0 and included that commit, which
-  was requested 1.3 and 2.9 s after the target in two runs. Pauses of 5, 6 and 12 s gave refusals, as does any disputed commit before the
-  server's clock reaches the target. The cause, from reading the code: the server dates the commit before it has a new reading, and
-  extrapolates the previous one with the monotonic clock that had stopped. No fix has been attempted. Expected failure:
-  `ClusterClockTest.firstCommitAfterAMachinePauseHasNoUndisputedEarlierTime`, which checks the recorded time.
+  The same holds for a pause: to a client of 0.2 that connects after it, the server's inputs are those of an earlier connection without a
+  pause. Only pings on a connection that outlasts the pause could reveal it. That covers a few seconds, and was not built.
+
+## A clock that is over a day slow
+
+- **Cause.** A restore with that clock saw the clients' times as far in the future, and dropped them.
+- **Failed attempt.** Never dropping an alternative refuses what 0.2 restores, a time during a forward step of the server's wall
+  clock: `BackupTest.restoresToATimeWhileTheClockIsAheadAndKeepsTidsNearIt` failed. Both cases recorded the same pair of times.
+- **Fix.** A byte between the two times says that a client's clock was ahead, and a restore drops neither time of such a commit.
+  Release 0.2 reads only the ends of that field. Records without the byte keep the limit of a day.
+- **Cost.** A client that is days ahead causes refusals, as one that is hours ahead does, until another machine confirms the server's clock.
+- **Test.** `TimeTargetTest.clockThatIsTwoDaysSlowDoesNotSelectALaterCommit`, and the `P2D` case of the test below.
+
+## The first commit after a pause
+
+- **Found by** an independent model-written test of restores. The server's machine paused for 4 s with all its clocks, and a client with a
+  correct clock committed meanwhile. `restore` exited with 0 and included that commit, which was requested 1.3 and 2.9 s after the target.
+- **Cause.** The server dated the commit before it had a new reading, and extrapolated the previous one with the clock that had stopped.
+- **Fix.** A client that has been asked once sends a reading before each vote and finish, unless it did so within 100 ms. That is a
+  lower bound of the commit's time. Queued readings arrive in any order, so the latest disputing time counts, and a confirmation is as
+  old as its query. With separate processes and a pause of 4 s, the restore now exits with 2.
+- **Rejected.** The send times of pings need no new message, but may be 500 ms older than the commit, or more if the client stalls.
+  A query before each commit would add a round trip.
+- **Cost.** Up to 10 small messages a second from each committing client of a standalone server.
+- **Tests.** `RestoreTest.commitAfterAMachinePauseIsNotSelectedByAnEarlierTime` fails without the client's reading.
+  `ClientClocksTest.olderQueuedReadingsDoNotOverruleTheLatestAfterAPause` covers the order.

@@ -23,6 +23,20 @@ nothing, and save little on a real database, so it was not built. Compaction and
 | 1% | 8 of 52 | 254 of 313 |
 | 20% | 7 of 52 | 39 of 312 |
 
+**Attempt: reuse record by record.** [`experiments/copy-payload-reuse`](../experiments/copy-payload-reuse) puts it between the real `CopyExports` and
+`CopyDownload` of c766ea1d, in one process. The receiver indexes the payloads of its partial copy by SHA-256. Headers, digests and missing payloads count as sent,
+and each rebuilt chunk passes its digest. The stores had 50,000 writes, a fifth of them to an earlier OID, and the first source failed at 80%. One run each:
+
+| Mean object size | Sent by the second source | With reuse | Peak disk space | Heap for each record |
+|---|---|---|---|---|
+| 2,000 bytes | 91% of the store | 22% | 181% | 190 bytes |
+| 200 bytes | 100% | 38% | 192% | 189 bytes |
+
+It saves the transfer, but was not kept, because it is less safe than the bug, which costs time. The index grows with the store, outside every heap budget:
+even at 40 bytes for each record, 1 TB of 2 KB objects needs 16 GB. And the partial copy stays until the end, since compaction may have moved any record,
+so a copy that fits today could fill the disk. An index on disk and a fallback for lack of space would avoid both. They need a second staging
+directory with its own crash recovery, and were not built.
+
 **Cost.** A copy whose source is gone for good continues up to a minute later.
 
 **Tests.** `CopySourceSelectorTest.waitsForFormerPrimaryUntilTimeout`. `CopyDownloadTest.resumesFromSourceWhoseSegmentsWereSealedElsewhere` is an expected failure.
