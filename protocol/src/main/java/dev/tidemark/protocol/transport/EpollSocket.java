@@ -26,9 +26,7 @@ final class EpollSocket implements PolledSocket {
   private static final int AF_INET = 2;
   private static final int AF_INET6 = 10;
   private static final int SOCK_STREAM = 1;
-  private static final int SOL_SOCKET = 1;
   private static final int SO_KEEPALIVE = 9;
-  private static final int IPPROTO_TCP = 6;
   private static final int TCP_NODELAY = 1;
   private static final int MSG_NOSIGNAL = 0x4000;
   private static final short POLLIN = 1;
@@ -68,8 +66,8 @@ final class EpollSocket implements PolledSocket {
   }
 
   synchronized void startConnect() throws IOException {
-    enableOption(IPPROTO_TCP, TCP_NODELAY);
-    enableOption(SOL_SOCKET, SO_KEEPALIVE);
+    enableOption(Libc.IPPROTO_TCP, TCP_NODELAY);
+    enableOption(Libc.SOL_SOCKET, SO_KEEPALIVE);
     finishConnect();
     poller.control(libc, argument, EpollPoller.EPOLL_CTL_ADD, descriptor, EpollPoller.EPOLLONESHOT);
   }

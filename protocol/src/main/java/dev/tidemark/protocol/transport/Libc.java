@@ -27,12 +27,16 @@ final class Libc {
   static final int EINPROGRESS = 115;
   static final int O_NONBLOCK = 0x800;
   static final int O_CLOEXEC = 0x80000;
+  static final int SOL_SOCKET = 1;
+  static final int IPPROTO_TCP = 6;
 
   /** The functions. Each takes at most five integers or pointers and returns an integer. */
   @SuppressWarnings("ImmutableEnumChecker") // The address has length 0.
   enum Function {
     SOCKET,
     CONNECT,
+    GETSOCKNAME,
+    GETSOCKOPT,
     SETSOCKOPT,
     SEND,
     RECV,
