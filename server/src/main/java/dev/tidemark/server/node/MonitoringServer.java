@@ -9,6 +9,7 @@ import dev.tidemark.protocol.tls.TlsCredentials;
 import dev.tidemark.protocol.transport.Addresses;
 import dev.tidemark.server.ServerCore;
 import java.io.IOException;
+import java.net.BindException;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Supplier;
@@ -45,7 +46,11 @@ final class MonitoringServer implements AutoCloseable {
       throws IOException {
     this.core = core;
     server = credentials == null ? HttpServer.create() : createHttpsServer(credentials);
-    server.bind(Addresses.resolve(address), 0);
+    try {
+      server.bind(Addresses.resolve(address), 0);
+    } catch (BindException failure) {
+      throw new IOException("Cannot listen on " + address + ": " + failure.getMessage(), failure);
+    }
     metrics = new ServerMetrics(status, core, credentials);
     server.createContext("/", this::handleRequest);
     // The JDK's server rethrows an Error, such as the stack overflow from a deeply nested

@@ -33,6 +33,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -110,8 +111,11 @@ public final class NettyPeerTransport implements PeerTransport, Scheduler, AutoC
             .awaitUninterruptibly()
             .cause();
     if (failure != null) {
-      throw new IOException(
-          "Cannot listen on " + settings.listenAddress() + ": " + failure.getMessage(), failure);
+      // Commands print the innermost I/O error, and Netty's names no address.
+      InetSocketAddress address = settings.listenAddress();
+      throw new BindException(
+          "Cannot listen on %s:%s: %s"
+              .formatted(address.getHostString(), address.getPort(), failure.getMessage()));
     }
   }
 

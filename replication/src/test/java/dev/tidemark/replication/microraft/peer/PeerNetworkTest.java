@@ -14,6 +14,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.io.IOException;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -77,6 +78,13 @@ class PeerNetworkTest implements PeerNetwork.Handler {
     socket.close();
     peerListener.close();
     transport.close();
+  }
+
+  @Test
+  void failedBindNamesTheAddress() {
+    assertThatThrownBy(() -> transport.listen(() -> null))
+        .isInstanceOf(BindException.class)
+        .hasMessageStartingWith("Cannot listen on localhost:" + address.getPort());
   }
 
   @Test
