@@ -192,6 +192,7 @@ public final class TidemarkClientBuilder {
       throw new IllegalStateException("Call servers(\"host:port,...\") before connect()");
     }
     DescriptorCheck.initializeNativeLookup();
+    StaticInitializers.initializeClasses();
     BlockingTransaction.linkUnknownOutcome();
     SessionOptions sessionOptions =
         new SessionOptions(

@@ -1,11 +1,14 @@
 package dev.tidemark.testkit.client;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.protocol.Message;
 import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.testkit.EmbeddedServer;
+import dev.tidemark.tree.TreeNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.ClassFile;
@@ -15,20 +18,76 @@ import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** The heap is exhausted while a connected client initializes one of its classes. */
 class ClassInitializationTest {
+  /** Classes of servers and tools, and those that only {@code connect()} itself may need. */
+  private static final Pattern EXEMPT_CLASSES =
+      Pattern.compile(
+          "protocol\\.(io\\.|tls\\.(Pem|TlsCredentials)|HeapShare"
+              + "|transport\\.(Server|SocketListener|ExcessHandler|FreePorts|Libc|Epoll))");
+
   @Test
-  @ExpectedFailure(bug = 42, message = "Could not initialize class dev.tidemark.")
   void clientCommitsAfterAnOutOfMemoryErrorInAStaticInitializer() throws Exception {
+    runCommits(new InstrumentingClassLoader("dev.tidemark."));
+  }
+
+  @Test
+  @ExpectedFailure(bug = 42, message = "Could not initialize class it.unimi.")
+  void clientCommitsAfterAnOutOfMemoryErrorInALibraryInitializer() throws Exception {
+    runCommits(new InstrumentingClassLoader("dev.tidemark.", "it.unimi."));
+  }
+
+  @Test
+  void connectRunsEveryStaticInitializerOfTheClient() throws Exception {
+    List<String> classNames = new ArrayList<>();
+    for (Class<?> member : List.of(TidemarkClient.class, Message.class, TreeNode.class)) {
+      classNames.addAll(listModuleClasses(member));
+      assertThat(classNames).contains(member.getName());
+    }
+    classNames.removeIf(EXEMPT_CLASSES.asPredicate());
+
     try (EmbeddedServer server = EmbeddedServer.start()) {
-      new InstrumentingClassLoader()
+      new InstrumentingClassLoader("dev.tidemark.")
+          .loadClass(Application.class.getName())
+          .getMethod("checkInitialized", String.class, List.class)
+          .invoke(null, server.getAddress(), classNames);
+    }
+  }
+
+  private static void runCommits(ClassLoader loader) throws Exception {
+    try (EmbeddedServer server = EmbeddedServer.start()) {
+      loader
           .loadClass(Application.class.getName())
           .getMethod("runCommits", String.class)
           .invoke(null, server.getAddress());
+    }
+  }
+
+  /** Lists the classes in the jar or directory that contains {@code member}. */
+  private static List<String> listModuleClasses(Class<?> member) throws Exception {
+    Path location = Path.of(member.getProtectionDomain().getCodeSource().getLocation().toURI());
+    try (FileSystem jar =
+        Files.isDirectory(location) ? null : FileSystems.newFileSystem(location)) {
+      Path root = jar == null ? location : jar.getPath("/");
+      try (Stream<Path> files = Files.walk(root)) {
+        return files
+            .map(file -> root.relativize(file).toString().replace('/', '.'))
+            .filter(name -> name.endsWith(".class"))
+            .map(name -> name.substring(0, name.lastIndexOf('.')))
+            .toList();
+      }
     }
   }
 
@@ -40,19 +99,39 @@ class ClassInitializationTest {
     private Application() {}
 
     public static void runCommits(String address) {
-      try (TidemarkClient client =
-          TidemarkClient.builder()
-              .servers(address)
-              .inMemoryCache()
-              .cacheSizeBytes(16 << 20)
-              .connect()) {
+      try (TidemarkClient client = connectClient(address)) {
         failingThread = Thread.currentThread();
-        var _ = catchThrowable(() -> Texts.createText(client, "during the shortage"));
+        var _ = catchThrowable(() -> createAndUpdateText(client));
         failingThread = null;
 
-        assertThatCode(() -> Texts.createText(client, "after the shortage"))
-            .doesNotThrowAnyException();
+        assertThatCode(() -> createAndUpdateText(client)).doesNotThrowAnyException();
       }
+    }
+
+    public static void checkInitialized(String address, List<String> classNames) {
+      try (var _ = connectClient(address)) {
+        failingThread = Thread.currentThread();
+        List<String> uninitializedNames =
+            classNames.stream()
+                .filter(name -> catchThrowable(() -> Class.forName(name)) != null)
+                .toList();
+        failingThread = null;
+
+        assertThat(uninitializedNames).as("classes missing from StaticInitializers").isEmpty();
+      }
+    }
+
+    private static void createAndUpdateText(TidemarkClient client) {
+      long oid = Texts.createText(client, "created");
+      Texts.storeText(client, oid, Texts.readText(client, oid) + " and updated");
+    }
+
+    private static TidemarkClient connectClient(String address) {
+      return TidemarkClient.builder()
+          .servers(address)
+          .inMemoryCache()
+          .cacheSizeBytes(16 << 20)
+          .connect();
     }
 
     public static void checkHeap() {
@@ -62,12 +141,18 @@ class ClassInitializationTest {
     }
   }
 
-  /** Reloads Tidemark's classes, with {@link Application#checkHeap} in each static initializer. */
+  /** Reloads some packages, with {@link Application#checkHeap} in each static initializer. */
   private static final class InstrumentingClassLoader extends ClassLoader {
+    private final List<String> packagePrefixes;
+
+    InstrumentingClassLoader(String... packagePrefixes) {
+      this.packagePrefixes = List.of(packagePrefixes);
+    }
+
     @Override
     protected synchronized Class<?> loadClass(String name, boolean resolve)
         throws ClassNotFoundException {
-      if (!name.startsWith("dev.tidemark.")) {
+      if (packagePrefixes.stream().noneMatch(name::startsWith)) {
         return super.loadClass(name, resolve);
       }
       Class<?> loadedClass = findLoadedClass(name);

@@ -1,0 +1,95 @@
+package dev.tidemark.client;
+
+/**
+ * Runs the static initializers of the client's classes in {@code connect()}, not at their first
+ * use. The JVM never repeats one that an {@link OutOfMemoryError} has interrupted. {@code
+ * ClassInitializationTest} checks that the list is complete. Thread-safe.
+ */
+final class StaticInitializers {
+  /** Names, because most are not accessible. {@code $1} is javac's table for an enum switch. */
+  private static final String CLASS_NAMES =
+      """
+      client.BlockingReadTransaction
+      client.BlockingTransaction
+      client.FetchHint
+      client.Isolation
+      client.ListenerQueue
+      client.NodeCache
+      client.References
+      client.TidemarkClientBuilder
+      client.TransactionRunner
+      client.cache.BackgroundQueue
+      client.cache.BackgroundSync
+      client.cache.CacheSlot
+      client.cache.LogState
+      client.cache.NativeMemory$Libc
+      client.cache.ObjectCaches
+      client.cache.RecordHeader
+      client.cache.SharedThreads
+      client.cache.SlotMemory
+      client.core.ByteLimit
+      client.core.ClusterBinding
+      client.core.CommitOperation$Repetition
+      client.core.Heartbeat
+      client.core.LockWaits
+      client.core.Operation
+      client.core.Rebalancer
+      client.core.Refusals$1
+      client.core.RoundTripProbe
+      client.core.ServerSelector
+      client.core.Session
+      protocol.AddedReferences
+      protocol.CommitRecord
+      protocol.CommitRecord$Field
+      protocol.CommitTime
+      protocol.Compression
+      protocol.ErrorCode
+      protocol.Limits
+      protocol.Lz4Library
+      protocol.Message$AllocateOids
+      protocol.Message$Reserve
+      protocol.Message$Verdict
+      protocol.ObjectKind
+      protocol.OidGaps
+      protocol.Units
+      protocol.transport.ClusterSurvey
+      protocol.transport.CompletionWaiter
+      protocol.transport.CpuBudget
+      protocol.transport.EventLoop
+      protocol.transport.InlineScheduler
+      protocol.transport.ReplyPoller
+      protocol.transport.Role
+      protocol.transport.SocketConnection
+      protocol.transport.SocketDialer
+      protocol.transport.SocketDialer$HostResolver
+      protocol.transport.SocketTransport
+      protocol.wire.MessageDecoder
+      protocol.wire.MessageDecoder$1
+      protocol.wire.MessageType
+      tree.KeyInterval
+      tree.KeyOperations
+      tree.KeyOperations$Kind
+      tree.MapChanges
+      tree.MapWrite
+      tree.MapWrite$Action
+      tree.NodeCodec
+      tree.TreeEntry
+      tree.TreeNode
+      tree.TreeNode$1
+      tree.TreeUpdate$1
+      tree.UpdateEstimate$Change
+      """;
+
+  private StaticInitializers() {}
+
+  static void initializeClasses() {
+    String prefix = StaticInitializers.class.getPackageName().replaceFirst("client$", "");
+    for (String className : CLASS_NAMES.lines().toList()) {
+      try {
+        Class.forName(prefix + className);
+      } catch (ClassNotFoundException _) {
+        // A minimized jar lacks the classes that its application cannot reach.
+      }
+    }
+  }
+}
