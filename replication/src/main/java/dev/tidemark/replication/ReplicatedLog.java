@@ -34,6 +34,11 @@ public interface ReplicatedLog extends AutoCloseable {
    */
   boolean isVerified();
 
+  /** Returns whether this server's log cannot continue its state, so that it lacks commits. */
+  default boolean needsStoreCopy() {
+    return false;
+  }
+
   /**
    * Returns whether this server's disk, state machine or link has lately been much slower than
    * those of a majority, so that its clients would be better off elsewhere.

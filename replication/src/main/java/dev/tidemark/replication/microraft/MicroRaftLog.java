@@ -276,6 +276,12 @@ public final class MicroRaftLog implements ReplicatedLog {
   }
 
   @Override
+  public boolean needsStoreCopy() {
+    Parts started = parts;
+    return started != null && started.applier().needsCopy();
+  }
+
+  @Override
   public boolean isDegraded() {
     Parts started = parts;
     return started != null && started.driver().isDegraded();

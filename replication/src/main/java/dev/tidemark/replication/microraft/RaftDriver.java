@@ -290,7 +290,11 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
     }
     log.commitThrough(consensus.getCommitIndex());
     log.submitEntries();
-    gate.onDurableMatch(consensus.getTerm(), acknowledger.getDurableMatch());
+    // Without its store, this server's log preserves no commit. It waits for the copy, unless the
+    // cluster cannot commit without it: the copy's source may need a commit to apply its own log.
+    if (!(gate.isAdmissionCommitted(consensus.getCommitIndex()) && applier.needsCopy())) {
+      gate.onDurableMatch(consensus.getTerm(), acknowledger.getDurableMatch());
+    }
     if (gate.isVerified() && !log.isMarkedVerified()) {
       log.markVerified();
       LOG.info("Member {} is verified in term {}", settings.memberId(), consensus.getTerm());

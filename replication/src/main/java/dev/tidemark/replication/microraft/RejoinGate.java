@@ -209,6 +209,11 @@ final class RejoinGate {
     admissionIndex = !isVerified() && admission.nonce() == nonce ? admission.index() : 0;
   }
 
+  /** Returns whether this unverified server's barrier is committed, and therefore without it. */
+  boolean isAdmissionCommitted(long commitIndex) {
+    return !isVerified() && admissionIndex > 0 && admissionIndex <= commitIndex;
+  }
+
   /**
    * Reports that the durable log matches that of the leader of {@code term} up to {@code index}.
    */

@@ -3,6 +3,7 @@ package dev.tidemark.replication.microraft;
 import static dev.tidemark.replication.LogCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidemark.replication.LogCluster;
 import dev.tidemark.replication.LogCluster.Node;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -192,6 +194,40 @@ class RejoinTest {
   @Test
   void followerWithIntactLogReplacesItsLostStore() {
     Node faulty = startCluster(3).get(1);
+    stopAndDeleteStore(faulty);
+    faulty.start(false);
+    cluster.commit();
+    cluster.waitUntilCaughtUp();
+    assertThat(faulty.getInstallCount()).isPositive();
+  }
+
+  @Test
+  void followerStaysUnverifiedUntilItHasCopiedTheStore() throws IOException {
+    Node faulty = startCluster(3).get(1);
+    stopAndDeleteStore(faulty);
+    cluster.clearMarker(faulty);
+    CompletableFuture<Void> copyStart = new CompletableFuture<>();
+    faulty.delayCopies(copyStart);
+    var leadership = cluster.waitForLeader();
+    faulty.start(false);
+    // Each round is a round trip: enough for its nonce, the barrier and the admission.
+    for (int round = 0; round < 10; round++) {
+      long value = cluster.commit();
+      waitUntil("the follower stores the entry", () -> cluster.hasStoredEntry(faulty, value));
+    }
+
+    assertThat(faulty.getLog().needsStoreCopy()).isTrue();
+    boolean verifiedBeforeCopy = faulty.getLog().isVerified();
+    // An election by every voter would verify it.
+    assumeTrue(leadership.equals(cluster.waitForLeader()));
+    assertThat(verifiedBeforeCopy).isFalse();
+    copyStart.complete(null);
+    waitUntil("the follower is verified", () -> faulty.getLog().isVerified());
+    assertThat(faulty.getLog().needsStoreCopy()).isFalse();
+  }
+
+  /** Leaves {@code faulty} with a purged log, and no state. */
+  private void stopAndDeleteStore(Node faulty) {
     long firstValue = faulty.getState().values().getFirst();
     waitUntil(
         "the start of the log is overwritten",
@@ -201,10 +237,6 @@ class RejoinTest {
         });
     cluster.stop(faulty);
     faulty.setCheckpoint(FaultyCluster.EMPTY_DISK.checkpoint());
-    faulty.start(false);
-    cluster.commit();
-    cluster.waitUntilCaughtUp();
-    assertThat(faulty.getInstallCount()).isPositive();
   }
 
   @Test

@@ -83,7 +83,7 @@ final class ServerMetrics implements AutoCloseable {
         status -> status.serving() ? 1 : 0);
     addGauge(
         "verified",
-        "1 while this server counts toward quorums",
+        "1 while this server counts toward quorums and needs no store copy",
         status -> status.verified() ? 1 : 0);
     addGauge("term", "The term of the last applied log entry", status -> (double) status.term());
     addGauge(

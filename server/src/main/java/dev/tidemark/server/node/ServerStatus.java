@@ -18,7 +18,7 @@ import java.util.function.Function;
  * One server's answer to the command {@value #COMMAND}, as JSON.
  *
  * @param serving whether it has recently confirmed that it is current, and takes clients
- * @param verified whether it counts toward quorums
+ * @param verified whether it counts toward quorums and needs no store copy
  * @param degraded whether it asks its clients to move; a server of release 0.2 omits it
  * @param appliedIndex the last entry of the replicated log that it has applied
  * @param horizonTid the oldest readable snapshot

@@ -48,7 +48,7 @@ final class StatusCommands {
         TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos),
         core.isPrimary(),
         core.isServing(),
-        node.log().isVerified(),
+        node.log().isVerified() && !node.log().needsStoreCopy(),
         core.isDraining(),
         node.log().isDegraded(),
         state.getPosition().term(),

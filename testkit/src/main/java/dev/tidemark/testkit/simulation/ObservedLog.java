@@ -40,6 +40,11 @@ record ObservedLog(ReplicatedLog log, Consumer<byte[]> observer) implements Repl
   }
 
   @Override
+  public boolean needsStoreCopy() {
+    return log.needsStoreCopy();
+  }
+
+  @Override
   public boolean isDegraded() {
     return log.isDegraded();
   }
