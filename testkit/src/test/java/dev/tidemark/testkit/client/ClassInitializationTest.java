@@ -36,7 +36,7 @@ class ClassInitializationTest {
   private static final Pattern EXEMPT_CLASSES =
       Pattern.compile(
           "protocol\\.(io\\.|tls\\.(Pem|TlsCredentials)|HeapShare"
-              + "|transport\\.(Server|SocketListener|ExcessHandler|FreePorts|Libc|Epoll))");
+              + "|transport\\.(Server|BufferBudget|SocketListener|ExcessHandler|FreePorts|Libc|Epoll))");
 
   @Test
   void clientCommitsAfterAnOutOfMemoryErrorInAStaticInitializer() throws Exception {
@@ -101,10 +101,10 @@ class ClassInitializationTest {
     public static void runCommits(String address) {
       try (TidemarkClient client = connectClient(address)) {
         failingThread = Thread.currentThread();
-        var _ = catchThrowable(() -> createAndUpdateText(client));
+        var _ = catchThrowable(() -> commitAndListChanges(client));
         failingThread = null;
 
-        assertThatCode(() -> createAndUpdateText(client)).doesNotThrowAnyException();
+        assertThatCode(() -> commitAndListChanges(client)).doesNotThrowAnyException();
       }
     }
 
@@ -121,9 +121,11 @@ class ClassInitializationTest {
       }
     }
 
-    private static void createAndUpdateText(TidemarkClient client) {
+    private static void commitAndListChanges(TidemarkClient client) {
       long oid = Texts.createText(client, "created");
-      Texts.storeText(client, oid, Texts.readText(client, oid) + " and updated");
+      long firstTid = Texts.storeText(client, oid, "first update");
+      Texts.storeText(client, oid, "second update");
+      assertThat(client.changesSince(firstTid).toList()).hasSize(1);
     }
 
     private static TidemarkClient connectClient(String address) {
