@@ -226,6 +226,7 @@ final class ScriptedServer {
     /** The socket is full after this many more parts of a summary. */
     int writablePartCount = Integer.MAX_VALUE;
 
+    boolean largeFrameFits = true;
     Runnable onPong = () -> {};
 
     private Client(Message hello, Role role) {
@@ -342,6 +343,11 @@ final class ScriptedServer {
     @Override
     public boolean isWritable() {
       return writable;
+    }
+
+    @Override
+    public boolean canBufferLargeFrame(int frameBytes) {
+      return largeFrameFits;
     }
 
     @Override

@@ -182,6 +182,11 @@ final class FaultInjector implements TidemarkServer.Interceptor {
     }
 
     @Override
+    public boolean canBufferLargeFrame(int frameBytes) {
+      return delegate.canBufferLargeFrame(frameBytes);
+    }
+
+    @Override
     public long getUnsentBytes() {
       return delegate.getUnsentBytes();
     }

@@ -1,16 +1,24 @@
 package dev.tidemark.protocol.transport;
 
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Bounds the memory of the connections that one event loop, which owns it, has accepted. Above half
  * of the capacity, a connection whose socket is full takes no more replies. Above the capacity, all
  * connections shrink their buffers to their contents. If that frees too little, those that have
  * transferred nothing for the longest time are closed.
+ *
+ * <p>Large frames that are in transfer share a quarter of the capacity, and further ones wait, so
+ * they do not evict each other. A stalled one delays no other, and may be evicted.
  */
 final class BufferBudget {
+  private static final long FRAME_STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** A connection. Neither method may update an account. */
   interface Holder {
     /** Frees unused buffer space, and returns the bytes that remain. */
@@ -25,6 +33,8 @@ final class BufferBudget {
     private final Holder holder;
     private long chargedBytes;
     private long lastTransferredBytes;
+    private long unsentFrameBytes;
+    private long frameProgressNanos;
 
     private Account(Holder holder) {
       this.holder = holder;
@@ -49,6 +59,24 @@ final class BufferBudget {
       }
     }
 
+    /** Notes the unsent bytes up to the end of the holder's last large frame. */
+    void recordLargeFrameProgress(long unsentBytes, long nowNanos) {
+      if (unsentBytes == 0) {
+        largeFrameSenders.remove(this);
+      } else if (unsentBytes != unsentFrameBytes) {
+        largeFrameSenders.add(this);
+        frameProgressNanos = nowNanos;
+      }
+      unsentFrameBytes = unsentBytes;
+    }
+
+    boolean canBufferLargeFrame(int frameBytes, long nowNanos) {
+      largeFrameSenders.removeIf(
+          sender -> nowNanos - sender.frameProgressNanos > FRAME_STALL_NANOS);
+      long activeBytes = largeFrameSenders.stream().mapToLong(sender -> sender.chargedBytes).sum();
+      return activeBytes == 0 || activeBytes + frameBytes <= capacityBytes / 4;
+    }
+
     boolean isUnderPressure() {
       return usedBytes > capacityBytes / 2;
     }
@@ -66,6 +94,7 @@ final class BufferBudget {
   /** The accounts with a charge. The first has gone longest without progress. */
   private final SequencedSet<Account> accounts = new LinkedHashSet<>();
 
+  private final Set<Account> largeFrameSenders = new HashSet<>();
   private long usedBytes;
 
   BufferBudget(long capacityBytes) {

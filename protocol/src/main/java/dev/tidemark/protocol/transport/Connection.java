@@ -4,6 +4,9 @@ import dev.tidemark.protocol.Message;
 
 /** One ordered, bidirectional message stream, confined to its {@link #getScheduler() scheduler}. */
 public interface Connection {
+  /** A frame above this size, such as the invalidation of a large commit, is a large frame. */
+  int LARGE_FRAME_BYTES = 256 << 10;
+
   Scheduler getScheduler();
 
   String getRemoteAddress();
@@ -29,6 +32,19 @@ public interface Connection {
    */
   default boolean isOrderedWritable() {
     return isWritable();
+  }
+
+  /**
+   * Returns whether a server's buffers have the memory for a large frame of {@code frameBytes},
+   * beside those that other connections are sending. No event follows, so the caller polls.
+   */
+  default boolean canBufferLargeFrame(int frameBytes) {
+    return true;
+  }
+
+  /** Returns whether a part of a large frame has arrived. */
+  default boolean isReceivingLargeFrame() {
+    return false;
   }
 
   /** Returns the bytes that the socket has not accepted yet, chunked messages included. */

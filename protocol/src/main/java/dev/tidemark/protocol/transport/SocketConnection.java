@@ -97,6 +97,9 @@ public final class SocketConnection implements Connection {
   private boolean resumeScheduled;
   private long resumeScheduledNanos;
 
+  /** The value of {@link #sentBytes} at the end of the last unsent large frame, or 0. */
+  private long largeFrameEndOffset;
+
   private long queuedRequestBytes;
   private long receivedBytes;
   private long sentBytes;
@@ -200,7 +203,11 @@ public final class SocketConnection implements Connection {
     if (closeReason != null) {
       return;
     }
+    int previousBytes = writer.getBufferedBytes();
     writer.write(requestId, message);
+    if (writer.getBufferedBytes() - previousBytes > LARGE_FRAME_BYTES) {
+      largeFrameEndOffset = sentBytes + writer.getBufferedBytes();
+    }
     if (writer.getBufferedBytes() >= MAX_UNFLUSHED_BYTES) {
       writeFrames();
       updateInterest();
@@ -235,6 +242,18 @@ public final class SocketConnection implements Connection {
   @Override
   public boolean isOrderedWritable() {
     return writer.getBufferedBytes() < HIGH_WATER_BYTES;
+  }
+
+  @Override
+  public boolean canBufferLargeFrame(int frameBytes) {
+    return account == null || account.canBufferLargeFrame(frameBytes, scheduler.getNanos());
+  }
+
+  @Override
+  public boolean isReceivingLargeFrame() {
+    return preambleReceived
+        && input.remaining() >= Integer.BYTES
+        && input.getInt(input.position()) > LARGE_FRAME_BYTES;
   }
 
   @Override
@@ -516,6 +535,11 @@ public final class SocketConnection implements Connection {
 
   private void updateCharge() {
     if (account != null) {
+      if (largeFrameEndOffset != 0) {
+        long unsentBytes = closeReason == null ? Math.max(0, largeFrameEndOffset - sentBytes) : 0;
+        account.recordLargeFrameProgress(unsentBytes, scheduler.getNanos());
+        largeFrameEndOffset = unsentBytes == 0 ? 0 : largeFrameEndOffset;
+      }
       // Requests from a client that reads no reply are no progress.
       account.updateCharge(getHeldBytes(), socketFull ? sentBytes : sentBytes + receivedBytes);
     }

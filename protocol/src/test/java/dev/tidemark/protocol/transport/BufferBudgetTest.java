@@ -24,11 +24,12 @@ class BufferBudgetTest {
   private final BufferBudget budget = new BufferBudget(1 << 20);
   private final Random random = new Random(1);
   private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private long nowNanos;
   private final Scheduler scheduler =
       new Scheduler() {
         @Override
         public long getNanos() {
-          return 0;
+          return nowNanos;
         }
 
         @Override
@@ -74,6 +75,25 @@ class BufferBudgetTest {
     assertThat(slowReader.writableEventCount).isOne();
   }
 
+  @Test
+  void largeFrameWaitsOnlyWhileAnotherMakesProgress() {
+    int frameBytes = 300_000;
+    Peer receiving = new Peer();
+    Connection waiting = new Peer().connection;
+    assertThat(receiving.connection.canBufferLargeFrame(frameBytes)).isTrue();
+    receiving.reply = ByteBuffer.allocate(2 * frameBytes).limit(0);
+    receiving.connection.send(0, new Message.Invalidations(1, 2, new byte[frameBytes]));
+    assertThat(waiting.canBufferLargeFrame(frameBytes)).isFalse();
+
+    nowNanos += Duration.ofSeconds(2).toNanos();
+    receiving.transferBytes(0, 0);
+    assertThat(waiting.canBufferLargeFrame(frameBytes)).as("after a stall").isTrue();
+    receiving.transferBytes(0, 1000);
+    assertThat(waiting.canBufferLargeFrame(frameBytes)).as("after progress").isFalse();
+    receiving.transferBytes(0, Integer.MAX_VALUE);
+    assertThat(waiting.canBufferLargeFrame(frameBytes)).as("after the last byte").isTrue();
+  }
+
   /** The limit of each buffer is what the network has let through so far. */
   private final class Peer implements PolledSocket, ConnectionHandler {
     final SocketConnection connection =
@@ -87,7 +107,7 @@ class BufferBudgetTest {
     int writableEventCount;
     private final ByteBuffer request;
     private final ByteBuffer expectedReply;
-    private final ByteBuffer reply;
+    private ByteBuffer reply;
 
     Peer() {
       byte[] body = new byte[40_000];

@@ -7,6 +7,7 @@ import dev.tidemark.protocol.Message.Pong;
 import dev.tidemark.protocol.transport.Connection;
 import java.util.Comparator;
 import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One connection's position in the change log, and the replies that must follow a TID (I6). The
@@ -129,12 +130,17 @@ final class InvalidationCursor {
       if (batch == null) {
         catchUp.requestRead(sentTid, summariesAllowed);
       } else {
-        sendMessage(batch);
+        sendMessage(catchUp.tryAdmitMessage(batch) ? batch : null);
       }
     }
   }
 
-  private void sendMessage(Message message) {
+  /** {@code message} is null if it waits for buffer memory. */
+  private void sendMessage(@Nullable Message message) {
+    if (message == null) {
+      socketFull = true;
+      return;
+    }
     connection.send(0, message);
     if (message instanceof Invalidations batch) {
       sentTid = batch.lastTid();
