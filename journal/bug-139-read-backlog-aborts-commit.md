@@ -7,6 +7,8 @@
   64 KiB of sent bytes are unacknowledged and no ping after the read has been answered. Replies to later reads still do not hide the wait.
 - **Failed first:** Without the condition on pings, a client that committed 100 KB 15 times a second never left a slow disk. An independent
   model-written test of the clients found that. It now moves after 2.2 s.
-- **Cost:** A client notices a slow disk later, or not at all, while it gets a reply to an earlier read in every tick.
+- **Failed second:** Pings pass the chunks of an upload, so with that condition an overdue read could again abort a long commit. A read now
+  causes no move while a vote that is 2 s old may still be in transfer.
+- **Cost:** A read on a slow disk can time out during such an upload. A client notices a slow disk later, or not at all, while it gets a reply to an earlier read in every tick.
 - **Test:** `DegradedServerTest`: `clientStaysWhileEarlierReadsAreAnswered`, `clientStaysWhileAnUnchunkedReplyArrives`,
-  `readWaitExcludesTheTimeBehindAnUpload` and `laterUploadsDoNotHideAnOverdueRead`.
+  `overdueReadDoesNotInterruptALongUpload`, `readWaitExcludesTheTimeBehindAnUpload` and `laterUploadsDoNotHideAnOverdueRead`.

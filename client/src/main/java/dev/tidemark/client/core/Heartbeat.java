@@ -113,6 +113,14 @@ final class Heartbeat {
     sentBytes = totalSentBytes;
   }
 
+  /**
+   * No pong can pass a large frame, and a reconnection would start it again. The silence timeout
+   * still applies.
+   */
+  void recordLargeFrameProgress() {
+    noProgressNanos = 0;
+  }
+
   /** Returns whether the last tick received only a part of a message. */
   boolean isReceivingPartialMessage() {
     return receivingPartialMessage;

@@ -139,6 +139,10 @@ final class Link {
     return connection.getReceivedBytes();
   }
 
+  boolean isReceivingLargeFrame() {
+    return connection.isReceivingLargeFrame();
+  }
+
   long getSentBytes() {
     return connection.getSentBytes();
   }
@@ -183,6 +187,12 @@ final class Link {
   /** The pong of a later ping proves that the server has the request sent at {@code sendNanos}. */
   boolean mayBeQueuedBehindUpload(long sendNanos) {
     return session.heartbeat.hasUnacknowledgedUpload() && !session.hasPongAfter(sendNanos);
+  }
+
+  /** Returns whether a vote that is at least {@code ageNanos} old may still be in transfer. */
+  boolean hasUploadOlderThan(long ageNanos) {
+    return (connection.getUnsentBytes() > 0 || session.heartbeat.hasUnacknowledgedUpload())
+        && lockWaits.hasRequestOlderThan(ageNanos);
   }
 
   long getMaxReadWaitNanos() {

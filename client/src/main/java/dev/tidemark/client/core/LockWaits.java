@@ -35,6 +35,11 @@ final class LockWaits {
     waits.add(new Wait(requestId, renewal, result, session.getNanos()));
   }
 
+  /** A request counts for up to one renewal interval after its reply. */
+  boolean hasRequestOlderThan(long ageNanos) {
+    return !waits.isEmpty() && session.getNanos() - waits.getFirst().sendNanos() >= ageNanos;
+  }
+
   private void sendRenewals() {
     waits.removeIf(wait -> wait.result().isDone() || !link.isRequestInFlight(wait.requestId()));
     long nowNanos = session.getNanos();

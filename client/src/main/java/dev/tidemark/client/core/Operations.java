@@ -84,6 +84,17 @@ final class Operations {
     }
   }
 
+  /** Returns the unfinished operations that a reconnection repeats from their beginning. */
+  List<Operation<?>> listReads() {
+    return unfinished.stream()
+        .filter(
+            operation ->
+                operation instanceof LoadOperation
+                    || operation instanceof FetchOperation
+                    || operation instanceof Call)
+        .toList();
+  }
+
   void expire(long nowNanos) {
     unfinished.stream()
         .filter(operation -> nowNanos - operation.deadlineNanos >= 0)

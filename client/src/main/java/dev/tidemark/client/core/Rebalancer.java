@@ -55,6 +55,12 @@ final class Rebalancer {
   /** A read may be as slow on every server, and each move starts it again. */
   private long nextReadFailoverNanos;
 
+  /**
+   * The unfinished reads that the last such move restarted. The next one waits for them, so a read
+   * is restarted, and its deadline renewed, at most once.
+   */
+  private final List<Operation<?>> restartedReads = new ArrayList<>();
+
   Rebalancer(Session session, ServerSelector servers, ClusterBinding binding, Connector connector) {
     this.session = session;
     this.servers = servers;
@@ -88,11 +94,14 @@ final class Rebalancer {
   }
 
   private boolean hasOverdueRead(Link link) {
-    return link.getMaxReadWaitNanos() >= MAX_READ_WAIT_NANOS && allowsReadFailover();
+    return link.getMaxReadWaitNanos() >= MAX_READ_WAIT_NANOS
+        && allowsReadFailover()
+        // A move discards the upload, and its commit may have no time left to repeat it.
+        && !link.hasUploadOlderThan(MAX_READ_WAIT_NANOS);
   }
 
   private boolean allowsReadFailover() {
-    return session.getNanos() - nextReadFailoverNanos >= 0;
+    return session.getNanos() - nextReadFailoverNanos >= 0 && restartedReads.isEmpty();
   }
 
   /**
@@ -106,6 +115,7 @@ final class Rebalancer {
    * Called on each tick: looks for another server while the one on {@code link} is of little use.
    */
   void checkResponsiveness(Link link) {
+    restartedReads.removeIf(read -> read.result.isDone());
     boolean serving = session.isServing();
     boolean urgent = serving ? isDegraded(link) || hasOverdueRead(link) : isHandshakeOverdue();
     if (!urgent && !(serving && session.heartbeat.isServerUnresponsive())) {
@@ -133,6 +143,8 @@ final class Rebalancer {
     }
     if (hasOverdueRead(link)) {
       nextReadFailoverNanos = session.getNanos() + MIN_FAILOVER_INTERVAL_NANOS;
+      restartedReads.addAll(session.operations.listReads());
+      restartedReads.forEach(ReadWindow::renewDeadline);
       return probe.address;
     }
     if (isDegraded(link)) {

@@ -563,6 +563,9 @@ final class Session {
     }
     if (state instanceof Linked linked) {
       heartbeat.recordTraffic(linked.link().getReceivedBytes(), linked.link().getSentBytes());
+      if (linked.link().isReceivingLargeFrame()) {
+        heartbeat.recordLargeFrameProgress();
+      }
       int timeoutFactor = timeoutFactors.getOrDefault(linked.link().address, 1);
       // Leaving the only server gains nothing unless the connection itself has failed.
       String failure =

@@ -2,13 +2,13 @@ package dev.tidemark.client.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.client.UnavailableException;
 import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Hello;
 import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.Message.Verdict;
 import dev.tidemark.protocol.Message.Welcome;
-import dev.tidemark.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -95,7 +95,6 @@ class DegradedServerTest extends ScriptedSession {
   }
 
   @Test
-  @ExpectedFailure(bug = 98, message = "a read of 9 s with an unavailableTimeout of 10 s")
   void moveDoesNotFailAReadThatIsFasterThanItsTimeout() {
     var load = begin().load(X);
     answerPingsUntilProbe();
@@ -106,6 +105,53 @@ class DegradedServerTest extends ScriptedSession {
     assertThat(load).as("a read of 9 s with an unavailableTimeout of 10 s").isNotDone();
     replyOpen(server.expect(Load.class), X, 5);
     assertLoaded(load, X, 5);
+  }
+
+  @Test
+  void unansweredReadFailsOneTimeoutAfterItsMove() {
+    var load = begin().load(X);
+    answerPingsUntilProbe();
+    completeMove();
+
+    idle(UNAVAILABLE_TIMEOUT);
+
+    assertThat(getFailure(load)).isInstanceOf(UnavailableException.class);
+  }
+
+  @Test
+  void secondMoveWaitsForTheReadsThatTheFirstRestarted() {
+    var load = begin().load(X, Y);
+    answerPingsUntilProbe();
+    completeMove();
+    int connectionCount = connections.size();
+    var request = server.expect(Load.class);
+
+    for (long oid : List.of(X, Y)) {
+      idle(Duration.ofSeconds(9));
+      assertThat(connections).hasSize(connectionCount);
+      replyOpen(request, oid, 5);
+    }
+
+    assertLoaded(load, X, 5);
+    var _ = begin().load(Y + 1);
+    assertThat(answerPingsUntilProbe()).isLessThan(Duration.ofSeconds(3));
+  }
+
+  @Test
+  void overdueReadDoesNotInterruptALongUpload() {
+    WritableSnapshot transaction = begin();
+    transaction.write(Y, 5, encodeVersion(Y, 0));
+    var _ = transaction.commit();
+    server.expect(Message.Vote.class);
+    server.unsentBytes = 20_000_000;
+    idle(Duration.ofSeconds(9));
+    var _ = begin().load(X);
+
+    idle(Duration.ofSeconds(4));
+
+    assertThat(connections).hasSize(1);
+    server.unsentBytes = 0;
+    assertThat(answerPingsUntilProbe()).isEqualTo(Duration.ofMillis(100));
   }
 
   @Test

@@ -65,6 +65,21 @@ class LeaseTest extends ScriptedSession {
   }
 
   @Test
+  void clientStaysWhileALargeFrameArrivesButNotAfterItStalls() {
+    ScriptedConnection first = server;
+    first.receivingLargeFrame = true;
+    for (int step = 0; step < 60; step++) {
+      first.receivedBytes += 50_000;
+      scheduler.advance(Duration.ofMillis(500));
+    }
+    assertThat(first.isClosed()).isFalse();
+
+    scheduler.advance(Duration.ofMillis(1300));
+
+    assertThat(first.isClosed()).isTrue();
+  }
+
+  @Test
   void clientThatCatchesUpStaysConnectedButRefusesReads() {
     welcome(Verdict.RESUME, breakConnection().position().tid());
     for (long tid = 11; tid < 30; tid++) {

@@ -31,6 +31,8 @@ final class ScriptedConnection implements Connection {
   long receivedBytes;
 
   long sentBytes;
+  long unsentBytes;
+  boolean receivingLargeFrame;
 
   /** Runs after each message has been queued. */
   Runnable afterSend = () -> {};
@@ -103,6 +105,16 @@ final class ScriptedConnection implements Connection {
   @Override
   public long getSentBytes() {
     return sentBytes;
+  }
+
+  @Override
+  public long getUnsentBytes() {
+    return unsentBytes;
+  }
+
+  @Override
+  public boolean isReceivingLargeFrame() {
+    return receivingLargeFrame;
   }
 
   boolean isClosed() {
