@@ -18,6 +18,8 @@ client's timeouts at silent servers doubled meanwhile. A client whose handshake 
 servers, and moves to the first that welcomes it (`DegradedServerTest.grownTimeoutAtASilentServerDoesNotDelayAServerThatWelcomes`).
 With one sickness forced to a blocked port, and the second in half of the runs, 10 of 3,565 runs failed before and 1 of 6,000 after.
 In that one every client had a lease after 6.3 s, but neither of the two workers, which pause for up to 4 s, sent a vote before 8 s.
+Its seed was not recorded. At c766ea1d, 30,000 such runs from seed 8000000 had no violation, nor had 15,000 from seed 9000000 with
+five servers and both ports always blocked. The handovers were not made faster, so such a run may still exist.
 
 **Failed attempt.** After a timeout, the client tried the responsive servers again before the next silent one. That seed then failed for
 another client, and so did two others of 21,830.
