@@ -208,18 +208,21 @@ class RejoinTest {
     cluster.clearMarker(faulty);
     CompletableFuture<Void> copyStart = new CompletableFuture<>();
     faulty.delayCopies(copyStart);
-    var leadership = cluster.waitForLeader();
+    long term = cluster.waitForLeader().getLedTerm();
     faulty.start(false);
     // Each round is a round trip: enough for its nonce, the barrier and the admission.
     for (int round = 0; round < 10; round++) {
-      long value = cluster.commit();
-      waitUntil("the follower stores the entry", () -> cluster.hasStoredEntry(faulty, value));
+      cluster.commit();
+      long index = cluster.waitForLeader().getState().position().index();
+      waitUntil(
+          "the follower stores the entry",
+          () -> ((MicroRaftLog) faulty.getLog()).getDurableLog().getDurableIndex() >= index);
     }
 
     assertThat(faulty.getLog().needsStoreCopy()).isTrue();
     boolean verifiedBeforeCopy = faulty.getLog().isVerified();
     // An election by every voter would verify it.
-    assumeTrue(leadership.equals(cluster.waitForLeader()));
+    assumeTrue(cluster.waitForLeader().getLedTerm() == term);
     assertThat(verifiedBeforeCopy).isFalse();
     copyStart.complete(null);
     waitUntil("the follower is verified", () -> faulty.getLog().isVerified());
