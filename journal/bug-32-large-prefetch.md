@@ -21,6 +21,7 @@
   | 0.5 MB/s, 20 KB | 9 | 0 |
   | 1.5 MB/s, 8 MB | 9, and no load completed | 0; four loads completed, and four exceeded their timeout |
 
+  With the fix itself, one run of each of the first two had no reconnection.
 - **Cost.** A slow client's replies stay in the server's heap for longer.
 - **Test.** `SocketListenerTest`.
 - **Remainder.** The limit covers neither a proxy or router that buffers seconds of traffic, nor a server outside Linux. That needs acknowledgments of replies in the protocol.
