@@ -51,6 +51,7 @@ final class StaticInitializers {
       protocol.Message$Verdict
       protocol.ObjectKind
       protocol.OidGaps
+      protocol.TypedObjects
       protocol.Units
       protocol.transport.ClusterSurvey
       protocol.transport.CompletionWaiter
