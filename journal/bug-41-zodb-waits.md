@@ -14,22 +14,29 @@
 
 **Cause.** `tpc_finish` voted again in the first database while it held its vote in the second, against the order of `sortKey`.
 
-**Fix.** A transaction in `tpc_vote` waits while it holds only earlier databases, and one in `tpc_finish` while it holds only later ones.
-So every cycle includes one that is still voting, and that one can abort safely. If its vote has no reply for 1 s, it aborts its earlier
-votes. Once it is granted, it aborts that vote too, and repeats all in order with twice the timeout. `tpc_finish` releases nothing.
-The call stack identifies the transaction, since ZODB gives each storage its own metadata object.
+**Fix.** While a later vote is held, the storage finishes with `FINISH_IF_HELD`, which never waits for locks, and repeats a lost vote
+itself. If that has no reply for 1 s, it aborts the later votes. It repeats them in order before it finishes anything, so a conflict in
+any of them saves none. The call stack identifies the transaction, since ZODB gives each storage its own metadata object.
 
-**Failed first.** The finishing transaction released its later votes after 1 s. That caused a partial commit that 0.2 did not have: a third
-resource had committed, the repeated vote waited 2 s for a vote that was then aborted, and a competitor wrote the second database.
-`tpc_finish` raised `FinishFailedError` and saved neither database.
+**Rejected without a try.** Aborting the later votes at once exposes them to conflicts when nothing is blocked. Revoking the competitor's
+vote moves the failure to a transaction that lost nothing.
 
-**Rejected without a try.** Keeping the granted vote while the earlier ones are repeated takes locks out of order, so two voting
-transactions could deadlock. With a constant timeout, a queue of over 1 s would starve the transaction.
+**Cost.** A deadlock lasts 1 s. A repeated vote that is only slow also releases the later ones. The lock of another kind of resource,
+such as a `FileStorage`, cannot be released, and a cycle through it still ends with the timeout.
 
-**Cost.** A deadlock lasts 1 s. A vote that is only slow also releases the earlier ones, which can then raise an ordinary `ConflictError`.
-A cycle through another kind of resource, such as a `FileStorage`, or through a voter that is a Java program or runs 0.2, still ends with the timeout.
+The release can cause a partial commit that 0.2 did not have. In a reproduction, a third resource had committed, the repeated vote
+waited 2 s for a vote that was then aborted, and a competitor wrote the second database. `tpc_finish` raised `FinishFailedError` and saved
+neither database; 0.2 saved both.
+
+**Tried and undone (e3784702).** Every lock cycle also includes a transaction that is still in `tpc_vote`, and can abort safely. So that one
+released its earlier votes after 1 s, and `tpc_finish` released nothing. That fixed the reproduction, but an independent model-written test
+of the change found a worse case: the repeated vote queues behind every waiting voter, and each of them deadlocks for its own second.
+With 40 writers, 7 of 8 server restarts ended in `FinishFailedError` without any conflict, against 0 of 4 before.
+
+Not tried: that design together with a priority for repeated votes in the lock table, which needs a change of the protocol.
 
 **Tests.** `test_lock_order.py`, and the tests of `finishIfHeld` in `HeldVoteTest`.
+Expected failure: `test_slow_repeated_vote_keeps_the_later_vote`.
 
 ## A writer starved behind slow read checks
 

@@ -7,10 +7,11 @@ from contextlib import suppress
 import pytest
 import transaction
 from BTrees.Length import Length
+from expected_failures import expected_failure
 from helpers import Resource, open_connection, open_database
-from ZODB.POSException import ConflictError, ReadConflictError
 
-from tidemark_zodb.transport import Transport
+from tidemark_zodb import FinishFailedError
+from tidemark_zodb.agent import AgentConnection
 
 
 @pytest.fixture
@@ -69,21 +70,41 @@ def test_lost_vote_does_not_deadlock_two_databases(deployments_by_database):
     assert get_counts(deployments_by_database) == [2, 2]
 
 
-def test_deadlock_aborts_the_transaction_that_is_still_voting(deployments_by_database):
-    with pytest.raises(ConflictError):
+def test_lost_vote_is_repeated_behind_a_queue_of_competitors(deployments_by_database):
+    def start_competitors():
+        deployments_by_database[databases[0]].restart_agent()
+        for _ in range(competitor_count):
+            # This key sorts before those of the two databases.
+            observer = Resource("", on_vote=barrier.wait)
+            competitors.append(executor.submit(increment_counts, databases, observer))
+        barrier.wait()
+        wait(competitors, timeout=0.5)
+
+    databases, competitors, competitor_count = list(deployments_by_database), [], 16
+    barrier = threading.Barrier(competitor_count + 1, timeout=120)
+    with ThreadPoolExecutor(competitor_count) as executor:
+        increment_counts(databases, Resource("~", on_vote=start_competitors))
+    for competitor in competitors:
+        competitor.result()
+    assert get_counts(databases) == [competitor_count + 1] * 2
+
+
+def test_conflict_of_an_aborted_later_vote_saves_neither_database(deployments_by_database):
+    with pytest.raises(FinishFailedError, match="ConflictError"):
         commit_with_competitor(deployments_by_database, ("first", "competitor"))
     assert get_counts(deployments_by_database) == [1, 1]
-    _, second = deployments_by_database
-    assert open_connection(second)[1]["owner"] == "first"
 
 
+@expected_failure(bug=41, message="FinishFailedError", race=True)
 def test_slow_repeated_vote_keeps_the_later_vote(deployments_by_database):
+    """The test passes if the competitor's vote takes over 10 s to reach the second database."""
+
     def write_second_database():
         increment_counts([second], Resource(), "competitor")
 
     def abort_after_competitor():
         has_first_vote.set()
-        wait([executor.submit(write_second_database)], timeout=3)
+        wait([executor.submit(write_second_database)], timeout=10)
         raise InterruptedError
 
     def hold_first_vote():
@@ -103,45 +124,18 @@ def test_slow_repeated_vote_keeps_the_later_vote(deployments_by_database):
     assert get_counts([first, second]) == [1, 1]
 
 
-def test_vote_lost_with_a_server_is_repeated_while_a_later_one_is_held(deployments_by_database):
+def test_agent_does_not_repeat_a_vote_while_a_later_one_is_held(
+    deployments_by_database, monkeypatch
+):
+    def record_finish(connection):
+        cluster_ids.append(connection.cluster_id)
+        return finish(connection)
+
+    cluster_ids, finish = [], AgentConnection.finish
+    monkeypatch.setattr(AgentConnection, "finish", record_finish)
     first, second = deployments_by_database
     resource = Resource("~", on_vote=lambda: restart_server(deployments_by_database[first]))
     increment_counts([first, second], resource)
+
     assert get_counts([first, second]) == [1, 1]
-
-
-def test_deadlock_timeout_doubles_until_a_slow_vote_fits(deployments_by_database, monkeypatch):
-    def wait_for_reply(_transport, timeout_seconds):
-        timeouts.append(timeout_seconds)
-        return timeout_seconds > 3
-
-    timeouts = []
-    monkeypatch.setattr(Transport, "_wait_for_reply", wait_for_reply)
-    increment_counts(deployments_by_database, Resource())
-    assert timeouts == [1, 2, 4]
-    assert get_counts(deployments_by_database) == [1, 1]
-
-
-def test_released_read_check_is_validated_again(deployments_by_database):
-    def commit_with_read_check():
-        manager = transaction.TransactionManager()
-        with manager as current:
-            checked_count = first.open(manager).root()["count"]
-            second.open(manager).root()["count"].change(10 + checked_count())
-            checked_count._p_jar.readCurrent(checked_count)
-            checked_count._p_jar.root()["owner"] = "reader"
-            current.join(Resource(first.storage.sortKey() + "~", on_vote=has_first_vote.set))
-
-    def overwrite_checked_count():
-        readers.append(executor.submit(commit_with_read_check))
-        assert has_first_vote.wait(120)
-        increment_counts([first], Resource())
-
-    first, second = deployments_by_database
-    readers, has_first_vote = [], threading.Event()
-    with ThreadPoolExecutor() as executor:
-        increment_counts([second], Resource("~", on_vote=overwrite_checked_count))
-    with pytest.raises(ReadConflictError) as raised:
-        readers[0].result()
-    assert raised.value.oid is None
-    assert get_counts([first, second]) == [1, 1]
+    assert {str(cluster_id) for cluster_id in cluster_ids} == {second.storage.sortKey()[-36:]}

@@ -2,14 +2,14 @@
 
 import struct
 import uuid
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import Final, NamedTuple
 
 from ZODB.POSException import ReadConflictError
 
 from tidemark_zodb.errors import AgentError, CommitOutcomeUnknownError, UnavailableError
 from tidemark_zodb.tid_floor import get_tid_floor
-from tidemark_zodb.transport import SlowReplyHandler, Transport
+from tidemark_zodb.transport import Transport
 
 # A snapshot token names a history and a TID in it. It is valid on every connection.
 NO_SNAPSHOT: Final = bytes(40)
@@ -36,7 +36,8 @@ _GREETING = b"TMAG\0\0\0\3"
     _LAST_TID,
     _LOAD_AT,
     _LIST_OIDS,
-) = (bytes([code]) for code in range(13))
+    _FINISH_IF_HELD,
+) = (bytes([code]) for code in range(14))
 _OK, _CONFLICT, _UNAVAILABLE, _SNAPSHOT_TOO_OLD, _OUTCOME_UNKNOWN, _ERROR, _DANGLING = range(7)
 
 _COUNT = struct.Struct(">I")
@@ -133,7 +134,7 @@ class AgentConnection(Transport):
         snapshot: bytes,
         allow_dangling_references: bool,
         reserve_after_conflict: bool,
-        on_slow_reply: SlowReplyHandler | None = None,
+        on_slow_reply: Callable[[], None] | None = None,
     ) -> bytes:
         """Vote on ``writes`` and ``checks`` (read TID by OID), and return the commit ID.
 
@@ -164,6 +165,10 @@ class AgentConnection(Transport):
     def finish(self) -> int:
         return self._call_for_tid(_FINISH)
 
+    def finish_if_held(self) -> int:
+        """Like ``finish``, but raise ``UnavailableError`` instead of repeating a lost vote."""
+        return self._call_for_tid(_FINISH_IF_HELD)
+
     def abort(self) -> None:
         self.send_notification(_ABORT)
 
@@ -184,7 +189,7 @@ class AgentConnection(Transport):
     def _call_for_integer(self, request: bytes) -> int:
         return int.from_bytes(self._call(request), "big")
 
-    def _call(self, request: bytes, on_slow_reply: SlowReplyHandler | None = None) -> bytes:
+    def _call(self, request: bytes, on_slow_reply: Callable[[], None] | None = None) -> bytes:
         status, body = self.send_request(request, True, on_slow_reply)
         if status == _OK:
             return body

@@ -24,16 +24,12 @@ from tidemark_zodb.conflicts import Store, WriteBuilder
 from tidemark_zodb.errors import CommitOutcomeUnknownError, FinishFailedError, UnavailableError
 from tidemark_zodb.pool import ConnectionPool
 from tidemark_zodb.serials import to_tid
-from tidemark_zodb.transport import SlowReplyHandler
 
 _MAX_VOTES = 100
 _MAX_FINISHES = 10
 
 # A vote this large takes long enough to lose again, so its first conflict starts a reservation.
 _LARGE_COMMIT_WRITES = 64
-
-# A vote that waits this long may be deadlocked with a lost vote that tpc_finish is repeating.
-_INITIAL_DEADLOCK_TIMEOUT_SECONDS = 1
 
 # The commit that each transaction has voted on last, in any database.
 _last_voted_commits: "weakref.WeakKeyDictionary[Transaction, weakref.ref[PendingCommit]]" = (
@@ -66,8 +62,8 @@ class PendingCommit:
         self.late_merged_oids: set[bytes] = set()
         self._has_voted = False
         self._may_merge = True
-        # The same transaction's commits in other databases that voted before it, in that order.
-        self._earlier_commits: list[PendingCommit] = []
+        # The same transaction's next vote, in another database.
+        self._next_commit: PendingCommit | None = None
         self._label = ""
         self._writes: dict[bytes, Write] = {}
         self._checked_tids: dict[bytes, int] = {}
@@ -98,7 +94,7 @@ class PendingCommit:
         self._checked_tids = {
             oid: builder.find_read_tid(oid, serial) for oid, serial in self.checks.items()
         }
-        self._vote_without_deadlock()
+        self._vote_until_granted()
         self._has_voted = True
         self._may_merge = may_merge_later
 
@@ -114,7 +110,7 @@ class PendingCommit:
             for _ in range(_MAX_FINISHES):
                 if tid := self._try_finish():
                     return tid
-                self._vote_until_granted()
+                self._repeat_vote()
             raise UnavailableError(f"The vote was lost {_MAX_FINISHES} times")
         except POSError as error:
             self._is_finishing = False
@@ -146,39 +142,30 @@ class PendingCommit:
             reference = _last_voted_commits.get(transaction)
             previous_commit = reference() if reference else None
             if previous_commit is not None:
-                self._earlier_commits = [*previous_commit._earlier_commits, previous_commit]
+                previous_commit._next_commit = self
             _last_voted_commits[transaction] = weakref.ref(self)
 
-    def _vote_without_deadlock(self) -> None:
-        """Vote, and return when this vote and the transaction's earlier ones are all held.
+    def _list_later_commits(self) -> list["PendingCommit"]:
+        """Return the transaction's later commits that hold a vote, in the order of their votes."""
+        commit = self._next_commit
+        if commit is None:
+            return []
+        return ([commit] if commit._connection else []) + commit._list_later_commits()
 
-        Another transaction's ``finish`` may hold this database's locks while it repeats a lost vote
-        in an earlier database. It must keep them, since its other resources may have committed.
-        This transaction can still abort. So if its vote is slow, it releases the earlier ones, and
-        then repeats all in order. The timeout doubles, so a long queue cannot starve it.
+    def _repeat_vote(self) -> None:
+        """Vote again without a deadlock.
+
+        The holder of this database's locks may be waiting for one of the transaction's later votes.
+        So those are aborted if this vote waits, and are repeated after it, before any finish.
         """
-        earlier_commits = [commit for commit in self._earlier_commits if commit._connection]
+        commits = [self, *self._list_later_commits()]
+        for commit in commits:
+            if commit is self or commit._connection is None:
+                commit._vote_until_granted()
 
-        def abort_earlier_votes() -> None:
-            for commit in earlier_commits:
-                commit._abort_vote()
-
-        timeout_seconds = _INITIAL_DEADLOCK_TIMEOUT_SECONDS
-        while True:
-            self._vote_until_granted(
-                SlowReplyHandler(timeout_seconds, abort_earlier_votes) if earlier_commits else None
-            )
-            if all(commit._connection for commit in earlier_commits):
-                return
-            self._commit_id = b""
-            self._abort_vote()
-            try:
-                for commit in earlier_commits:
-                    commit._vote_without_deadlock()
-            except ReadConflictError as error:
-                # ZODB would invalidate ``error.oid`` in this database's connection.
-                raise ReadConflictError(f"In another database: {error}") from error
-            timeout_seconds *= 2
+    def _abort_later_votes(self) -> None:
+        for commit in self._list_later_commits():
+            commit._abort_vote()
 
     def _abort_vote(self) -> None:
         connection = self._connection
@@ -191,7 +178,7 @@ class PendingCommit:
         if connection is not None:
             self._pool.return_connection(connection)
 
-    def _vote_until_granted(self, on_slow_reply: SlowReplyHandler | None = None) -> None:
+    def _vote_until_granted(self) -> None:
         builder, may_merge = self._builder, self._may_merge
         assert builder is not None
         self._commit_id = b""
@@ -202,7 +189,7 @@ class PendingCommit:
             )
             try:
                 self._commit_id = self._pool.retry_while_disconnected(
-                    functools.partial(self._send_vote, builder.snapshot, may_reserve, on_slow_reply)
+                    functools.partial(self._send_vote, builder.snapshot, may_reserve)
                 )
                 return
             except VoteConflict as conflict:
@@ -216,9 +203,7 @@ class PendingCommit:
                 self._allow_dangling_references = True
         raise ConflictError(f"The objects changed again in each of {_MAX_VOTES} votes")
 
-    def _send_vote(
-        self, snapshot: bytes, may_reserve: bool, on_slow_reply: SlowReplyHandler | None
-    ) -> bytes:
+    def _send_vote(self, snapshot: bytes, may_reserve: bool) -> bytes:
         if self._connection is None or self._connection.is_broken:
             self._release_connection()
             self._connection = self._pool.take_connection()
@@ -229,7 +214,7 @@ class PendingCommit:
             snapshot,
             self._allow_dangling_references,
             may_reserve,
-            on_slow_reply,
+            self._abort_later_votes if self._list_later_commits() else None,
         )
 
     def _find_conflicting_oids(
@@ -269,7 +254,10 @@ class PendingCommit:
         """Return the commit's TID, or 0 if it was not saved and never will be."""
         assert self._connection is not None
         try:
-            tid = self._connection.finish()
+            if self._list_later_commits():
+                tid = self._connection.finish_if_held()
+            else:
+                tid = self._connection.finish()
         except (ConnectionError, UnavailableError):
             may_be_saved = bool(self._writes) and self._connection.is_broken
             self._release_connection()

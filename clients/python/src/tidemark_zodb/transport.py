@@ -7,7 +7,6 @@ import struct
 import threading
 import weakref
 from collections.abc import Callable
-from typing import NamedTuple
 
 from tidemark_zodb.errors import UnavailableError
 
@@ -18,14 +17,9 @@ _MAX_ADDRESS_BYTES = 107
 # The agent answers within 40 s, so a longer silence means that it is stopped.
 _REPLY_TIMEOUT_SECONDS = 60
 
+_SLOW_REPLY_SECONDS = 1
+
 _open_transports: "weakref.WeakSet[Transport]" = weakref.WeakSet()
-
-
-class SlowReplyHandler(NamedTuple):
-    """``callback`` runs after ``timeout_seconds`` without a reply. The request continues."""
-
-    timeout_seconds: float
-    callback: Callable[[], None]
 
 
 class Transport:
@@ -69,9 +63,9 @@ class Transport:
         self,
         request: bytes,
         has_reply: bool = True,
-        on_slow_reply: SlowReplyHandler | None = None,
+        on_slow_reply: Callable[[], None] | None = None,
     ) -> tuple[int, bytes]:
-        """Return the reply's status and body."""
+        """Return the reply's status and body. ``on_slow_reply`` runs after 1 s without a reply."""
         if self.is_broken or self._process_id != os.getpid():
             self.is_broken = True
             raise ConnectionError("The connection was closed, interrupted or inherited by fork")
@@ -80,8 +74,8 @@ class Transport:
         try:
             if request:
                 self._socket.sendall(request)
-            if on_slow_reply and not self._wait_for_reply(on_slow_reply.timeout_seconds):
-                on_slow_reply.callback()
+            if on_slow_reply is not None and not self._wait_for_reply(_SLOW_REPLY_SECONDS):
+                on_slow_reply()
             reply = self._receive_reply() if has_reply else (0, b"")
         except TimeoutError as error:
             _raise_unless_socket_timeout(error)
