@@ -127,6 +127,34 @@ class ReservationMemoryTest {
     assertThat(isDelayed(client.createVote(false, 0, listOids(3, 1)))).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, true", "100, false", "40000, true"})
+  void largeReservationDelaysChecksOfItsKeys(int keyCount, boolean delaysEveryCheck) {
+    createMaps(3);
+    reserveMaps(createPuts(1, 0, keyCount), createPuts(2, 0, 5_000));
+
+    assertThat(isDelayed(createKeyCheck(1))).isTrue();
+    assertThat(isDelayed(createKeyCheck(1, keyCount))).isEqualTo(delaysEveryCheck);
+    assertThat(isDelayed(createPuts(1, keyCount, keyCount + 1))).isFalse();
+    assertThat(isDelayed(createKeyCheck(3))).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100, 40_000})
+  void largeReservationWaitsForAGrantedCheckOfItsKeys(int keyCount) {
+    createMaps(2);
+    Vote vote = client.createVote(false, 0, NO_OIDS, createKeyCheck(1));
+    client.call(vote);
+    List<Write> writes = List.of(createPuts(1, 0, keyCount), createPuts(2, 0, 5_000));
+    long requestId = client.submit(new Reserve(1, 0, NO_OIDS, NO_OIDS, NO_OIDS, writes, 0, false));
+    server.scheduler.runFor(Duration.ofMillis(1));
+    assertThat(client.getReply(requestId)).isNull();
+
+    client.call(new Abort(vote.commitId()));
+
+    assertThat(client.getReply(requestId)).isInstanceOf(Reserved.class);
+  }
+
   @Test
   void mapsWhoseRangesDoNotFitAreReservedWhole() {
     createMaps(2_001);
@@ -244,7 +272,11 @@ class ReservationMemoryTest {
   }
 
   private static Write createKeyCheck(long rootOid) {
-    return createWrite(rootOid, 4096, map -> map.checkCurrent(KeyInterval.ofKey(toKey(0))));
+    return createKeyCheck(rootOid, 0);
+  }
+
+  private static Write createKeyCheck(long rootOid, int key) {
+    return createWrite(rootOid, 4096, map -> map.checkCurrent(KeyInterval.ofKey(toKey(key))));
   }
 
   private static byte[] toKey(int key) {

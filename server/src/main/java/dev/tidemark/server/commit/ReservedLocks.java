@@ -12,8 +12,8 @@ record ReservedLocks(LockSet lockSet, long heapBytes) {
    * Takes a reservation's maps as they are decoded, so that a large one never holds them all.
    *
    * <p>A reservation above a 16th of the budget gets {@link SortedLocks}. Only its maps with
-   * checked ranges stay in the tables, up to half the budget. A map whose ranges or keys do not fit
-   * is locked whole.
+   * checked ranges or several keys stay in the tables, up to half the budget. A map whose ranges or
+   * keys do not fit is locked whole.
    */
   static final class Builder {
     private static final int INDEXED_SHARE_DIVISOR = 16;
@@ -47,10 +47,10 @@ record ReservedLocks(LockSet lockSet, long heapBytes) {
           CommitCost.computeReservationHeapBytes(
               VoteCost.computeBytes(List.of(write), 0), 1, List.of(map));
       long keyBytes = (long) Long.BYTES * map.keyIds().length;
-      boolean keepsRanges =
-          map.hasRanges()
+      boolean isIndexed =
+          (map.hasRanges() || map.keyIds().length > 1)
               && mapBytes <= Math.min(maxIndexedBytes - indexedBytes, remainingBytes - keyBytes);
-      if (!large || keepsRanges) {
+      if (!large || isIndexed) {
         indexedMaps.add(map);
         indexedBytes += mapBytes;
         remainingBytes -= mapBytes;
@@ -59,8 +59,8 @@ record ReservedLocks(LockSet lockSet, long heapBytes) {
         return;
       }
       boolean locksWholeMap =
-          map.writesEveryKey() || (map.hasRanges() && !keepsRanges) || keyBytes > remainingBytes;
-      sortedLocks.addRoot(map, locksWholeMap);
+          map.writesEveryKey() || (map.hasRanges() && !isIndexed) || keyBytes > remainingBytes;
+      sortedLocks.addRoot(map, locksWholeMap, isIndexed);
       if (!locksWholeMap) {
         sortedLocks.addKeys(map);
         remainingBytes -= keyBytes;

@@ -11,19 +11,29 @@ import java.util.Arrays;
 final class SortedLocks {
   private final long[] exclusiveIds;
   private final long[] sharedIds;
+
+  /** The written maps, except {@link #unindexedRootOids}. */
   private final long[] writtenRootOids;
 
   /** The maps in which it excludes every other writer. */
   private final long[] lockedRootOids;
+
+  /** The written maps whose keys {@link RangeLocks} lacks. Any range may contain one of them. */
+  private final long[] unindexedRootOids;
+
+  /** The maps whose checked ranges {@link RangeLocks} has. */
+  private final long[] checkedRootOids;
 
   private SortedLocks(Builder builder) {
     exclusiveIds = toSortedArray(builder.exclusiveIds);
     sharedIds = toSortedArray(builder.sharedIds);
     writtenRootOids = toSortedArray(builder.writtenRootOids);
     lockedRootOids = toSortedArray(builder.lockedRootOids);
+    unindexedRootOids = toSortedArray(builder.unindexedRootOids);
+    checkedRootOids = toSortedArray(builder.checkedRootOids);
   }
 
-  /** Returns all of {@code locks} except the checked ranges of its {@code maps}. */
+  /** Returns all of {@code locks} except the bounds of its checked ranges. */
   static SortedLocks createFromLockSet(LockSet locks) {
     if (locks.sortedLocks() != null) {
       return locks.sortedLocks();
@@ -31,7 +41,7 @@ final class SortedLocks {
     Builder builder = new Builder();
     builder.addLockIds(locks);
     for (MapFootprint map : locks.maps()) {
-      builder.addRoot(map, map.writesEveryKey());
+      builder.addRoot(map, map.writesEveryKey(), true);
       if (map.locksKeysAsRanges()) {
         builder.addKeys(map);
       }
@@ -43,7 +53,9 @@ final class SortedLocks {
     return (long) exclusiveIds.length
         + sharedIds.length
         + writtenRootOids.length
-        + lockedRootOids.length;
+        + lockedRootOids.length
+        + unindexedRootOids.length
+        + checkedRootOids.length;
   }
 
   boolean sharesExclusiveLock(SortedLocks other) {
@@ -54,7 +66,9 @@ final class SortedLocks {
   boolean writesLockOf(SortedLocks other) {
     return sharesExclusiveLock(other)
         || haveCommonId(exclusiveIds, other.sharedIds)
-        || haveCommonId(writtenRootOids, other.lockedRootOids);
+        || haveCommonId(writtenRootOids, other.lockedRootOids)
+        || haveCommonId(unindexedRootOids, other.lockedRootOids)
+        || haveCommonId(unindexedRootOids, other.checkedRootOids);
   }
 
   private static boolean haveCommonId(long[] firstIds, long[] secondIds) {
@@ -89,18 +103,22 @@ final class SortedLocks {
     private final LongArrayList sharedIds = new LongArrayList();
     private final LongArrayList writtenRootOids = new LongArrayList();
     private final LongArrayList lockedRootOids = new LongArrayList();
+    private final LongArrayList unindexedRootOids = new LongArrayList();
+    private final LongArrayList checkedRootOids = new LongArrayList();
 
     void addLockIds(LockSet locks) {
       exclusiveIds.addElements(exclusiveIds.size(), locks.exclusiveIds());
       sharedIds.addElements(sharedIds.size(), locks.sharedIds());
     }
 
-    void addRoot(MapFootprint map, boolean locksWholeMap) {
+    void addRoot(MapFootprint map, boolean locksWholeMap, boolean isIndexed) {
       if (!map.write().isReadOnly()) {
-        writtenRootOids.add(map.rootOid());
+        (isIndexed ? writtenRootOids : unindexedRootOids).add(map.rootOid());
       }
       if (locksWholeMap) {
         lockedRootOids.add(map.rootOid());
+      } else if (map.hasRanges()) {
+        checkedRootOids.add(map.rootOid());
       }
     }
 
