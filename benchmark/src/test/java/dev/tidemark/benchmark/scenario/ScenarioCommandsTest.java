@@ -111,7 +111,7 @@ class ScenarioCommandsTest {
               });
 
       assertThat(statuses)
-          .filteredOn(status -> status.verified() && status.lastTid() == 0)
+          .filteredOn(status -> status.lastTid() == 0)
           .extracting(ServerStatus::degraded)
           .as("whether server 2 was degraded before it had applied its backlog")
           .containsOnly(false);
