@@ -229,7 +229,7 @@ final class ScriptedServer {
     boolean largeFrameFits = true;
     Runnable onPong = () -> {};
 
-    private Client(Message hello, Role role) {
+    Client(Message hello, Role role) {
       this.role = role;
       submit(hello);
     }

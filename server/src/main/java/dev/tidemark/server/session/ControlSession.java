@@ -31,7 +31,8 @@ final class ControlSession extends Session {
       }
       case Load load -> {
         if (context.barriers().isCurrent()) {
-          loads.add(requestId, load, context.tail().getLastTid());
+          // Commands report the TID of the state, which is published before that of the tail.
+          loads.add(requestId, load, context.state().get().getLastTid());
         } else {
           sendReply(requestId, new Refused(ErrorCode.UNAVAILABLE, "This server is not current"));
         }
