@@ -31,7 +31,7 @@ class LostFilesTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "log", "state/objects", "state/changes"})
+  @ValueSource(strings = {"", "log", "state/objects", "state/changes", "state/node-mirror"})
   void stopsWhenPathIsMovedAway(String name) throws IOException {
     EmbeddedServer server = startServer();
     try {
@@ -72,6 +72,7 @@ class LostFilesTest {
                   "identity.toml",
                   "state/checkpoint",
                   "state/objects/manifest",
+                  "state/node-mirror/manifest",
                   "state/changes/state")
               .map(getDataDirectory()::resolve)
               .toList();
@@ -114,6 +115,27 @@ class LostFilesTest {
       assertThat(deleteSegments(getDataDirectory().resolve("state/objects"))).isTrue();
 
       assertThat(server.getServer().getFailure()).succeedsWithin(TIMEOUT);
+    } finally {
+      closeFailedServer(server);
+    }
+
+    try (EmbeddedServer restarted = startServer()) {
+      checkObject(restarted.getAddress(), oid);
+    }
+  }
+
+  @Test
+  void standaloneServerStopsWhenNodeMirrorSegmentIsDeleted() {
+    EmbeddedServer server = startServer();
+    long oid = createObject(server.getAddress());
+    try (TidemarkClient client = CheckedLoad.connect(server.getAddress())) {
+      var _ = client.run((Transaction transaction) -> transaction.createMap(256));
+    }
+    server.restart();
+    try {
+      assertThat(deleteSegments(getDataDirectory().resolve("state/node-mirror"))).isTrue();
+
+      checkFailure(server, "node-mirror", ".segment", "was deleted or renamed");
     } finally {
       closeFailedServer(server);
     }

@@ -34,6 +34,8 @@ final class FileMonitor implements AutoCloseable {
     statePath = state.path().toAbsolutePath().normalize();
     Path identityFile = directory.getPath().resolve("identity.toml");
     Path manifestFile = SegmentObjectStore.getManifestFile(state.getObjectsDirectory());
+    Path nodeMirrorManifestFile =
+        SegmentObjectStore.getManifestFile(state.getNodeMirrorDirectory());
     watch =
         FileWatch.watchPaths(
             List.of(
@@ -41,6 +43,7 @@ final class FileMonitor implements AutoCloseable {
                 directory.getLogDirectory(),
                 state.path(),
                 state.getObjectsDirectory(),
+                state.getNodeMirrorDirectory(),
                 state.getChangesDirectory()),
             List.of(
                 identityFile,
@@ -48,6 +51,8 @@ final class FileMonitor implements AutoCloseable {
                 MirroredFiles.getMirror(state.getCheckpointFile()),
                 manifestFile,
                 MirroredFiles.getMirror(manifestFile),
+                nodeMirrorManifestFile,
+                MirroredFiles.getMirror(nodeMirrorManifestFile),
                 FileChangeLog.getStateFile(state.getChangesDirectory())));
   }
 
