@@ -8,3 +8,14 @@
 - **Open, and impossible to fix.** A new client's only input is its addresses. If a cluster has most of them, or only listed members, the list is also a valid one for that cluster, whose own clients must connect with it and get the same answers. Only certificates tell the two apart. `foreignClusterAtTwoOfThreeAddressesIsRejected` is the expected failure.
 - **Cost.** A new client or command is refused if it lists neither mostly current members nor all of them, or if only one answers and the cluster knows the others by other names.
 - **Test.** `ClusterTallyTest.oneOfSeveralAddressesNeverSelectsACluster` and `foreignClusterAtTwoOfFiveAddressesIsRejected`. `soleClusterInTheMinorityIsChosenOnlyWithoutEvidenceOfAnother` expected the bug, and now makes the same four checks on clusters whose members are all listed.
+
+## One server under two names
+
+- **Found by** a model's review of the fix.
+- **Symptom.** With `127.0.0.1:P`, `localhost:P` and one silent address, a new client connected to the foreign cluster of the server at port P.
+- **Cause.** `ClusterTally` counted addresses, and an `Identity` did not say which server had sent it.
+- **Fix.** The request ID of an `Identity` now selects the sender's member address. A server's further addresses count neither for its cluster nor in the total. That includes its member address if it is silent. Commands and clients that follow a restore use the same tally.
+- **Rejected.** A new field would be a malformed frame for a client of 0.2. Comparing resolved IP addresses misses proxies and hosts with several interfaces.
+- **Limit.** A server of 0.2, or one that is not in its own list of members, sends no index and counts once per address.
+- **Cost.** A list with a duplicate is refused wherever the list without it is.
+- **Tests.** `ClusterIdentityTest.serverWithTwoNamesCountsOnce` in `cli`, and four in `ClusterTallyTest`.

@@ -143,6 +143,27 @@ class ClusterIdentityTest {
     }
   }
 
+  @Test
+  void serverWithTwoNamesCountsOnce() {
+    try (LocalCluster cluster = LocalCluster.builder(directory.resolve("other")).create().start()) {
+      String address = cluster.getClientAddress(0);
+      String aliases = address + ",localhost" + address.substring(address.lastIndexOf(':'));
+      String servers = aliases + "," + FreePorts.findAddress();
+
+      assertThatThrownBy(
+              () ->
+                  createBuilder(servers)
+                      .unavailableTimeout(Duration.ofSeconds(3))
+                      .connect()
+                      .close())
+          .isInstanceOf(UnavailableException.class);
+      try (TidemarkClient client = createBuilder(aliases).connect()) {
+        storeRoot(client, 1);
+        assertThat(loadRoot(client)).isEqualTo(1);
+      }
+    }
+  }
+
   private void createBackup(String servers) {
     CommandResult result =
         runCommand("backup", "--servers", servers, "--output", directory.resolve("backup"));

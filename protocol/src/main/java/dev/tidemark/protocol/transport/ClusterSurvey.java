@@ -72,6 +72,9 @@ public final class ClusterSurvey {
     public void onMessage(long requestId, Message message) {
       if (message instanceof Identity identity) {
         tally.recordAnswer(address, identity);
+        if (requestId > 0 && requestId <= identity.serverAddresses().size()) {
+          tally.recordMemberAddress(address, identity.serverAddresses().get((int) requestId - 1));
+        }
         scheduler.schedule(STRAGGLER_TIMEOUT_NANOS, ClusterSurvey.this::reportResult);
         reportResultIfDecided();
       } else {

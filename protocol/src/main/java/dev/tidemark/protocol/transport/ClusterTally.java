@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What answers at the addresses that a client or a command was given, and the rule that chooses one
- * cluster from that. Any address may be stale, and lead to a restored copy or another database. Not
- * thread-safe.
+ * cluster from that. Any address may be stale, and lead to a restored copy or another database.
+ * Several addresses of one server count as one. Not thread-safe.
  */
 public final class ClusterTally {
   /** The result of {@link #chooseCluster}. */
@@ -27,6 +27,7 @@ public final class ClusterTally {
 
   private final List<String> addresses;
   private final Map<String, Identity> answers = new LinkedHashMap<>();
+  private final Map<String, String> memberAddressByAddress = new LinkedHashMap<>();
   private final Map<String, String> failures = new LinkedHashMap<>();
 
   public ClusterTally(List<String> addresses) {
@@ -39,6 +40,11 @@ public final class ClusterTally {
 
   public void recordAnswer(String address, Identity identity) {
     answers.put(address, identity);
+  }
+
+  /** Notes the address under which the server that answered at {@code address} is a member. */
+  void recordMemberAddress(String address, String memberAddress) {
+    memberAddressByAddress.put(address, memberAddress);
   }
 
   /** Has no effect after an answer or a failure of {@code address}. */
@@ -56,7 +62,7 @@ public final class ClusterTally {
   /** Returns the usable cluster that answered at more than half of the addresses, or null. */
   public @Nullable ClusterIdentity findMajority() {
     return listUsableClusters().stream()
-        .filter(cluster -> 2 * listAnswering(cluster).size() > addresses.size())
+        .filter(cluster -> 2 * listAnswering(cluster).size() > listDistinctAddresses().size())
         .findFirst()
         .orElse(null);
   }
@@ -74,16 +80,17 @@ public final class ClusterTally {
     if (answers.isEmpty()) {
       return new Unanswered(describeAddresses());
     }
+    int addressCount = listDistinctAddresses().size();
     for (ClusterIdentity cluster : listUsableClusters()) {
       long supportCount = countSupport(cluster);
       boolean suspect =
           !cluster.ancestors().isEmpty()
               || (cachedDatabaseId != null && !cachedDatabaseId.equals(cluster.databaseId()));
       boolean allMembersListed = supportCount >= Math.max(2, countMembers(cluster));
-      if (2 * supportCount > addresses.size()
+      if (2 * supportCount > addressCount
           || (listClusters().size() == 1
               && allMembersListed
-              && (!suspect || 2 * supportCount == addresses.size()))) {
+              && (!suspect || 2 * supportCount == addressCount))) {
         return new Chosen(cluster);
       }
     }
@@ -99,7 +106,7 @@ public final class ClusterTally {
   /** Counts the addresses at which a cluster answered, and the silent ones that only it lists. */
   private long countSupport(ClusterIdentity cluster) {
     return listAnswering(cluster).size()
-        + addresses.stream()
+        + listDistinctAddresses().stream()
             .filter(address -> !answers.containsKey(address))
             .filter(address -> listClustersWithMember(address).equals(List.of(cluster)))
             .count();
@@ -139,7 +146,28 @@ public final class ClusterTally {
     return answers.entrySet().stream()
         .filter(entry -> entry.getValue().cluster().equals(cluster))
         .map(Map.Entry::getKey)
+        .filter(address -> !isDuplicate(address))
         .toList();
+  }
+
+  private List<String> listDistinctAddresses() {
+    return addresses.stream().filter(address -> !isDuplicate(address)).toList();
+  }
+
+  private boolean isDuplicate(String address) {
+    return !findCountedAddress(address).equals(address);
+  }
+
+  /** Returns the first address at which the server of {@code address} answered, or itself. */
+  private String findCountedAddress(String address) {
+    Identity answer = answers.get(address);
+    String memberAddress = memberAddressByAddress.getOrDefault(address, address);
+    return answers.entrySet().stream()
+        .filter(entry -> memberAddress.equals(memberAddressByAddress.get(entry.getKey())))
+        .filter(entry -> answer == null || answer.cluster().equals(entry.getValue().cluster()))
+        .map(Map.Entry::getKey)
+        .findFirst()
+        .orElse(address);
   }
 
   private String describeAddresses() {
@@ -152,6 +180,9 @@ public final class ClusterTally {
     Identity answer = answers.get(address);
     if (answer == null) {
       return failures.getOrDefault(address, "no answer");
+    }
+    if (isDuplicate(address)) {
+      return "the same server as " + findCountedAddress(address);
     }
     return (answer.standalone() ? "standalone " : "") + answer.cluster().formatName();
   }

@@ -107,6 +107,46 @@ class ClusterTallyTest {
   }
 
   @Test
+  void serverThatAnswersAtTwoAddressesCountsOnce() {
+    ClusterTally tally = createTally(null, COPY, COPY);
+    tally.recordMemberAddress("1", "x");
+    tally.recordMemberAddress("2", "x");
+
+    assertThat(tally.findMajority()).isNull();
+    assertThat(tally.chooseCluster(null))
+        .isInstanceOfSatisfying(
+            Rejected.class,
+            rejected -> assertThat(rejected.reason()).contains("2: the same server as 1"));
+  }
+
+  @Test
+  void silentMemberAddressOfAServerThatAnsweredDoesNotCount() {
+    ClusterTally tally =
+        createTally(null, null, new Identity(FOREIGN.cluster(), false, List.of("1", "x", "y")));
+    tally.recordMemberAddress("2", "1");
+
+    assertThat(tally.chooseCluster(null)).isInstanceOf(Rejected.class);
+  }
+
+  @Test
+  void duplicateAddressDoesNotRaiseTheMajority() {
+    ClusterTally tally = createTally(OWN, OWN, FOREIGN, FOREIGN);
+    tally.recordMemberAddress("2", "3");
+    tally.recordMemberAddress("3", "3");
+
+    assertThat(tally.findMajority()).isEqualTo(OWN.cluster());
+  }
+
+  @Test
+  void equalMemberAddressesOfTwoClustersAreTwoServers() {
+    ClusterTally tally = createTally(COPY, FOREIGN);
+    tally.recordMemberAddress("0", "x");
+    tally.recordMemberAddress("1", "x");
+
+    assertThat(tally.chooseCluster(null)).isInstanceOf(Rejected.class);
+  }
+
+  @Test
   void standaloneServerMustBeTheOnlyAddress() {
     assertThat(createTally(STANDALONE).chooseCluster(null))
         .isEqualTo(new Chosen(STANDALONE.cluster()));

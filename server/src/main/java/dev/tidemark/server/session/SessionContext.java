@@ -42,4 +42,13 @@ public record SessionContext(
         log.getClusterKind() == ClusterKind.STANDALONE,
         log.getMembers().stream().map(Member::clientAddress).toList());
   }
+
+  /** Returns this server's index in {@code identity.serverAddresses()}, or -1 for a non-member. */
+  int findOwnAddressIndex(Identity identity) {
+    return environment.log().getMembers().stream()
+        .filter(member -> member.id() == environment.memberId())
+        .mapToInt(member -> identity.serverAddresses().indexOf(member.clientAddress()))
+        .findFirst()
+        .orElse(-1);
+  }
 }

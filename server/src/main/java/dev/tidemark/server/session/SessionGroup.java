@@ -6,6 +6,7 @@ import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.ControlHello;
 import dev.tidemark.protocol.Message.Hello;
 import dev.tidemark.protocol.Message.Identify;
+import dev.tidemark.protocol.Message.Identity;
 import dev.tidemark.protocol.transport.Connection;
 import dev.tidemark.protocol.transport.ConnectionHandler;
 import dev.tidemark.protocol.transport.Scheduler;
@@ -232,7 +233,9 @@ public final class SessionGroup {
     /** With a request ID, a client may ask again to measure the round trip, until the timeout. */
     private void sendIdentity(long requestId) {
       if (context.state().get().findClusterId() != null) {
-        connection.send(0, context.createIdentity());
+        Identity identity = context.createIdentity();
+        // A client of version 0.2 ignores the request ID, but would reject an added field.
+        connection.send(context.findOwnAddressIndex(identity) + 1L, identity);
         if (requestId != 0 && connection.isWritable()) {
           connection.flush();
         } else {
