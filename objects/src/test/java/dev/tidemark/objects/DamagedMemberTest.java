@@ -7,6 +7,7 @@ import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.testkit.EmbeddedServer;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -54,17 +55,7 @@ class DamagedMemberTest {
     nonMember =
         database.run(tx -> tx.getOrCreateRoot("note", Post.class, () -> new Post("fog", MARKER)));
     memberData = client.read(tx -> tx.load(member.oid()));
-    server.getServer().getCore().takeCheckpoint();
-    closeDatabase();
-    try (Stream<Path> files = Files.walk(directory)) {
-      for (Path file : files.filter(path -> path.endsWith("objects/00000001.segment")).toList()) {
-        String content = Files.readString(file, StandardCharsets.ISO_8859_1);
-        Files.writeString(
-            file,
-            content.replace(MARKER, "-".repeat(MARKER.length())),
-            StandardCharsets.ISO_8859_1);
-      }
-    }
+    damageRecords(MARKER);
     openDatabase();
     for (Ref<Post> reference : List.of(member, nonMember)) {
       assertThatThrownBy(() -> database.read(tx -> tx.get(reference)))
@@ -129,9 +120,86 @@ class DamagedMemberTest {
     }
   }
 
-  private void openDatabase() {
+  @Test
+  void damagedDefinitionsMustBeReplacedBeforeTheMember() throws IOException {
+    long definitionsOid = posts.definitions.oid();
+    byte[] definitionsData = client.read(tx -> tx.load(definitionsOid));
+    client.run(tx -> tx.store(nonMember.oid(), new byte[1]));
+    damageRecords("byInitial");
+    startServer();
+
+    assertThatThrownBy(() -> client.run(tx -> tx.delete(member.oid())))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("named root " + definitionsOid);
+    client.run(tx -> tx.store(definitionsOid, definitionsData));
+    closeDatabase();
+    openDatabase();
+    database.run(tx -> tx.delete(member));
+    try (ObjectSnapshot snapshot = database.beginLatest()) {
+      assertThat(posts.checkIndexes(snapshot)).isEqualTo(new IndexReport(1, 3, List.of()));
+    }
+  }
+
+  @Test
+  void oneCommitReplacesSeveralDamagedNamedRoots() throws IOException {
+    damageRecords("byInitial");
+    startServer();
+
+    client.run(tx -> tx.store(nonMember.oid(), new byte[1]).delete(posts.definitions.oid()));
+    client.run(tx -> tx.delete(member.oid()));
+    assertThat(client.<byte[]>read(tx -> tx.load(nonMember.oid()))).hasSize(1);
+  }
+
+  @Test
+  @ExpectedFailure(bug = 160, message = "the entries of a collection without a name")
+  void byteLevelDeleteLeavesNoEntryInACollectionWithoutAName() {
+    database.run(tx -> tx.removeRoot("posts").removeRoot("note"));
+    long memberCount = 1;
+    try {
+      client.run(tx -> tx.delete(member.oid()));
+    } catch (RefusedException _) {
+      memberCount = 2;
+    }
+    try (ObjectSnapshot snapshot = database.beginLatest()) {
+      assertThat(posts.select(snapshot, BY_SLUG).countEntries())
+          .as("the entries of a collection without a name")
+          .isEqualTo(memberCount);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = 160, message = "the entries after an unchecked delete")
+  void entryThatAnUncheckedDeleteLeftIsNotCounted() {
+    // A commit that writes the definitions is unchecked, as every commit of version 0.2 was.
+    long definitionsOid = posts.definitions.oid();
+    client.run(tx -> tx.store(definitionsOid, tx.load(definitionsOid)).delete(member.oid()));
+    try (ObjectSnapshot snapshot = database.beginLatest()) {
+      assertThat(posts.select(snapshot, BY_SLUG).countEntries())
+          .as("the entries after an unchecked delete")
+          .isEqualTo(1);
+    }
+  }
+
+  /** Stops the server, and overwrites each occurrence of {@code text} in its first segment. */
+  private void damageRecords(String text) throws IOException {
+    server.getServer().getCore().takeCheckpoint();
+    closeDatabase();
+    try (Stream<Path> files = Files.walk(directory)) {
+      for (Path file : files.filter(path -> path.endsWith("objects/00000001.segment")).toList()) {
+        String content = Files.readString(file, StandardCharsets.ISO_8859_1);
+        Files.writeString(
+            file, content.replace(text, "-".repeat(text.length())), StandardCharsets.ISO_8859_1);
+      }
+    }
+  }
+
+  private void startServer() {
     server = EmbeddedServer.start(directory, Map.of());
     client = server.createClientBuilder().connect();
+  }
+
+  private void openDatabase() {
+    startServer();
     database = ObjectDatabase.open(client, Post.class);
     posts = database.openCollection("posts", Post.class, BY_SLUG, BY_INITIAL);
   }

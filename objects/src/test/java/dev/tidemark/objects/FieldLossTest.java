@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.objects.ObjectDatabase.Action;
+import dev.tidemark.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -219,6 +220,24 @@ class FieldLossTest {
           oldMap.put(tx, 3, oldMap.remove(tx, 1).orElseThrow());
           oldMap.put(tx, 1, modified);
         });
+  }
+
+  @Test
+  @ExpectedFailure(bug = 159, message = "the fields of a copy beside its original")
+  void modifiedCopyBesideItsUnmovedOriginalKeepsFieldsOrIsRefused() {
+    Ref<Old.Issue> issue = createWithNewCode(new Issue(List.of(TIDE)));
+    Old.Draft modified = new Old.Draft("High tide");
+    Issue expected = new Issue(List.of(new Draft("High tide", "print"), TIDE));
+    try {
+      oldCode.run(
+          tx ->
+              tx.update(issue, old -> new Old.Issue(List.of(modified, old.articles().getFirst()))));
+    } catch (SchemaException _) {
+      expected = new Issue(List.of(TIDE));
+    }
+    assertThat(readWithNewCode(issue))
+        .as("the fields of a copy beside its original")
+        .isEqualTo(expected);
   }
 
   @Test

@@ -69,7 +69,7 @@ final class MemberGuard {
           && !writtenOids.contains(collectionOid)) {
         return createRefusal(oid, collectionOid);
       }
-      long previousOid = findStoredCollectionOid(versions, oid, publishedTid);
+      long previousOid = findStoredCollectionOid(versions, oid, publishedTid, writtenOids);
       // A deleted collection has no indexes to maintain, and its OID cannot be written again.
       if (previousOid == TypedObjects.NO_COLLECTION
           || writtenOids.contains(previousOid)
@@ -130,26 +130,33 @@ final class MemberGuard {
   }
 
   /** Returns the collection of the stored object {@code oid}, also if its record is damaged. */
-  private long findStoredCollectionOid(ReplacedVersions versions, long oid, long tid) {
+  private long findStoredCollectionOid(
+      ReplacedVersions versions, long oid, long tid, LongSet writtenOids) {
     Version version = findIntactVersion(versions, oid, tid);
     if (version != null) {
       return findCollectionOid(version.envelope());
     }
     return oid == ROOT_OID || store.getCurrentTid(oid) <= 0
         ? TypedObjects.NO_COLLECTION
-        : searchMemberMaps(versions, oid, tid);
+        : searchMemberMaps(versions, oid, tid, writtenOids);
   }
 
   /**
    * Returns the named root whose map of members has {@code oid}. It throws if object 0 is damaged,
-   * so that must be replaced first.
+   * so that must be replaced first. Without a match, it also throws for a damaged named root
+   * outside {@code writtenOids}, which may be the collection.
    */
-  private long searchMemberMaps(ReplacedVersions versions, long oid, long tid) {
+  private long searchMemberMaps(
+      ReplacedVersions versions, long oid, long tid, LongSet writtenOids) {
     NodeSource nodes =
         nodeOid -> NodeEnvelopes.decodeNode(nodeOid, versions.loadVersion(nodeOid, tid).envelope());
     ByteBuffer roots = viewData(versions.loadVersion(ROOT_OID, tid).envelope());
+    long damagedOid = TypedObjects.NO_COLLECTION;
     for (long namedOid : TypedObjects.streamReferences(roots).toArray()) {
       Version named = findIntactVersion(versions, namedOid, tid);
+      if (named == null && store.getCurrentTid(namedOid) > 0 && !writtenOids.contains(namedOid)) {
+        damagedOid = namedOid;
+      }
       ByteBuffer data = viewData(named == null ? null : named.envelope());
       if (TypedObjects.isCollection(data)
           && TypedObjects.streamReferences(data)
@@ -159,6 +166,11 @@ final class MemberGuard {
                   mapOid -> nodes.findEntry(mapOid, TypedObjects.encodeMemberKey(oid)) != null)) {
         return namedOid;
       }
+    }
+    if (damagedOid != TypedObjects.NO_COLLECTION) {
+      throw new DamagedRecordException(
+          "Object %s is damaged, and so is the named root %s, which may be its indexed collection. Replace or delete that root first, or in the same commit"
+              .formatted(oid, damagedOid));
     }
     return TypedObjects.NO_COLLECTION;
   }
