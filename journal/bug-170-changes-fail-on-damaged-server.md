@@ -1,8 +1,14 @@
-# Bug 170: `changesSince` fails after damage on one server (open)
+# Bug 170: `changesSince` failed after damage on one server
 
 - **Found by** an independent model-written test of the clients.
-- **Symptom.** After one flipped bit in a server's change file, its clients get `SnapshotTooOldException` for commits that both peers retain. No data is lost.
-- **Cause.** The server discards the damaged file and all older ones, and answers `CHANGES_EXPIRED`. Neither it nor the client asks a peer.
-- **No fix was attempted,** for lack of time. `ClientSession.readChanges` could fetch the batch with a peer command, as the fix for bug 63 does for outcomes.
-  It should do so only above the expired TID, since a silent peer would occupy a catch-up thread.
-- **Test.** `DamagedChangeLogTest.changesSinceReturnsCommitsThatOnlyPeersRetain` is an expected failure.
+- **Symptom.** After one flipped bit in a server's change file, its clients got `SnapshotTooOldException` for commits that both peers retained. Typed feeds use the
+  same request. `containsTid`, with which the agent checks a snapshot token, accepted a TID that no commit had.
+- **Cause.** The server discards the damaged file and all older ones, and answered from its own log alone.
+- **Fix.** For `ReadChanges` and `FindTid`, it fetches the batch from a peer with the new command `history.batch`, unless the TID is older than
+  `changes.exact_retention`. `ReadChanges` gets `UNAVAILABLE`, which the client retries, until one peer has the batch or all have answered without it.
+- **Limit.** `FindTid` treats a TID that no available server retains as older than the change log. A refusal would fail `beginAt` for the TIDs before a restore
+  whenever one server is down.
+- **Cost.** A silent peer occupies a catch-up thread for up to 6 s, and is then skipped for three times that duration. A server of 0.2 counts as unavailable. While a
+  server is down, an unexpired TID that precedes every log gives `UnavailableException` instead of `SnapshotTooOldException`. No format changed.
+- **Tests.** In `DamagedChangeLogTest`: `changesSinceReturnsCommitsThatOnlyPeersRetain`, `changesExpireOnlyOnceEveryPeerHasAnsweredWithoutThem` and
+  `containsTidUsesTheRecordsOfPeers`.

@@ -119,7 +119,12 @@ public final class ServerCore {
             catchUpExecutor,
             state,
             stateMachine.getTail(),
-            new CatchUpReader(environment.changeLog(), stateMachine.getTail(), state, counters),
+            new CatchUpReader(
+                environment.changeLog(),
+                stateMachine.getTail(),
+                state,
+                this::getExpiredChangesTid,
+                counters),
             barriers,
             router,
             () -> draining,

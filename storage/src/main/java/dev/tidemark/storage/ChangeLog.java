@@ -69,6 +69,16 @@ public interface ChangeLog extends AutoCloseable {
   @Nullable Invalidations read(long afterTid, long maxTid, int maxBytes);
 
   /**
+   * Like {@link #read}, but from another server's log. Returns null if none has the records.
+   *
+   * @throws dev.tidemark.protocol.transport.ControlException if one that may have them is
+   *     unavailable
+   */
+  default @Nullable Invalidations readFromPeers(long afterTid, long maxTid, int maxBytes) {
+    return null;
+  }
+
+  /**
    * Passes the commits in {@code (afterTid, maxTid]} to {@code visitor} in TID order, until it
    * returns false.
    *

@@ -42,6 +42,11 @@ public abstract class ForwardingChangeLog implements ChangeLog {
   }
 
   @Override
+  public @Nullable Invalidations readFromPeers(long afterTid, long maxTid, int maxBytes) {
+    return changeLog.readFromPeers(afterTid, maxTid, maxBytes);
+  }
+
+  @Override
   public boolean visitCommits(long afterTid, long maxTid, Predicate<Commit> visitor) {
     return changeLog.visitCommits(afterTid, maxTid, visitor);
   }

@@ -1,23 +1,30 @@
 package dev.tidemark.operations.member;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.client.Change;
+import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.server.node.StateDirectory;
 import dev.tidemark.storage.StoreFiles;
-import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.testkit.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class DamagedChangeLogTest {
+  /** The TIDs of one cluster differ by multiples of this. Other values need no change record. */
+  private static final int TID_STEP = 8;
+
   @TempDir Path directory;
 
   @Test
@@ -41,7 +48,6 @@ class DamagedChangeLogTest {
   }
 
   @Test
-  @ExpectedFailure(bug = 170, message = "CHANGES_EXPIRED")
   void changesSinceReturnsCommitsThatOnlyPeersRetain() throws IOException {
     try (LocalCluster cluster = TestCluster.configure(directory).create().start();
         TidemarkClient client = CheckedLoad.connect(cluster.getClientAddress(0))) {
@@ -51,6 +57,59 @@ class DamagedChangeLogTest {
       damageChangeLog(cluster, 0, lastTid);
 
       assertThat(client.changesSince(firstTid).toList()).hasSize(1);
+    }
+  }
+
+  @Test
+  void changesExpireOnlyOnceEveryPeerHasAnsweredWithoutThem() throws IOException {
+    try (LocalCluster cluster = TestCluster.configure(directory).create().start();
+        TidemarkClient client =
+            TidemarkClient.builder()
+                .servers(cluster.getClientAddress(0))
+                .inMemoryCache()
+                .cacheSizeBytes(8 << 20)
+                .unavailableTimeout(Duration.ofMinutes(2))
+                .connect()) {
+      long firstTid = client.begin().create(client.allocateOids(1), new byte[1]).commit();
+      long lastTid = client.begin().create(client.allocateOids(1), new byte[1]).commit();
+      cluster.stopServer(2);
+      damageChangeLog(cluster, 0, lastTid);
+      damageChangeLog(cluster, 1, lastTid);
+
+      CompletableFuture<List<Long>> tids =
+          CompletableFuture.supplyAsync(
+              () -> client.changesSince(firstTid).map(Change::tid).toList(),
+              Thread::startVirtualThread);
+      TestCluster.waitUntil(
+          "the request to the stopped server has failed",
+          () ->
+              tids.isDone()
+                  || TestCluster.readLog(cluster, 0)
+                      .contains("Server 2 cannot supply the changes"));
+      TestCluster.restartServer(cluster, 2);
+      assertThat(tids.join()).startsWith(lastTid);
+
+      damageChangeLog(cluster, 2, lastTid);
+      assertThatThrownBy(() -> client.changesSince(firstTid).toList())
+          .isInstanceOf(SnapshotTooOldException.class);
+    }
+  }
+
+  @Test
+  void containsTidUsesTheRecordsOfPeers() throws IOException {
+    try (LocalCluster cluster = TestCluster.configure(directory).create().start();
+        TidemarkClient client = CheckedLoad.connect(cluster.getClientAddress(0))) {
+      long firstTid = client.begin().create(client.allocateOids(1), new byte[1]).commit();
+      long lastTid = client.begin().create(client.allocateOids(1), new byte[1]).commit();
+      // TIDs are consecutive while they are ahead of the clock.
+      while (client.containsTid(firstTid + TID_STEP)) {
+        firstTid = lastTid;
+        lastTid = client.begin().create(client.allocateOids(1), new byte[1]).commit();
+      }
+      damageChangeLog(cluster, 0, lastTid);
+
+      assertThat(client.containsTid(firstTid)).isTrue();
+      assertThat(client.containsTid(firstTid + TID_STEP)).isFalse();
     }
   }
 

@@ -46,6 +46,19 @@ public final class HistoryCommands {
           return Json.encode(current.getChangeLog().findCommit(request.commitId()));
         });
     commands.register(
+        PeerBackedChangeLog.BATCH_COMMAND,
+        Role.SERVER,
+        body -> {
+          PeerBackedChangeLog.BatchRequest request =
+              Json.decode(body, PeerBackedChangeLog.BatchRequest.class);
+          Replica current = replica.get();
+          long appliedTid = awaitTid(current.getCore(), request.afterTid() + 1).getLastTid();
+          long maxTid = Math.min(request.maxTid(), appliedTid);
+          return Json.encode(
+              new PeerBackedChangeLog.BatchReply(
+                  current.getChangeLog().read(request.afterTid(), maxTid, request.maxBytes())));
+        });
+    commands.register(
         LOCATE,
         Role.READ,
         body -> Json.encode(answer(replica.get().getCore(), Json.decode(body, Request.class))));

@@ -1,6 +1,8 @@
 package dev.tidemark.server.copy;
 
 import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.Message.Invalidations;
 import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.command.Json;
@@ -8,20 +10,39 @@ import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.ForwardingChangeLog;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A change log that asks the peers for the outcomes that it has discarded. Thread-safe. */
+/** A change log that asks the peers for the records that it has discarded. Thread-safe. */
 public final class PeerBackedChangeLog extends ForwardingChangeLog {
   /** Takes a {@link Request}, and returns the result of {@link ChangeLog#findCommit}. */
   public static final String COMMAND = "history.outcome";
+
+  /** Takes a {@link BatchRequest}, and returns a {@link BatchReply}. */
+  public static final String BATCH_COMMAND = "history.batch";
+
+  /**
+   * An unavailable peer is skipped for this multiple of the failed request's duration, which limits
+   * its share of the catch-up threads' time.
+   */
+  private static final int BACKOFF_FACTOR = 3;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerBackedChangeLog.class);
 
   /** Only a peer that has applied {@code lastTid} may answer, since it might miss the commit. */
   public record Request(CommitId commitId, long lastTid) {}
 
+  /** The parameters of {@link ChangeLog#read}, with {@code afterTid < maxTid}. */
+  public record BatchRequest(long afterTid, long maxTid, int maxBytes) {}
+
+  /** {@code batch} is null if the peer has discarded the records too. */
+  public record BatchReply(@Nullable Invalidations batch) {}
+
+  private final Map<Integer, Long> retryNanosByMemberId = new ConcurrentHashMap<>();
   private final PeerConnections connections;
   private final Supplier<List<Member>> peers;
 
@@ -39,6 +60,47 @@ public final class PeerBackedChangeLog extends ForwardingChangeLog {
       tid = askPeer(remaining.next(), new Request(commitId, getLastTid()));
     }
     return tid;
+  }
+
+  @Override
+  public @Nullable Invalidations readFromPeers(long afterTid, long maxTid, int maxBytes) {
+    ControlException unavailability = null;
+    for (Member peer : peers.get()) {
+      try {
+        Invalidations batch = fetchBatch(peer, new BatchRequest(afterTid, maxTid, maxBytes));
+        if (batch != null) {
+          return batch;
+        }
+      } catch (ControlException failure) {
+        unavailability = failure;
+      }
+    }
+    if (unavailability != null) {
+      throw unavailability;
+    }
+    return null;
+  }
+
+  private @Nullable Invalidations fetchBatch(Member peer, BatchRequest request) {
+    long startNanos = System.nanoTime();
+    if (startNanos - retryNanosByMemberId.getOrDefault(peer.id(), startNanos) >= 0) {
+      try {
+        byte[] reply = connections.runCommand(peer, BATCH_COMMAND, Json.encode(request));
+        return Json.decode(reply, BatchReply.class).batch();
+      } catch (ControlException failure) {
+        LOGGER.warn(
+            "Server {} cannot supply the changes after TID {}: {}",
+            peer.id(),
+            request.afterTid(),
+            failure.getMessage());
+        long endNanos = System.nanoTime();
+        retryNanosByMemberId.put(peer.id(), endNanos + BACKOFF_FACTOR * (endNanos - startNanos));
+      }
+    }
+    throw new ControlException(
+        ErrorCode.UNAVAILABLE,
+        "This server lacks the changes after TID %s, and server %s, which may have them, is unavailable"
+            .formatted(request.afterTid(), peer.id()));
   }
 
   private long askPeer(Member peer, Request request) {

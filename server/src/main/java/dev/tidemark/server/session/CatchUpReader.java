@@ -2,12 +2,14 @@ package dev.tidemark.server.session;
 
 import dev.tidemark.protocol.InvalidationRecords;
 import dev.tidemark.protocol.Message.Invalidations;
+import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.server.ServerCounters;
 import dev.tidemark.server.state.ChangeTail;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.DamagedRecordException;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,6 +23,7 @@ public final class CatchUpReader {
   private final ChangeLog changeLog;
   private final ChangeTail tail;
   private final Supplier<ReplicatedState> state;
+  private final LongSupplier expiredTid;
   private final ServerCounters counters;
 
   /** A cache below this TID would need a damaged record, so it is reset instead. */
@@ -30,10 +33,12 @@ public final class CatchUpReader {
       ChangeLog changeLog,
       ChangeTail tail,
       Supplier<ReplicatedState> state,
+      LongSupplier expiredTid,
       ServerCounters counters) {
     this.changeLog = changeLog;
     this.tail = tail;
     this.state = state;
+    this.expiredTid = expiredTid;
     this.counters = counters;
   }
 
@@ -56,6 +61,23 @@ public final class CatchUpReader {
       counters.catchUpBytes.add(batch.records().length);
     }
     return batch;
+  }
+
+  /**
+   * Like {@link #readBatch}, but asks the peers for unexpired records that this server lacks.
+   *
+   * @throws ControlException if a peer that may have them is unavailable
+   */
+  @Nullable Invalidations readBatchFromAnyServer(long afterTid) {
+    Invalidations batch = readBatch(afterTid);
+    return batch != null ? batch : readFromPeers(afterTid, BATCH_BYTES);
+  }
+
+  private @Nullable Invalidations readFromPeers(long afterTid, int maxBytes) {
+    long lastTid = tail.getLastTid();
+    return afterTid < expiredTid.getAsLong() || afterTid >= lastTid
+        ? null
+        : changeLog.readFromPeers(afterTid, lastTid, maxBytes);
   }
 
   /** Returns the next parts of the summary after {@code afterTid}, or null if they are gone. */
@@ -84,9 +106,14 @@ public final class CatchUpReader {
     }
     try {
       Invalidations batch = changeLog.read(tid - 1, lastTid, 1);
+      if (batch == null) {
+        batch = readFromPeers(tid - 1, 1);
+      }
       return batch == null || batch.records().length == 0
           ? tid
           : InvalidationRecords.getFirstTid(batch.records());
+    } catch (ControlException _) {
+      return tid; // No available server retains it.
     } catch (DamagedRecordException e) {
       LOG.error("The change log is damaged at TID {}", tid, e);
       counters.damagedRecords.increment();

@@ -27,6 +27,7 @@ import dev.tidemark.protocol.Message.Verdict;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Message.Welcome;
 import dev.tidemark.protocol.transport.Connection;
+import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.protocol.transport.Role;
 import dev.tidemark.server.state.ImportGuard;
 import dev.tidemark.server.state.ReplicatedState;
@@ -186,7 +187,12 @@ final class ClientSession extends Session {
   }
 
   private Message readChanges(long afterTid) {
-    Invalidations batch = context.catchUpReader().readBatch(afterTid);
+    Invalidations batch;
+    try {
+      batch = context.catchUpReader().readBatchFromAnyServer(afterTid);
+    } catch (ControlException failure) {
+      return new Refused(failure.getCode(), String.valueOf(failure.getMessage()));
+    }
     if (batch != null) {
       return new Changes(batch);
     }
