@@ -14,7 +14,12 @@ damaged, and now skips it.
 **Rejected.** A check in queries alone misses `countEntries`, `listEntries` and `listIncluded`, which load no member, and all clients of 0.2.
 
 **Limits.** Entries that an earlier byte-level write left remain until the index is dropped and built again; queries that load the member refuse them
-([bug 55](bug-55-index-bypassed.md)). The primary does not find a collection whose name `removeRoot` has removed, or whose definitions are damaged too.
+([bug 55](bug-55-index-bypassed.md)). The primary does not find a collection whose name `removeRoot` has removed.
+Both are expected failures, and no fix was attempted. The first needs a membership lookup for each counted entry. The second needs a scan of all objects at
+the vote, or a refusal of `removeRoot`, which programs of 0.2 may call.
+
+**Damaged definitions** also hid the collection from the primary. It now refuses to replace a damaged object that no intact collection lists while a named root
+is damaged, unless the same commit writes that root.
 
 **Cost.** Such a write reads every index of the collection. If object 0 is damaged on every server, it must be replaced before any other such object, also in
 an untyped database. No format changed.
