@@ -2,17 +2,17 @@ package dev.tidemark.objects;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +24,9 @@ final class MovedRecords {
 
   /** The position of a map's keys, and of the elements of a collection inside a collection. */
   private static final Object ELEMENTS = new Object();
+
+  /** Replaces a paired element until its removal from the list. */
+  private static final Object PAIRED = new Object();
 
   private final Map<Key, UnknownFields> removedRecords = new HashMap<>();
   private final Set<Key> addedRecords = new HashSet<>();
@@ -59,27 +62,64 @@ final class MovedRecords {
     }
   }
 
-  /** Pairs the equal elements, and then the remaining ones in order. */
+  /**
+   * Pairs each element with its previous version. The records inside an unpaired element count as
+   * added or removed.
+   */
   private void compareElements(List<Object> elements, List<Object> previousElements) {
-    Map<Object, Queue<Object>> previousByValue = new LinkedHashMap<>();
-    for (Object previous : previousElements) {
-      previousByValue.computeIfAbsent(previous, _ -> new ArrayDeque<>(1)).add(previous);
+    List<Object> unpaired = new ArrayList<>(elements);
+    List<Object> unpairedPrevious = new ArrayList<>(previousElements);
+    pairElements(unpaired, unpairedPrevious, element -> element);
+    pairElements(unpaired, unpairedPrevious, MovedRecords::getOriginal);
+    pairElements(unpaired, unpairedPrevious, MovedRecords::listScalars);
+    // After an insertion or a removal, the order does not identify an element.
+    if (unpaired.size() == unpairedPrevious.size()) {
+      pairElements(unpaired, unpairedPrevious, _ -> ELEMENTS);
     }
-    List<Object> changedElements = new ArrayList<>();
-    for (Object element : elements) {
-      Queue<Object> equalElements = previousByValue.get(element);
-      if (equalElements == null || equalElements.isEmpty()) {
-        changedElements.add(element);
-      } else {
-        compareChildren(element, equalElements.remove());
+    unpaired.forEach(element -> compareChildren(element, null));
+    unpairedPrevious.forEach(previous -> compareChildren(null, previous));
+  }
+
+  /** Compares the elements that have equal keys, in order, and removes them from both lists. */
+  private void pairElements(
+      List<Object> elements, List<Object> previousElements, UnaryOperator<Object> keyFunction) {
+    if (elements.isEmpty() || previousElements.isEmpty()) {
+      return;
+    }
+    Map<Object, Queue<Integer>> previousIndexesByKey = new HashMap<>();
+    for (int index = 0; index < previousElements.size(); index++) {
+      previousIndexesByKey
+          .computeIfAbsent(keyFunction.apply(previousElements.get(index)), _ -> new ArrayDeque<>(1))
+          .add(index);
+    }
+    for (int index = 0; index < elements.size(); index++) {
+      Queue<Integer> matches = previousIndexesByKey.get(keyFunction.apply(elements.get(index)));
+      if (matches != null && !matches.isEmpty()) {
+        compareChildren(
+            elements.set(index, PAIRED), previousElements.set(matches.remove(), PAIRED));
       }
     }
-    Iterator<Object> remaining =
-        previousByValue.values().stream().flatMap(Queue::stream).iterator();
-    for (Object element : changedElements) {
-      compareChildren(element, remaining.hasNext() ? remaining.next() : null);
-    }
-    remaining.forEachRemaining(previous -> compareChildren(null, previous));
+    elements.removeIf(PAIRED::equals);
+    previousElements.removeIf(PAIRED::equals);
+  }
+
+  private static Object getOriginal(Object element) {
+    UnknownFields fields = UnknownFields.find(element);
+    return fields == null ? element : fields.getOriginal(element);
+  }
+
+  /** Returns the values inside {@code value} that are outside its collections and maps. */
+  private static List<Object> listScalars(@Nullable Object value) {
+    return switch (value) {
+      case null -> List.of();
+      case Collection<?> _, Map<?, ?> _ -> List.of();
+      case Optional<?> optional -> listScalars(optional.orElse(null));
+      case Record record ->
+          Arrays.stream(RecordShape.getInstance(record.getClass()).getComponents(record))
+              .<Object>map(MovedRecords::listScalars)
+              .toList();
+      default -> List.of(value);
+    };
   }
 
   @SuppressWarnings("ReferenceEquality") // Equal instances may have different unknown fields.
