@@ -30,7 +30,15 @@ public final class IndexQuery<T, K, V> {
   /** No stored key is this long, so longer bounds select the same entries when cut to it. */
   private static final int MAX_BOUND_BYTES = 512;
 
-  private record KeyPair(byte[] first, byte[] second) {}
+  private record KeyPair(byte[] first, byte[] second) {
+    /** Returns {@code entryKey} with {@link #second} instead of its prefix {@link #first}. */
+    byte[] createSecondEntryKey(byte[] entryKey) {
+      int suffixLength = entryKey.length - first.length;
+      byte[] key = Arrays.copyOf(second, second.length + suffixLength);
+      System.arraycopy(entryKey, first.length, key, second.length, suffixLength);
+      return key;
+    }
+  }
 
   private final ObjectSnapshot snapshot;
   private final Index<T, K, V> index;
@@ -263,13 +271,20 @@ public final class IndexQuery<T, K, V> {
   }
 
   private void checkEntry(TreeEntry entry, MemberEntries expectedEntries) {
-    if (!expectedEntries.containsEntryKey(entry.key())) {
+    checkEntryKey(entry, entry.key(), expectedEntries);
+    if (intersection != null) {
+      checkEntryKey(entry, intersection.createSecondEntryKey(entry.key()), expectedEntries);
+    }
+  }
+
+  private void checkEntryKey(TreeEntry entry, byte[] entryKey, MemberEntries expectedEntries) {
+    if (!expectedEntries.containsEntryKey(entryKey)) {
       throw new SchemaException(
           "The index %s has object %s under the key %s, but its functions give another key or sort value: another code version declares it differently, or a byte-level write replaced the object. Build the index under a new name, and drop this one"
               .formatted(
                   index.name,
                   MemberEntries.readMemberOid(index, entry),
-                  index.keyCodec.decode(entry.key())));
+                  index.keyCodec.decode(entryKey)));
     }
   }
 

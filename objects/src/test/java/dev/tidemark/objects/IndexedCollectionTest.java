@@ -311,6 +311,29 @@ class IndexedCollectionTest {
   }
 
   @Test
+  void intersectionRefusesAMemberThatLacksTheSecondKey() {
+    insertPosts(20);
+    ObjectDatabase other = SERVER.openDatabase(Post.class);
+    var lowerCaseWord =
+        Index.declareMultiValued(
+                "byWord",
+                Post.class,
+                String.class,
+                post -> List.of(post.body().replace("US", "us").split(" ")))
+            .orderedBy(int.class, Post::day);
+    var changed = other.openCollection(name, Post.class, BY_SLUG, BY_SECTION, lowerCaseWord);
+    Post post = new Post("tide", "news", 7, "t", "all tides US");
+    other.run(tx -> changed.insert(tx, post));
+    try (ObjectSnapshot snapshot = database.beginLatest()) {
+      var query = posts.select(snapshot, BY_WORD);
+      assertThatThrownBy(() -> query.withBothKeys("all", "us").listValues())
+          .isInstanceOf(SchemaException.class)
+          .hasMessageContaining("the key us,");
+      assertThat(query.withBothKeys("all", "tides").listValues()).containsExactly(post);
+    }
+  }
+
+  @Test
   void serversRefuseByteLevelWritesOfMembers() {
     long oid = insertPosts(1).getFirst().oid();
     byte[] data = database.getClient().read(tx -> tx.loadVersion(oid).data());
