@@ -35,7 +35,7 @@ public final class IndexedCollection<T> {
     this.database = database;
     this.definitions = definitions;
     this.declarations = declarations;
-    verifier = new IndexVerifier(database, declarations.memberType);
+    verifier = new IndexVerifier(database, declarations);
     writer = new MemberWriter<>(definitions, declarations, verifier);
     lifecycle = new IndexLifecycle(definitions);
   }
@@ -152,6 +152,8 @@ public final class IndexedCollection<T> {
     if (!collection.isVerified(started)) {
       var _ = verifyIndexes(collection, true);
       finishBuild(started);
+      // Throws if a damaged member has left the index unverified.
+      boolean _ = database.read(snapshot -> isComplete(snapshot, index));
     }
   }
 

@@ -159,7 +159,7 @@ final class MemberWriter<T> {
                     oid);
               }
               if (collection.needsVerification(change.index())
-                  && !verifier.isComplete(transaction, collection, change.index())) {
+                  && !verifier.isCompleteExcept(transaction, collection, change.index(), oid)) {
                 throw new IncompleteIndexException(
                     collection.name(), index.name, transaction.getSnapshotTid());
               }

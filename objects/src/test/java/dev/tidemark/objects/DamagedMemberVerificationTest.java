@@ -1,0 +1,134 @@
+package dev.tidemark.objects;
+
+import static dev.tidemark.objects.UnknownFields.clearFields;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.client.RefusedException;
+import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.objects.StoredCollection.StoredIndex;
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.testkit.EmbeddedServer;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One member is damaged, and the indexes are unverified, as those of version 0.2 are. */
+class DamagedMemberVerificationTest {
+  record Post(String slug, String title) {}
+
+  private static final String MARKER = "q7x2k9w4z1v8";
+  private static final Index<Post, String, Void> BY_SLUG =
+      Index.declareUnique("bySlug", Post.class, String.class, Post::slug);
+  private static final Index<Post, Integer, Void> BY_LENGTH =
+      Index.declareMultiValued(
+          "byLength", Post.class, Integer.class, post -> List.of(post.title().length()));
+
+  @TempDir Path directory;
+  private EmbeddedServer server;
+  private TidemarkClient client;
+  private ObjectDatabase database;
+  private IndexedCollection<Post> posts;
+
+  @AfterEach
+  void closeDatabase() {
+    client.close();
+    server.close();
+  }
+
+  @Test
+  void entriesOfTheDamagedMemberVerifyTheIndexes() throws IOException {
+    Ref<Post> member = createDamagedMember("tide");
+    assertThat(listUnverifiedIndexes()).isEmpty();
+    assertThat(countEntries(BY_SLUG)).isEqualTo(41);
+    database.run(tx -> posts.insert(tx, new Post("gale", "new")));
+    database.run(tx -> tx.set(member, clearFields(new Post("ebb", "new"))));
+    IndexReport report = database.read(tx -> posts.checkIndexes(tx));
+    assertThat(report).isEqualTo(new IndexReport(42, 84, List.of()));
+  }
+
+  @Test
+  void indexWithoutAnEntryOfTheDamagedMemberIsRefusedUntilItsReplacement() throws IOException {
+    Ref<Post> member = createDamagedMember(null);
+    assertThat(listUnverifiedIndexes()).containsExactly("bySlug");
+    assertThat(countEntries(BY_LENGTH)).isEqualTo(41);
+    assertDamagedRecord(() -> countEntries(BY_SLUG));
+    assertDamagedRecord(() -> database.run(tx -> posts.insert(tx, new Post("gale", "new"))));
+    assertDamagedRecord(() -> posts.buildIndex(BY_SLUG));
+    database.run(tx -> tx.set(member, clearFields(new Post("ebb", "new"))));
+    assertThat(countEntries(BY_SLUG)).isEqualTo(41);
+    posts.buildIndex(BY_SLUG);
+    assertThat(listUnverifiedIndexes()).isEmpty();
+  }
+
+  private Ref<Post> createDamagedMember(String slug) throws IOException {
+    openDatabase();
+    insertPosts(0, 21);
+    Ref<Post> member = database.run(tx -> posts.insert(tx, new Post(slug, MARKER)));
+    insertPosts(21, 40);
+    database.run(
+        tx ->
+            tx.update(
+                posts.definitions,
+                old ->
+                    new StoredCollection(
+                        old.name(), old.members(), old.nextIndexId(), old.indexes(), Set.of())));
+    server.getServer().getCore().takeCheckpoint();
+    closeDatabase();
+    try (Stream<Path> files = Files.walk(directory)) {
+      for (Path file : files.filter(path -> path.endsWith("objects/00000001.segment")).toList()) {
+        String content = Files.readString(file, StandardCharsets.ISO_8859_1);
+        Files.writeString(
+            file,
+            content.replace(MARKER, "-".repeat(MARKER.length())),
+            StandardCharsets.ISO_8859_1);
+      }
+    }
+    openDatabase();
+    assertDamagedRecord(() -> database.read(tx -> tx.get(member)));
+    return member;
+  }
+
+  private void insertPosts(int start, int end) {
+    database.execute(
+        tx ->
+            IntStream.range(start, end)
+                .forEach(index -> posts.insert(tx, new Post("s" + index, "intact"))));
+  }
+
+  private long countEntries(Index<Post, ?, ?> index) {
+    return database.read(tx -> posts.select(tx, index).countEntries());
+  }
+
+  private List<String> listUnverifiedIndexes() {
+    StoredCollection stored = database.read(tx -> tx.get(posts.definitions));
+    return stored.indexes().stream()
+        .filter(stored::needsVerification)
+        .map(StoredIndex::name)
+        .toList();
+  }
+
+  private static void assertDamagedRecord(ThrowingCallable operation) {
+    assertThatThrownBy(operation)
+        .isInstanceOfSatisfying(
+            RefusedException.class,
+            refusal -> assertThat(refusal.getCode()).isEqualTo(ErrorCode.DAMAGED_RECORD));
+  }
+
+  private void openDatabase() {
+    server = EmbeddedServer.start(directory, Map.of());
+    client = server.createClientBuilder().connect();
+    database = ObjectDatabase.open(client, Post.class);
+    posts = database.openCollection("posts", Post.class, BY_SLUG, BY_LENGTH);
+  }
+}
