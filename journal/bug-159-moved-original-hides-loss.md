@@ -10,6 +10,11 @@ and the copy lacked the fields of new code. So it was in a map, after a move of 
 **Fix.** A record that leaves its position counts, whether or not it is stored again. `MovedRecords` finds the moves inside one value, and a
 transaction keeps the removal of each write. The remedies are `copyFields` and `clearFields`, as for a removal.
 
+**Failed attempt: pairing by order.** The first fix paired the changed elements of a list in order. An independent model-written test prepended a parent:
+a move into it went unnoticed, and an insertion without a move was refused. Elements are now paired if they are equal, then by their `copyFields` original, then by
+their values outside collections. The rest is paired in order only if both lists have equally many. So renaming a parent while inserting another with a new
+instance needs `copyFields`: it has the same values as a move. Parents that differ only inside collections are still paired in order. Test: `MovedRecordsTest`.
+
 **Limit.** A new instance beside an original that stays in its position or its list is an insertion, and has no unknown fields. `[copy, original]` has the
 same instances as a prepended record, which the manual has always allowed.
 

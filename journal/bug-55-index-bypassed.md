@@ -47,7 +47,8 @@ rewrite the definitions.
 **Queries check their results.** A query that loads a member applies the index's functions to it, and throws unless they give the entry's key and sort value. So it never returns a
 member under a key that the member lacks. It does not compare the checksum, which would refuse a correct match when a newer JDK splits another word of the text differently. A cached `listValues` of 20 members with
 1,000 words each took 793 to 939 µs, against 58 to 108 µs with the client of 0.2.0, and a `find` 0.67 to 0.73 against 0.42 to 0.76 µs (three alternating runs on a busy host, each the best of 15 rounds).
-Test: `queryRefusesAMemberThatLacksTheKeyOfItsEntry`.
+Test: `queryRefusesAMemberThatLacksTheKeyOfItsEntry`. An independent model-written test found that `withBothKeys` checked only its first key.
+It now checks both: `intersectionRefusesAMemberThatLacksTheSecondKey`.
 
 **Open.** No check can prevent the remaining duplicates. Process A has the function `f` and inserts `u`. Process B then inserts `v`,
 where `f(u) = f(v)`. B's function `g` equals `f` except at `v`, so it takes another key, and A finds two members with one key. Compare
