@@ -10,6 +10,7 @@ import dev.tidemark.protocol.wire.FrameReader;
 import dev.tidemark.protocol.wire.FrameWriter;
 import dev.tidemark.protocol.wire.Frames;
 import dev.tidemark.protocol.wire.ReassemblyBudget;
+import dev.tidemark.testing.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -92,6 +93,24 @@ class BufferBudgetTest {
     assertThat(waiting.canBufferLargeFrame(frameBytes)).as("after progress").isFalse();
     receiving.transferBytes(0, Integer.MAX_VALUE);
     assertThat(waiting.canBufferLargeFrame(frameBytes)).as("after the last byte").isTrue();
+  }
+
+  @Test
+  @ExpectedFailure(bug = 182, message = "admission beside a slow receiver")
+  void slowReceiverDelaysOtherLargeFramesForAtMostThreeSeconds() {
+    int frameBytes = 300_000;
+    Peer slow = new Peer();
+    Connection fast = new Peer().connection;
+    slow.reply = ByteBuffer.allocate(2 * frameBytes).limit(0);
+    slow.connection.send(0, new Message.Invalidations(1, 2, new byte[frameBytes]));
+    for (int second = 1; second <= 3; second++) {
+      nowNanos += Duration.ofSeconds(1).toNanos();
+      slow.transferBytes(0, 1000);
+    }
+
+    assertThat(fast.canBufferLargeFrame(frameBytes))
+        .as("admission beside a slow receiver")
+        .isTrue();
   }
 
   /** The limit of each buffer is what the network has let through so far. */
