@@ -31,10 +31,16 @@ public enum HeapShare {
   /** Change summaries and exact records for clients that are behind. Half of it is a cache. */
   CATCH_UP(4, 256L << 20),
 
+  /** The newest entries of the replicated log, for the state machine and for lagging followers. */
+  LOG_TAIL(2, 64L << 20),
+
+  /** Intact copies of damaged superseded versions. */
+  REPAIRED_HISTORY(1, 128L << 20),
+
   /** Decoded map nodes. It gets only what the other shares leave of {@link #TOTAL_PERCENT}. */
   NODE_CACHE(25, Long.MAX_VALUE);
 
-  private static final int TOTAL_PERCENT = 96;
+  private static final int TOTAL_PERCENT = 99;
 
   private final int percent;
   private final long maxBytes;

@@ -14,7 +14,7 @@ class HeapShareTest {
 
     assertThat(
             Arrays.stream(HeapShare.values()).mapToLong(share -> share.getBytes(heapBytes)).sum())
-        .isLessThanOrEqualTo(heapBytes / 100 * 96);
+        .isLessThanOrEqualTo(heapBytes / 100 * 99);
     assertThat(HeapShare.NODE_CACHE.getBytes(heapBytes))
         .isBetween(heapBytes / 100 * 4, heapBytes / 4);
   }

@@ -101,7 +101,7 @@ final class Acknowledger {
   /** Withheld acknowledgments close the leader's window until the state machine catches up. */
   private boolean isApplierOverloaded() {
     LogTail tail = context.getLog().getTail();
-    return tail.isNearlyFull() && applier.getAppliedIndex() < tail.getCommitPoint().index();
+    return tail.exceedsBacklogLimit() && applier.getAppliedIndex() < tail.getCommitPoint().index();
   }
 
   private void sendReply(

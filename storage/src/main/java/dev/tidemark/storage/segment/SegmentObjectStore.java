@@ -1,7 +1,5 @@
 package dev.tidemark.storage.segment;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Invariant;
 import dev.tidemark.protocol.Limits;
@@ -36,10 +34,6 @@ import org.jspecify.annotations.Nullable;
  * overwritten, or deleted before a newer one is durable, so recovery scans nothing.
  */
 public final class SegmentObjectStore implements ObjectStore {
-  private static final long REPAIRED_HISTORY_BYTES = 2L * Limits.MAX_OBJECT_BYTES;
-
-  private record VersionKey(long oid, long startTid) {}
-
   private final StoreState store;
   private final VersionReader reader;
   private final Checkpointer checkpointer;
@@ -50,12 +44,8 @@ public final class SegmentObjectStore implements ObjectStore {
   private final AtomicBoolean closed = new AtomicBoolean();
 
   /** Intact copies of superseded versions, which cannot be rewritten where successors point. */
-  private final Cache<VersionKey, Version> repairedHistory =
-      Caffeine.newBuilder()
-          .maximumWeight(REPAIRED_HISTORY_BYTES)
-          .<VersionKey, Version>weigher(
-              (_, version) -> 4096 + (version.envelope() == null ? 0 : version.envelope().length))
-          .build();
+  private final RepairedHistory repairedHistory =
+      new RepairedHistory(Runtime.getRuntime().maxMemory());
 
   private SegmentObjectStore(Path directory, SegmentSettings settings, Manifest manifest) {
     store = new StoreState(directory, settings, manifest);
@@ -190,11 +180,11 @@ public final class SegmentObjectStore implements ObjectStore {
       return Objects.requireNonNull(reader.readVersion(oid, snapshotTid, true));
     } catch (DamagedRecordException e) {
       Invariant.check(!closed.get(), "the store is open");
-      return repairedHistory.asMap().values().stream()
-          .filter(version -> version.oid() == oid)
-          .filter(version -> version.startTid() <= snapshotTid && snapshotTid < version.endTid())
-          .findAny()
-          .orElseThrow(() -> e);
+      Version repaired = repairedHistory.findVersion(oid, snapshotTid);
+      if (repaired == null) {
+        throw e;
+      }
+      return repaired;
     }
   }
 
@@ -307,7 +297,7 @@ public final class SegmentObjectStore implements ObjectStore {
                 oid, version.startTid(), version.envelope(), previousAddress, RecordAddress.NONE),
             version.envelope());
       } else if (version.endTid() != Version.OPEN) {
-        repairedHistory.put(new VersionKey(oid, version.startTid()), version);
+        repairedHistory.addVersion(version);
       }
     } finally {
       store.writeLock.unlock();

@@ -23,7 +23,6 @@ public final class DurableLog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DurableLog.class);
   private static final int MIN_SEGMENT_BYTES = 64 << 10;
   private static final int MAX_SEGMENT_BYTES = 32 << 20;
-  private static final long MAX_UNWRITTEN_BYTES = 32 << 20;
   private static final int MIN_SKIPPED_TERMS = 1 << 16;
   private static final int MAX_SKIPPED_TERMS = 1 << 20;
 
@@ -46,7 +45,7 @@ public final class DurableLog implements AutoCloseable {
   private final StateFile stateFile;
   private final SegmentFiles files;
   private final LogWriter writer;
-  private final LogTail tail = new LogTail();
+  private final LogTail tail = new LogTail(Runtime.getRuntime().maxMemory());
   private final List<Entry> unsubmittedEntries = new ArrayList<>();
   private volatile long unanimousIndex;
   private boolean verifiedAtStart;
@@ -356,7 +355,8 @@ public final class DurableLog implements AutoCloseable {
    */
   public long getApplicableIndex() {
     long commitIndex = tail.getCommitPoint().index();
-    return writer.getQueuedBytes() > MAX_UNWRITTEN_BYTES
+    // Unwritten entries cannot be evicted, and their padding can double their size.
+    return writer.getQueuedBytes() > tail.getCapacityBytes() / 2
         ? Math.min(commitIndex, getDurableIndex())
         : commitIndex;
   }

@@ -1,5 +1,7 @@
 package dev.tidemark.replication.microraft.store;
 
+import dev.tidemark.protocol.ArrayPadding;
+import dev.tidemark.protocol.HeapShare;
 import dev.tidemark.protocol.Invariant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,8 +16,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LogTail {
   private static final long MIN_CACHED_BYTES = 2 << 20;
-  private static final long MAX_CACHED_BYTES = 64 << 20;
+  private static final long MAX_BACKLOG_BYTES = 48 << 20;
   private static final int ENTRY_OVERHEAD_BYTES = 128;
+
+  private final long heapBytes;
+  private final long capacityBytes;
+  private final EvictedBacklog evictedBacklog = new EvictedBacklog();
 
   /** A ring whose size is a power of two, addressed by entry index. */
   private @Nullable Entry[] ring = new Entry[1024];
@@ -24,7 +30,18 @@ public final class LogTail {
   private int baseTerm;
   private long lastIndex;
   private long cachedBytes;
+  private long paddingBytes;
   private CommitPoint commitPoint = CommitPoint.EMPTY;
+
+  /** Caches up to the {@link HeapShare#LOG_TAIL} of {@code heapBytes}. */
+  LogTail(long heapBytes) {
+    this.heapBytes = heapBytes;
+    capacityBytes = HeapShare.LOG_TAIL.getBytes(heapBytes);
+  }
+
+  long getCapacityBytes() {
+    return capacityBytes;
+  }
 
   public synchronized long getLastIndex() {
     return lastIndex;
@@ -34,9 +51,11 @@ public final class LogTail {
     return commitPoint;
   }
 
-  /** Returns whether the entries that are still needed come close to the cache's limit. */
-  public synchronized boolean isNearlyFull() {
-    return cachedBytes > MAX_CACHED_BYTES * 3 / 4;
+  /**
+   * Returns whether the unconsumed entries, cached or evicted, exceed {@link #MAX_BACKLOG_BYTES}.
+   */
+  public synchronized boolean exceedsBacklogLimit() {
+    return cachedBytes + evictedBacklog.getTotalBytes() > MAX_BACKLOG_BYTES;
   }
 
   /** Returns the highest index that has left the cache. */
@@ -92,7 +111,8 @@ public final class LogTail {
       ring = larger;
     }
     ring[getSlot(++lastIndex)] = entry;
-    cachedBytes += entry.payload().length + ENTRY_OVERHEAD_BYTES;
+    cachedBytes += getSizeBytes(entry);
+    paddingBytes += computePaddingBytes(entry);
   }
 
   synchronized void commitThrough(long index) {
@@ -113,6 +133,8 @@ public final class LogTail {
   synchronized void resetTo(CommitPoint point) {
     Arrays.fill(ring, null);
     cachedBytes = 0;
+    paddingBytes = 0;
+    evictedBacklog.removeEntriesThrough(Long.MAX_VALUE);
     baseIndex = point.index();
     baseTerm = point.term();
     lastIndex = point.index();
@@ -123,15 +145,29 @@ public final class LogTail {
   synchronized void evictEntries(long consumedIndex, long durableIndex) {
     long maxIndex = Math.min(durableIndex, commitPoint.index());
     while (baseIndex < maxIndex
-        && cachedBytes > (baseIndex < consumedIndex ? MIN_CACHED_BYTES : MAX_CACHED_BYTES)) {
+        && (cachedBytes + paddingBytes > capacityBytes
+            || (baseIndex < consumedIndex && cachedBytes > MIN_CACHED_BYTES))) {
+      if (baseIndex >= consumedIndex) {
+        evictedBacklog.addEntry(baseIndex + 1, getSizeBytes(getEntry(baseIndex + 1)));
+      }
       baseTerm = getTerm(baseIndex + 1);
       removeEntry(baseIndex + 1);
       baseIndex++;
     }
+    evictedBacklog.removeEntriesThrough(consumedIndex);
+  }
+
+  private static int getSizeBytes(Entry entry) {
+    return entry.payload().length + ENTRY_OVERHEAD_BYTES;
+  }
+
+  private long computePaddingBytes(Entry entry) {
+    return ArrayPadding.computeBytes(entry.payload().length, heapBytes);
   }
 
   private void removeEntry(long index) {
-    cachedBytes -= getEntry(index).payload().length + ENTRY_OVERHEAD_BYTES;
+    cachedBytes -= getSizeBytes(getEntry(index));
+    paddingBytes -= computePaddingBytes(getEntry(index));
     ring[getSlot(index)] = null;
   }
 

@@ -148,7 +148,8 @@ class DurableLogTest {
     appendEntries(70, 1, 1 << 20);
     log.commitThrough(log.getDurableIndex());
     log.evictEntries(0);
-    assertThat(log.getTail().getBaseIndex()).isBetween(5L, 10L);
+    // With -Xmx3g, each entry occupies a region of 2 MiB, and the tail has 61 MiB.
+    assertThat(log.getTail().getBaseIndex()).isBetween(40L, 45L);
     log.evictEntries(Long.MAX_VALUE);
     assertThat(log.getTail().getBaseIndex()).isGreaterThan(65);
     assertThat(readTerms()).hasSize(70);
