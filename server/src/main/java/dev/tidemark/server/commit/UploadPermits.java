@@ -12,7 +12,8 @@ import java.util.SequencedSet;
  * because the votes that fill the first may be waiting for its locks.
  *
  * <p>Two votes above the pool together cost no more than the largest commit. If they would, the one
- * with a reservation goes first, and {@link Votes} refuses the other if it waits for locks.
+ * with a reservation goes first and the other next, so neither kind starves. {@link Votes} refuses
+ * the other if it waits for locks.
  */
 final class UploadPermits {
   /** One vote's request. */
@@ -20,6 +21,9 @@ final class UploadPermits {
     private final long costBytes;
     private final Lane lane;
     private final Runnable onGranted;
+
+    /** Whether a vote with a reservation was granted while this was the first of its lane. */
+    private boolean hasYielded;
 
     private Permit(long costBytes, Lane lane, Runnable onGranted) {
       this.costBytes = costBytes;
@@ -61,27 +65,44 @@ final class UploadPermits {
     }
   }
 
-  /** Returns whether a vote that exceeds the pool and has a reservation waits for its permit. */
+  /**
+   * Returns whether a vote that exceeds the pool and has a reservation waits for the memory of a
+   * granted vote without one.
+   */
   boolean isReservedUploadWaiting() {
-    return !reservedOversized.waiting.isEmpty();
+    return reservedOversized.waiting.stream()
+        .anyMatch(permit -> !fitsSharedLimit(permit, oversized.grantedBytes));
   }
 
-  private boolean fitsLane(Lane lane, long costBytes) {
+  private boolean fitsSharedLimit(Permit permit, long otherBytes) {
+    return otherBytes == 0 || otherBytes + permit.costBytes <= memory.getMaxCostBytes();
+  }
+
+  private boolean mustYieldToReservedVote(Permit permit) {
+    return !permit.hasYielded
+        && !reservedOversized.waiting.isEmpty()
+        && !fitsSharedLimit(permit, reservedOversized.waiting.getFirst().costBytes);
+  }
+
+  private boolean fitsLane(Lane lane, Permit permit) {
     if (lane.grantedBytes > 0) {
-      return lane.grantedBytes + costBytes <= memory.getPoolBytes();
+      return lane.grantedBytes + permit.costBytes <= memory.getPoolBytes();
     }
     long otherBytes = oversized.grantedBytes + reservedOversized.grantedBytes;
-    boolean fitsTogether = otherBytes == 0 || otherBytes + costBytes <= memory.getMaxCostBytes();
+    boolean fitsTogether = fitsSharedLimit(permit, otherBytes);
     if (lane.equals(oversized)) {
-      return fitsTogether && !isReservedUploadWaiting();
+      return fitsTogether && !mustYieldToReservedVote(permit);
     }
     return fitsTogether || !lane.equals(reservedOversized);
   }
 
   private void grantWaiting(Lane lane) {
-    while (!lane.waiting.isEmpty() && fitsLane(lane, lane.waiting.getFirst().costBytes)) {
+    while (!lane.waiting.isEmpty() && fitsLane(lane, lane.waiting.getFirst())) {
       Permit permit = lane.waiting.removeFirst();
       lane.grantedBytes += permit.costBytes;
+      if (lane.equals(reservedOversized) && !oversized.waiting.isEmpty()) {
+        oversized.waiting.getFirst().hasYielded = true;
+      }
       permit.onGranted.run();
     }
   }
