@@ -104,6 +104,7 @@ public final class ServerCore {
             counters,
             conflicts);
     router = new PrimaryRouter(commitContext, () -> barriers.request(true));
+    stateMachine.setProposedWritesSource(router::takeProposedWrites);
     maintenance =
         new Maintenance(
             settings,

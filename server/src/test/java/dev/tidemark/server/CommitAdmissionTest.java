@@ -165,6 +165,21 @@ class CommitAdmissionTest {
   }
 
   @Test
+  void primaryRetainsOneCopyOfEachStagedEnvelope() {
+    for (int commitIndex = 0; commitIndex < 3; commitIndex++) {
+      Write[] writes = {createObject(1, 525_000), createObject(2, 100), createObject(3, 525_000)};
+      long tid = client.commit(writes);
+
+      for (Write write : writes) {
+        assertThat(server.store.load(write.oid(), tid).envelope())
+            .withFailMessage("apply copied the envelope of object %s", write.oid())
+            .isSameAs(write.envelope());
+      }
+      client.commit(createObject(4, 100));
+    }
+  }
+
+  @Test
   void voteWithAReservationTakesTheMemoryOfItsWaiters() {
     client.call(new Message.Reserve(7, new long[] {2}));
     long waitingId = client.submit(client.createCommit(createObject(2, 2 * MIB)));

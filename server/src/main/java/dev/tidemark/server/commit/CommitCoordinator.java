@@ -20,6 +20,7 @@ import dev.tidemark.protocol.Message.RenewVote;
 import dev.tidemark.protocol.Message.Reserve;
 import dev.tidemark.protocol.Message.Saved;
 import dev.tidemark.protocol.Message.Vote;
+import dev.tidemark.protocol.Write;
 import dev.tidemark.protocol.transport.Scheduler;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.ServerEnvironment;
@@ -112,6 +113,10 @@ final class CommitCoordinator implements PrimaryEndpoint {
         reply.accept(new BarrierProposed(context.clock().getClusterMicros()));
       }
     }
+  }
+
+  List<Write> takeProposedWrites() {
+    return proposer.takeProposedWrites();
   }
 
   void onEntryApplied(Entry entry, long[] results) {

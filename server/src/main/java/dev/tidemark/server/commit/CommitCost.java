@@ -19,7 +19,11 @@ import org.jspecify.annotations.Nullable;
  * @param leafBytes the stored leaves that it changes or clears, which bound the duration of apply
  */
 record CommitCost(long heapBytes, long diskBytes, long leafBytes) {
-  /** One copy is the vote or the log's, and one is apply's or the store's. */
+  /**
+   * One copy is the vote or the log's, and one is apply's or the store's. Apply shares the
+   * envelopes of a staged commit with the vote, so for them the second copy covers the collector's
+   * padding.
+   */
   private static final int COPY_COUNT = 2;
 
   /** Its offset in each copy of the operations, its key's ID, and its route to a leaf. */

@@ -7,10 +7,12 @@ import dev.tidemark.protocol.Message.PrimaryReply;
 import dev.tidemark.protocol.Message.PrimaryRequest;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.Vote;
+import dev.tidemark.protocol.Write;
 import dev.tidemark.protocol.transport.Scheduler;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.state.Entry;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -90,6 +92,15 @@ public final class PrimaryRouter {
 
   public void onLeaderChanged(long newTerm, @Nullable Member leader) {
     scheduler.execute(() -> switchEndpoint(newTerm, leader));
+  }
+
+  /**
+   * See {@link Proposer#takeProposedWrites}. Empty unless this is the primary of {@code entryTerm}.
+   */
+  public List<Write> takeProposedWrites(long entryTerm) {
+    return endpoint instanceof CommitCoordinator primary && primary.getTerm() == entryTerm
+        ? primary.takeProposedWrites()
+        : List.of();
   }
 
   public void onEntryApplied(Entry entry, long[] results) {

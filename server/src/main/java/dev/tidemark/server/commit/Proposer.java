@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,10 @@ final class Proposer {
   private final Queue<Queued> queue = new ArrayDeque<>();
   private final Queue<LargeCommit> largeCommits = new ArrayDeque<>();
   private final Queue<SentEntry> entriesInFlight = new ArrayDeque<>();
+
+  /** The writes of the large commits whose first part is not applied yet, in log order. */
+  private final Queue<List<Write>> proposedWrites = new ConcurrentLinkedQueue<>();
+
   private long bytesInFlight;
   private long nextSequence;
   private long lastAssignedTid;
@@ -100,8 +105,15 @@ final class Proposer {
           completion);
       return;
     }
+    proposedWrites.add(writes);
     largeCommits.add(new LargeCommit(commitId, new WritesEncoder(writes, record), completion));
     scheduleFlush();
+  }
+
+  /** Returns the writes of the next large commit that is applied. The apply thread calls it. */
+  List<Write> takeProposedWrites() {
+    List<Write> writes = proposedWrites.poll();
+    return writes == null ? List.of() : writes;
   }
 
   /** Completes the oldest entry in flight; the state machine accepts them only in sequence. */
@@ -132,6 +144,7 @@ final class Proposer {
     entriesInFlight.clear();
     queue.clear();
     largeCommits.clear();
+    proposedWrites.clear();
   }
 
   private static void abandon(@Nullable Completion completion, boolean appended) {

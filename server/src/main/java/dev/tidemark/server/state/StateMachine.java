@@ -5,6 +5,7 @@ import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.InvalidationRecords;
 import dev.tidemark.protocol.Invariant;
 import dev.tidemark.protocol.Limits;
+import dev.tidemark.protocol.Write;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.server.ServerCounters;
 import dev.tidemark.storage.ChangeLog;
@@ -18,6 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +50,7 @@ public final class StateMachine {
   private final Listener listener;
 
   private final List<Change> unpublishedChanges = new ArrayList<>();
+  private LongFunction<List<Write>> proposedWritesSource = _ -> List.of();
   private @Nullable WritesDecoder stagedWrites;
   private int entryWriteCount;
   private volatile ReplicatedState state;
@@ -81,6 +84,14 @@ public final class StateMachine {
     }
     store.setHorizon(checkpoint.horizonTid);
     evaluator.startAt(checkpoint.lastCommitTid);
+  }
+
+  /**
+   * Call it before the first entry. At the first part of each staged commit, {@code source} gets
+   * the term, and returns the commit's writes if this server holds them, or else an empty list.
+   */
+  public void setProposedWritesSource(LongFunction<List<Write>> source) {
+    proposedWritesSource = source;
   }
 
   /** Returns the latest state. It covers at least what {@link #getTail} has published. */
@@ -154,7 +165,9 @@ public final class StateMachine {
         }
       }
       case Command.Stage(byte[] part) -> {
-        stagedWrites = Objects.requireNonNullElseGet(stagedWrites, WritesDecoder::new);
+        if (stagedWrites == null) {
+          stagedWrites = new WritesDecoder(proposedWritesSource.apply(next.term));
+        }
         stagedWrites.addPart(part);
       }
       case Command.CommitStaged staged -> {

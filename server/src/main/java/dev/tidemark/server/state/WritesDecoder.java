@@ -6,6 +6,7 @@ import dev.tidemark.protocol.Write;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** The inverse of {@link WritesEncoder}. It decodes each part on arrival and keeps none. */
@@ -18,6 +19,13 @@ final class WritesDecoder {
   /** The field that the next bytes belong to, unless it is full and a header follows. */
   private ByteBuffer field = count;
 
+  /** The same commit's writes if this server proposed it, or else empty. */
+  private final List<Write> proposedWrites;
+
+  WritesDecoder(List<Write> proposedWrites) {
+    this.proposedWrites = proposedWrites;
+  }
+
   void addPart(byte[] bytes) {
     ByteBuffer part = ByteBuffer.wrap(bytes);
     while (part.hasRemaining() && !hasAllWrites()) {
@@ -28,9 +36,27 @@ final class WritesDecoder {
         header.clear();
         field = ByteBuffer.allocate(Math.max(length, 0));
         writes.add(new Write(oid, Write.BLIND, length < 0 ? null : field.array()));
+      } else if (!field.hasRemaining()) {
+        shareLastEnvelope();
       }
     }
     record.write(bytes, part.position(), part.remaining());
+  }
+
+  /**
+   * Replaces the last decoded envelope with the proposed one if they are equal, so that the primary
+   * retains one copy of a commit.
+   */
+  private void shareLastEnvelope() {
+    int index = writes.size() - 1;
+    if (index < 0 || index >= proposedWrites.size()) {
+      return;
+    }
+    Write decoded = writes.get(index);
+    byte[] proposedEnvelope = proposedWrites.get(index).envelope();
+    if (Arrays.equals(decoded.envelope(), proposedEnvelope)) {
+      writes.set(index, new Write(decoded.oid(), Write.BLIND, proposedEnvelope));
+    }
   }
 
   CommitRecord getRecord() {

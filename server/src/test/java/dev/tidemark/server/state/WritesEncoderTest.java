@@ -16,6 +16,22 @@ class WritesEncoderTest {
           new Write(1L << 39, Write.BLIND, null));
 
   @Test
+  void decoderSharesOnlyEqualProposedEnvelopes() {
+    List<Write> proposedWrites =
+        List.of(WRITES.getFirst(), WRITES.get(2), new Write(3, Write.BLIND, new byte[] {9}));
+    for (int partBytes = 1; partBytes <= 100; partBytes++) {
+      WritesEncoder encoder = new WritesEncoder(WRITES, CommitRecord.EMPTY);
+      WritesDecoder decoder = new WritesDecoder(proposedWrites);
+      while (encoder.hasRemaining()) {
+        decoder.addPart(encoder.encodePart(partBytes));
+      }
+
+      assertThat(decoder.getWrites()).usingRecursiveComparison().isEqualTo(WRITES);
+      assertThat(decoder.getWrites().getFirst().envelope()).isSameAs(WRITES.getFirst().envelope());
+    }
+  }
+
+  @Test
   void partsOfAnySizeDecodeToTheWritesAndTheRecord() {
     for (CommitRecord record :
         List.of(
@@ -25,7 +41,7 @@ class WritesEncoderTest {
         for (int partBytes = 1; partBytes <= 100; partBytes++) {
           List<Write> writes = WRITES.subList(0, writeCount);
           WritesEncoder encoder = new WritesEncoder(writes, record);
-          WritesDecoder decoder = new WritesDecoder();
+          WritesDecoder decoder = new WritesDecoder(List.of());
           while (encoder.hasRemaining()) {
             decoder.addPart(encoder.encodePart(partBytes));
           }
