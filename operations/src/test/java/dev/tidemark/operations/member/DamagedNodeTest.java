@@ -10,6 +10,7 @@ import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
+import dev.tidemark.operations.backup.BackupCommand;
 import dev.tidemark.protocol.io.Disk;
 import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.server.command.ExitCode;
@@ -209,6 +210,30 @@ class DamagedNodeTest {
     }
   }
 
+  @Test
+  void incrementalBackupReadsADamagedLeafFromTheMirror() throws IOException {
+    runBackup();
+    try (TidemarkClient client = CheckedLoad.connect(cluster.getServers())) {
+      MapHandle newMap = client.run(tx -> tx.createMap(256));
+      putKeys(client.begin(), newMap, IntStream.of(DAMAGED_KEY)).commit();
+    }
+    cluster.stop();
+    damageLeafInSegment(cluster.getDataDirectory(0).resolve("state/objects/00000002.segment"));
+    cluster.start();
+
+    runBackup();
+  }
+
+  private void runBackup() {
+    TestCluster.runCommand(
+        new BackupCommand(),
+        ExitCode.SUCCESS,
+        "--servers",
+        cluster.getServers(),
+        "--output",
+        directory.resolve("backup"));
+  }
+
   /** Releases 0.1 and 0.2 wrote no mirror. */
   @Test
   void startBuildsAMissingMirror() throws IOException {
@@ -269,7 +294,10 @@ class DamagedNodeTest {
   }
 
   private void damageLeafInStore(String storePath) throws IOException {
-    Path file = cluster.getDataDirectory(0).resolve(storePath).resolve("00000001.segment");
+    damageLeafInSegment(cluster.getDataDirectory(0).resolve(storePath).resolve("00000001.segment"));
+  }
+
+  private static void damageLeafInSegment(Path file) throws IOException {
     byte[] bytes = Files.readAllBytes(file);
     String value = new String(encodeValue(DAMAGED_KEY), StandardCharsets.ISO_8859_1);
     bytes[new String(bytes, StandardCharsets.ISO_8859_1).indexOf(value)] ^= 1;

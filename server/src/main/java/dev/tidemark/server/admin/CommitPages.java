@@ -126,7 +126,7 @@ public final class CommitPages {
               : ErrorCode.CHANGES_EXPIRED,
           "The changes from TID " + request.firstTid() + " on are not retained");
     }
-    PageBuilder page = new PageBuilder(replica.getStore(), request);
+    PageBuilder page = new PageBuilder(replica.getMirroredStore(), request);
     commits.forEach(page::addCommit);
     // The horizon is checked after the reads, which reclamation may have raced with.
     Refused tooOld = replica.getCore().getState().findSnapshotError(page.oldestSnapshotTid);

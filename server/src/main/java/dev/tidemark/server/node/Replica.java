@@ -36,6 +36,7 @@ public final class Replica implements AutoCloseable {
 
   private final Resources resources = new Resources();
   private final SegmentObjectStore store;
+  private final ObjectStore mirroredStore;
   private final ChangeLog changeLog;
   private final ServerCore core;
 
@@ -54,11 +55,12 @@ public final class Replica implements AutoCloseable {
           node.directory().getClusterKind() == ClusterKind.STANDALONE
               ? resources.add(openNodeMirror(node, checkpoint))
               : null;
+      mirroredStore = mirroringStore == null ? store : mirroringStore;
       // The core refuses a change log that is missing and so ends before the checkpoint.
       changeLog = resources.add(FileChangeLog.open(state.getChangesDirectory(), 0));
       RepairingStore repairingStore =
           new RepairingStore(
-              mirroringStore == null ? store : mirroringStore,
+              mirroredStore,
               resources.add(new RemoteRepairSource(node::createPeerConnections)),
               node::listPeers,
               () -> getCore().getCounters().damagedRecords.increment());
@@ -118,6 +120,11 @@ public final class Replica implements AutoCloseable {
 
   public ObjectStore getStore() {
     return store;
+  }
+
+  /** Returns the store, whose loads use the node mirror if the server has one. */
+  public ObjectStore getMirroredStore() {
+    return mirroredStore;
   }
 
   Version readVersion(RepairRequest request) {

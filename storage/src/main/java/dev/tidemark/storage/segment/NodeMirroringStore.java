@@ -8,6 +8,7 @@ import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ForwardingObjectStore;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.Patch;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -81,18 +82,35 @@ public final class NodeMirroringStore extends ForwardingObjectStore {
     List<Patch> mirrorPatches = new ArrayList<>(patches);
     // The mirror lacks a node that was unreadable when the mirror was built.
     mirrorPatches.removeIf(patch -> mirror.getCurrentTid(patch.oid()) != patch.baseTid());
+    LongArrayList supersededOids = new LongArrayList();
+    mirrorPatches.forEach(patch -> supersededOids.add(patch.oid()));
     // The iteration is lazy, because the list encodes each node on demand to bound its memory.
     Iterable<Write> mirrorWrites =
         () ->
             writes.stream()
                 .filter(write -> isNode(write.envelope()) || mirror.getCurrentTid(write.oid()) > 0)
                 .map(
-                    write ->
-                        isNode(write.envelope())
-                            ? write
-                            : new Write(write.oid(), Write.BLIND, null))
+                    write -> {
+                      if (!isNode(write.envelope())) {
+                        return new Write(write.oid(), Write.BLIND, null);
+                      }
+                      supersededOids.add(write.oid());
+                      return write;
+                    })
                 .iterator();
     mirror.applyVersions(tid, mirrorWrites, mirrorPatches);
+    supersededOids.forEach(this::repairCheckpointedNode);
+  }
+
+  /**
+   * Repairs the store's current version of {@code oid}, which is impossible once it is superseded.
+   * It skips versions after the checkpoint, so a node is read once per checkpoint.
+   */
+  private void repairCheckpointedNode(long oid) {
+    long currentTid = store.getCurrentTid(oid);
+    if (currentTid > 0 && currentTid <= mirrorHorizonTid) {
+      var _ = findIntactVersion(this, oid, store.getLastTid());
+    }
   }
 
   static boolean isNode(byte @Nullable [] envelope) {

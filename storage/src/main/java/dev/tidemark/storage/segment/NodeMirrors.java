@@ -41,6 +41,17 @@ public final class NodeMirrors {
       BooleanSupplier hasFreeSpace,
       Runnable onRepair) {
     SegmentObjectStore mirror = tryOpenMirror(directory, checkpointTid);
+    List<Path> missingFiles = mirror == null ? List.of() : mirror.listMissingLiveFiles();
+    if (!missingFiles.isEmpty() && store.getLastTid() >= checkpointTid) {
+      LOGGER.warn("The node mirror is rebuilt, because it lacks the segments {}", missingFiles);
+      // Its other segments may hold the only intact copy of a node.
+      try (NodeMirroringStore incomplete =
+          new NodeMirroringStore(store, mirror, checkpointTid, () -> {})) {
+        incomplete.repairNodes();
+      }
+      store.sync();
+      mirror = null;
+    }
     if (mirror == null && store.getLastTid() >= checkpointTid) {
       try {
         buildMirror(store, directory, checkpointTid, hasFreeSpace);

@@ -75,6 +75,10 @@ public final class SegmentObjectStore implements ObjectStore {
     return directory.resolve(Manifest.FILE_NAME);
   }
 
+  List<Path> listMissingLiveFiles() {
+    return store.segments.listMissingLiveFiles();
+  }
+
   @Override
   public long getLastTid() {
     return store.lastTid;

@@ -3,6 +3,7 @@ package dev.tidemark.storage.segment;
 import dev.tidemark.storage.DamagedRecordException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Comparator;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The segments of a store by ID. Any thread may look one up. */
@@ -70,6 +72,19 @@ final class SegmentTable {
             Comparator.<Segment>comparingLong(segment -> segment.createdTid)
                 // The shift compares IDs of 24 bits across their wraparound.
                 .thenComparing((first, second) -> (first.id - second.id) << Byte.SIZE))
+        .toList();
+  }
+
+  /** Returns the missing files that may hold current versions. Call it before the first write. */
+  List<Path> listMissingLiveFiles() {
+    // A chain counts in the segment of its first patch, and continues in any later one.
+    return Stream.concat(
+            segments.values().stream()
+                .filter(segment -> !segment.holdsPatches && segment.liveBytes > 0),
+            listPatchSegments().stream().dropWhile(segment -> segment.liveBytes == 0))
+        .filter(segment -> segment.sealed)
+        .map(Segment::getPath)
+        .filter(Files::notExists)
         .toList();
   }
 

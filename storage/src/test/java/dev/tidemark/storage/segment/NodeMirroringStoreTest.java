@@ -24,6 +24,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test starts with a store that has one leaf, of TID 1, and no mirror. */
 final class NodeMirroringStoreTest {
@@ -64,6 +66,38 @@ final class NodeMirroringStoreTest {
     assertThat(mirroringStore.load(LEAF_OID, 2).envelope()).isEqualTo(encodeLeaf(2));
     assertThat(store.load(LEAF_OID, 2).envelope()).isEqualTo(encodeLeaf(2));
     assertThat(repairCount).hasValue(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void applyRepairsADamagedNodeBeforeItIsSuperseded(boolean isPatch) throws IOException {
+    reopenStores(1);
+    damageLeaf(storeDirectory);
+
+    if (isPatch) {
+      mirroringStore.apply(2, List.of(), createPatches(1, 2));
+    } else {
+      mirroringStore.apply(2, List.of(new Write(LEAF_OID, Write.BLIND, encodeLeaf(2))));
+    }
+    mirroringStore.sync();
+    reopenStores(2);
+
+    assertThat(store.load(LEAF_OID, 1).envelope()).isEqualTo(encodeLeaf(1));
+    assertThat(store.load(LEAF_OID, 2).envelope()).isEqualTo(encodeLeaf(2));
+    assertThat(repairCount).hasValue(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void mirrorWithAMissingSegmentIsRebuilt(int segmentId) throws IOException {
+    reopenStores(1);
+    mirroringStore.apply(2, List.of(), createPatches(1, 2));
+    mirroringStore.sync();
+    closeStores();
+    Files.delete(mirrorDirectory.resolve(Segment.formatName(segmentId)));
+    reopenStores(2);
+
+    checkMirrorSuppliesLeaf(2);
   }
 
   @Test
