@@ -16,7 +16,8 @@ their values outside collections. The rest is paired in order only if both lists
 instance needs `copyFields`: it has the same values as a move. Parents that differ only inside collections are still paired in order. Test: `MovedRecordsTest`.
 
 **Limit.** A new instance beside an original that stays in its position or its list is an insertion, and has no unknown fields. `[copy, original]` has the
-same instances as a prepended record, which the manual has always allowed.
+same instances as a prepended record, which the manual has always allowed. So no check can refuse only the former.
+`modifiedCopyBesideItsUnmovedOriginalKeepsFieldsOrIsRefused` is the expected failure.
 
 **Rejected.**
 - Inheriting from the position would give one record's fields to another.
