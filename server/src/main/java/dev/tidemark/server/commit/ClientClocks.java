@@ -3,6 +3,7 @@ package dev.tidemark.server.commit;
 import static dev.tidemark.server.commit.ClusterClock.TOLERANCE_MICROS;
 
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 
@@ -20,6 +21,9 @@ public final class ClientClocks {
 
   /** A connected client is asked every second. */
   private static final long CONNECTED_READING_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** Exceeds the resolution of a wall clock, and its drift between two queries. */
+  private static final long JITTER_MICROS = TimeUnit.MILLISECONDS.toMicros(20);
 
   /** The year 2001. A lower reading comes from a clock that was never set. */
   private static final long MIN_WALL_MICROS = 1_000_000_000_000_000L;
@@ -46,6 +50,11 @@ public final class ClientClocks {
 
     long computeMaxMicros(long nowNanos) {
       return wallMicros + (nowNanos - queryNanos) / 1000;
+    }
+
+    boolean disputesTime(long serverMicros, long nowNanos) {
+      return computeMinMicros(nowNanos) > serverMicros + TOLERANCE_MICROS
+          || computeMaxMicros(nowNanos) < serverMicros - TOLERANCE_MICROS;
     }
 
     /**
@@ -88,7 +97,9 @@ public final class ClientClocks {
     Readings previous = readingsByAddress.get(address);
     if (previous == null
         || reading.wallMicros()
-            > previous.last().computeMinMicros(reading.replyNanos()) + TOLERANCE_MICROS / 2) {
+            > previous.last().computeMinMicros(reading.replyNanos()) + TOLERANCE_MICROS / 2
+        || reading.wallMicros()
+            > previous.last().computeMaxMicros(reading.replyNanos()) + JITTER_MICROS) {
       recordReading(address, reading);
     }
   }
@@ -109,13 +120,17 @@ public final class ClientClocks {
     long confirmationAgeNanos = findConfirmationAgeNanos(serverMicros, nowNanos);
     long earliestMicros = serverMicros;
     long latestMicros = serverMicros;
-    for (Readings readings : readingsByAddress.values()) {
-      Reading reading = readings.last();
-      long minMicros = reading.computeMinMicros(nowNanos);
-      if (!reading.isExpired(nowNanos)
-          && nowNanos - readings.first().replyNanos() < confirmationAgeNanos
-          && (minMicros > serverMicros + TOLERANCE_MICROS
-              || reading.computeMaxMicros(nowNanos) < serverMicros - TOLERANCE_MICROS)) {
+    for (Map.Entry<String, Readings> entry : readingsByAddress.entrySet()) {
+      Reading reading = entry.getValue().last();
+      if (reading.isExpired(nowNanos) || !reading.disputesTime(serverMicros, nowNanos)) {
+        continue;
+      }
+      if (!entry.getValue().first().disputesTime(serverMicros, nowNanos)) {
+        // A small change of the offset began the dispute, so earlier confirmations do not apply.
+        entry.setValue(new Readings(reading, reading));
+      }
+      if (nowNanos - entry.getValue().first().replyNanos() < confirmationAgeNanos) {
+        long minMicros = reading.computeMinMicros(nowNanos);
         earliestMicros = Math.min(earliestMicros, minMicros);
         latestMicros = Math.max(latestMicros, minMicros);
       }

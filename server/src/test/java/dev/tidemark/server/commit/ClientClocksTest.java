@@ -58,6 +58,38 @@ class ClientClocksTest {
     assertThat(findAlternativeOffset()).isEqualTo(12_000_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void confirmationDoesNotOverruleALagThatExceedsTheToleranceLater(boolean beforeCommit) {
+    recordReading("connected", 900_000, false);
+    advanceTime(Duration.ofSeconds(1));
+    recordReading("departed", 900_000, false);
+    advanceTime(Duration.ofSeconds(1));
+
+    if (beforeCommit) {
+      clocks.recordCommitReading(
+          "connected", new ClientClocks.Reading(getServerMicros() + 1_350_000, -1, 0, nowNanos));
+    } else {
+      recordReading("connected", 1_350_000, false);
+    }
+
+    assertThat(findAlternativeOffset()).isEqualTo(1_350_000);
+  }
+
+  @Test
+  void confirmationOverrulesAClientThatHasDriftedBeyondTheTolerance() {
+    recordReading("drifting", 900_000, false);
+    advanceTime(Duration.ofSeconds(1));
+    recordReading("drifting", 1_100_000, false);
+    assertThat(findAlternativeOffset()).isEqualTo(1_100_000);
+
+    advanceTime(Duration.ofSeconds(1));
+    recordReading("correct", 0, false);
+    advanceTime(Duration.ofSeconds(1));
+    recordReading("drifting", 1_100_000, false);
+    assertThat(findAlternativeOffset()).isZero();
+  }
+
   @Test
   void olderQueuedReadingsDoNotOverruleTheLatestAfterAPause() {
     advanceTime(Duration.ofMillis(1));
