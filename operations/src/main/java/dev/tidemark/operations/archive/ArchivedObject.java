@@ -10,7 +10,6 @@ import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.tree.ExportedRoots;
 import java.util.Objects;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +31,7 @@ public record ArchivedObject(
     this(
         oid,
         data,
-        ReferenceList.encodeOids(LongStream.of(references)),
+        ReferenceList.wrapOids(references),
         referencesComplete,
         ObjectKind.PLAIN.getCode());
   }

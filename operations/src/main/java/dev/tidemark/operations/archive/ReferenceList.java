@@ -3,6 +3,7 @@ package dev.tidemark.operations.archive;
 import dev.tidemark.protocol.Varints;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
@@ -16,24 +17,60 @@ import tools.jackson.databind.deser.std.StdDeserializer;
 
 /**
  * The OIDs that an {@link ArchivedObject} refers to. A file has them as an array of integers. In
- * memory they are varints, because a {@code long[]} may take eight times the object's size.
- * Immutable.
+ * memory they are varints, because a {@code long[]} may take eight times the object's size, unless
+ * the caller already has that array. Immutable.
  */
 @JsonSerialize(using = ReferenceList.Serializer.class)
 @JsonDeserialize(using = ReferenceList.Deserializer.class)
 public final class ReferenceList {
   private final int count;
-  private final byte[] varints;
+  private final Supplier<LongStream> oids;
+  private final Supplier<byte[]> varints;
 
-  private ReferenceList(Encoder encoder) {
-    this.count = encoder.count;
-    this.varints = encoder.output.toByteArray();
+  private ReferenceList(int count, Supplier<LongStream> oids, Supplier<byte[]> varints) {
+    this.count = count;
+    this.oids = oids;
+    this.varints = varints;
   }
 
-  public static ReferenceList encodeOids(LongStream oids) {
-    Encoder encoder = new Encoder();
-    oids.forEachOrdered(encoder::addOid);
-    return new ReferenceList(encoder);
+  /** Does not copy {@code oids}, which the caller must not modify afterwards. */
+  static ReferenceList wrapOids(long[] oids) {
+    Supplier<LongStream> source = () -> LongStream.of(oids);
+    return new ReferenceList(oids.length, source, () -> encodeVarints(source));
+  }
+
+  /** Every stream of {@code oids} must have the same elements. The result does not retain it. */
+  public static ReferenceList encodeOids(Supplier<LongStream> oids) {
+    return wrapVarints(Math.toIntExact(oids.get().count()), encodeVarints(oids));
+  }
+
+  private static ReferenceList wrapVarints(int count, byte[] varints) {
+    return new ReferenceList(
+        count,
+        () -> {
+          ByteBuffer input = ByteBuffer.wrap(varints);
+          return LongStream.range(0, count).map(_ -> Varints.get(input));
+        },
+        () -> varints);
+  }
+
+  /**
+   * Computes the size in a first pass, because a growing buffer needs up to three times as much.
+   */
+  private static byte[] encodeVarints(Supplier<LongStream> oids) {
+    ByteBuffer varint = ByteBuffer.allocate(Varints.MAX_BYTES);
+    long sizeBytes =
+        oids.get()
+            .map(
+                oid -> {
+                  Varints.put(varint.clear(), oid);
+                  return varint.position();
+                })
+            .sum();
+    byte[] varints = new byte[Math.toIntExact(sizeBytes)];
+    ByteBuffer output = ByteBuffer.wrap(varints);
+    oids.get().forEachOrdered(oid -> Varints.put(output, oid));
+    return varints;
   }
 
   public int getCount() {
@@ -41,12 +78,11 @@ public final class ReferenceList {
   }
 
   public ByteBuffer viewVarints() {
-    return ByteBuffer.wrap(varints).asReadOnlyBuffer();
+    return ByteBuffer.wrap(varints.get()).asReadOnlyBuffer();
   }
 
   public LongStream streamOids() {
-    ByteBuffer input = viewVarints();
-    return LongStream.range(0, count).map(_ -> Varints.get(input));
+    return oids.get();
   }
 
   private static final class Encoder {
@@ -85,7 +121,7 @@ public final class ReferenceList {
       while (parser.nextToken() != JsonToken.END_ARRAY) {
         encoder.addOid(_parseLongPrimitive(parser, context));
       }
-      return new ReferenceList(encoder);
+      return wrapVarints(encoder.count, encoder.output.toByteArray());
     }
   }
 }

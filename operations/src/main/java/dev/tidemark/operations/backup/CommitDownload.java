@@ -97,7 +97,7 @@ final class CommitDownload {
     return new ArchivedObject(
         item.oid(),
         Envelope.getData(envelope),
-        ReferenceList.encodeOids(Envelope.streamReferencedOids(envelope)),
+        ReferenceList.encodeOids(() -> Envelope.streamReferencedOids(envelope)),
         Envelope.hasCompleteReferences(envelope),
         Envelope.getKind(envelope).getCode());
   }

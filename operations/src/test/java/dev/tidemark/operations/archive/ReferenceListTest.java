@@ -3,8 +3,11 @@ package dev.tidemark.operations.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.core.JacksonException;
@@ -18,11 +21,30 @@ class ReferenceListTest {
     for (long[] oids : new long[][] {{}, {0, 127, 128, 7, 7, 1L << 39, -1}, new long[1000]}) {
       byte[] expectedBytes = CBOR.writeValueAsBytes(oids);
 
-      assertThat(CBOR.writeValueAsBytes(ReferenceList.encodeOids(LongStream.of(oids))))
+      assertThat(CBOR.writeValueAsBytes(ReferenceList.encodeOids(() -> LongStream.of(oids))))
           .isEqualTo(expectedBytes);
       assertThat(CBOR.readValue(expectedBytes, ReferenceList.class).streamOids().toArray())
           .isEqualTo(oids);
     }
+  }
+
+  @Test
+  void exportedObjectDoesNotCopyItsReferences() {
+    long[] oids = createFiveByteOids();
+
+    assertThat(
+            measureAllocatedBytes(
+                () -> new ArchivedObject(1, new byte[0], oids, true).references(), oids))
+        .isLessThan(oids.length);
+  }
+
+  @Test
+  void encodingAllocatesOnlyTheVarints() {
+    long[] oids = createFiveByteOids();
+
+    assertThat(
+            measureAllocatedBytes(() -> ReferenceList.encodeOids(() -> LongStream.of(oids)), oids))
+        .isLessThan(6L * oids.length);
   }
 
   @Test
@@ -32,5 +54,20 @@ class ReferenceListTest {
       assertThatThrownBy(() -> CBOR.readValue(bytes, ReferenceList.class))
           .isInstanceOf(JacksonException.class);
     }
+  }
+
+  private static long[] createFiveByteOids() {
+    return LongStream.range(1L << 30, (1L << 30) + 1_000_000).toArray();
+  }
+
+  /** Measures the second call of {@code factory}, because the first one loads classes. */
+  private static long measureAllocatedBytes(Supplier<ReferenceList> factory, long[] expectedOids) {
+    ReferenceList list = factory.get();
+    assertThat(list.streamOids().toArray()).isEqualTo(expectedOids);
+    assertThat(list.viewVarints().remaining()).isEqualTo(5 * expectedOids.length);
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+    var _ = factory.get();
+    return threads.getCurrentThreadAllocatedBytes() - startBytes;
   }
 }
