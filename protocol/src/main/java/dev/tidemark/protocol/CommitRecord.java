@@ -24,7 +24,10 @@ public final class CommitRecord {
 
   /** The fields, whose tags are stored and never reused. */
   public enum Field {
-    /** {@code micros:8 [[clientAhead:1] alternativeMicros:8]}. Version 0.2 reads only both ends. */
+    /**
+     * {@code micros:8 [[disputedByClient:1] alternativeMicros:8]}. Version 0.2 reads only both
+     * ends.
+     */
     TIME(1),
     /** UTF-8. */
     CLIENT_NAME(2),
@@ -98,7 +101,7 @@ public final class CommitRecord {
     ByteBuffer value = ByteBuffer.allocate(MAX_TIME_BYTES);
     value.putLong(time.micros());
     if (time.isDisputed()) {
-      if (time.clientAhead()) {
+      if (time.disputedByClient()) {
         value.put((byte) 1);
       }
       value.putLong(time.alternativeMicros());

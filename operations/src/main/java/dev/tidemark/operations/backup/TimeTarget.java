@@ -53,7 +53,7 @@ final class TimeTarget {
     long maxMicros = nowMicros + (time.isDisputed() ? MAX_DISPUTED_LEAD_MICROS : TOLERANCE_MICROS);
     long[] candidates =
         LongStream.of(time.micros(), time.alternativeMicros())
-            .filter(micros -> time.isKnown() && (time.clientAhead() || micros <= maxMicros))
+            .filter(micros -> time.isKnown() && (time.disputedByClient() || micros <= maxMicros))
             .toArray();
     if (candidates.length == 0) {
       undecided |= firstAfterTid == 0;

@@ -82,6 +82,16 @@ class TimeTargetTest {
   }
 
   @Test
+  void clientsLowerBoundDoesNotDateACommitOfAServerThatIsDaysAhead() {
+    long leadMicros = TimeUnit.DAYS.toMicros(3);
+    TimeTarget target = new TimeTarget(toMicros(250), toMicros(10_000));
+    target.addCommit(1, new CommitTime(toMicros(260) + leadMicros, toMicros(200), true));
+    target.addCommit(2, new CommitTime(toMicros(360) + leadMicros, toMicros(300), true));
+
+    assertThatThrownBy(target::findTid).hasMessageContaining("a clock was wrong");
+  }
+
+  @Test
   void version1ReadingsRevealAClockThatWasAhead() throws IOException {
     Path file = writeReadings(1000, 1000, 2000, 2000, 2700, 2100, 2700, 2400, 3000, 3000);
 

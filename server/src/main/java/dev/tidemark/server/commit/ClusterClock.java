@@ -119,10 +119,11 @@ public final class ClusterClock {
   private CommitTime createCommitTime(long micros, long wallMicros) {
     long clientMicros = clientClocks.findAlternativeMicros(micros, monotonicNanos.getAsLong());
     long latestMicros = Math.max(wallMicros, clientMicros);
-    return new CommitTime(
-        micros,
-        latestMicros > micros ? latestMicros : Math.min(wallMicros, clientMicros),
-        /* clientAhead= */ clientMicros > micros);
+    long alternativeMicros =
+        latestMicros > micros ? latestMicros : Math.min(wallMicros, clientMicros);
+    boolean disputedByClient =
+        clientMicros > micros || alternativeMicros < wallMicros - TOLERANCE_MICROS;
+    return new CommitTime(micros, alternativeMicros, disputedByClient);
   }
 
   /**

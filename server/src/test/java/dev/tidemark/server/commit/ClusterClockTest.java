@@ -131,6 +131,23 @@ class ClusterClockTest {
   }
 
   @Test
+  void earlierAlternativeIsAClientsUnlessTheWallClockAgreesWithIt() {
+    voterIds = List.of(0);
+    ClusterClock clock = clocks.getFirst();
+    wallErrorMicros[0] = YEAR_MICROS;
+    clock
+        .getClientClocks()
+        .recordReading(
+            "client", new ClientClocks.Reading(START_MICROS, -1, getNanos(), getNanos()));
+    assertThat(clock.readCommitTime())
+        .isEqualTo(new CommitTime(START_MICROS + YEAR_MICROS, START_MICROS, true));
+
+    wallErrorMicros[0] = 0;
+    assertThat(clock.readCommitTime())
+        .isEqualTo(new CommitTime(START_MICROS + YEAR_MICROS, START_MICROS, false));
+  }
+
+  @Test
   void firstCommitAfterAMachinePauseHasNoUndisputedEarlierTime() {
     voterIds = List.of(0);
     ClusterClock clock = clocks.getFirst();
