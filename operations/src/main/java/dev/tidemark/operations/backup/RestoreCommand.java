@@ -12,11 +12,14 @@ import dev.tidemark.server.node.DirectoryLock;
 import dev.tidemark.server.node.NewClusterOptions;
 import dev.tidemark.server.node.StagedCluster;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -64,6 +67,9 @@ public final class RestoreCommand implements Callable<Integer> {
           ExitCode.USAGE,
           "--tls, --authority, --insecure and --set need --servers, whose configurations they describe");
     }
+    ClusterDirectory layout = new ClusterDirectory(directory);
+    input = findMovedPath(layout, input);
+    cluster.resolveAuthority(authority -> findMovedPath(layout, authority));
     try (Archive archive = Archive.openForReading(input)) {
       BackupManifest manifest = BackupManifest.readFrom(archive);
       long targetTid =
@@ -71,7 +77,6 @@ public final class RestoreCommand implements Callable<Integer> {
               ? manifest.position().tid()
               : new RestoreTarget(archive, manifest).findTid(target.strip());
       StateRestorer restorer = new StateRestorer(archive, manifest, targetTid);
-      ClusterDirectory layout = new ClusterDirectory(directory);
       StagedCluster staged =
           new StagedCluster(layout, layout.getRestoreStagingDirectory(), cluster);
       List<Path> presentEntries = listPresentEntries(layout, staged);
@@ -106,6 +111,41 @@ public final class RestoreCommand implements Callable<Integer> {
     return ExitCode.SUCCESS.getCode();
   }
 
+  /** Returns where an interrupted run has moved {@code path}, or otherwise {@code path}. */
+  private static Path findMovedPath(ClusterDirectory layout, Path path) {
+    Path absolutePath = path.toAbsolutePath().normalize();
+    if (Files.exists(path)
+        || !absolutePath.startsWith(layout.path())
+        || !Files.exists(layout.getRestoreStagingDirectory())) {
+      return path;
+    }
+    try {
+      Optional<Path> movedPath =
+          FileTrees.listEntries(layout.path()).stream()
+              .filter(RestoreCommand::isReplacedDirectory)
+              .map(entry -> entry.resolve(layout.path().relativize(absolutePath)))
+              .filter(Files::exists)
+              .max(Comparator.naturalOrder());
+      movedPath.ifPresent(
+          moved -> System.err.printf("Warning: a restore has moved %s; reading %s%n", path, moved));
+      return movedPath.orElse(path);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private static boolean isReplacedDirectory(Path entry) {
+    return entry.getFileName().toString().startsWith(StagedCluster.REPLACED_PREFIX);
+  }
+
+  /** Returns whether {@code entry} contains {@code --input} and is no part of a cluster. */
+  private boolean isBackupEntry(ClusterDirectory layout, Path entry) {
+    return input.toAbsolutePath().normalize().startsWith(entry)
+        && !entry.getFileName().toString().startsWith("server-")
+        && !entry.equals(layout.getCertificatesDirectory())
+        && !DataDirectory.isInitialized(entry);
+  }
+
   /** Returns what must make way for the new cluster, and refuses if it must not be moved. */
   private List<Path> listPresentEntries(ClusterDirectory layout, StagedCluster staged)
       throws IOException {
@@ -113,10 +153,11 @@ public final class RestoreCommand implements Callable<Integer> {
         new ArrayList<>(Files.exists(directory) ? FileTrees.listEntries(layout.path()) : List.of());
     boolean interrupted = entries.remove(layout.getRestoreStagingDirectory());
     entries.removeIf(
-        entry -> entry.endsWith(Archive.LOST_AND_FOUND) || staged.containsExternalData(entry));
-    boolean replacedEarlier =
-        entries.removeIf(
-            entry -> entry.getFileName().toString().startsWith(StagedCluster.REPLACED_PREFIX));
+        entry ->
+            entry.endsWith(Archive.LOST_AND_FOUND)
+                || staged.containsExternalData(entry)
+                || isBackupEntry(layout, entry));
+    boolean replacedEarlier = entries.removeIf(RestoreCommand::isReplacedDirectory);
     if (!force
         && ((replacedEarlier && !interrupted)
             || !staged.listInterruptedEntries().containsAll(entries))) {

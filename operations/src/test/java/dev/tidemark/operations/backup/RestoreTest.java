@@ -15,6 +15,7 @@ import dev.tidemark.protocol.transport.Connection;
 import dev.tidemark.protocol.transport.ConnectionHandler;
 import dev.tidemark.protocol.transport.FreePorts;
 import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.server.config.CertificateAuthority;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.node.ClusterDirectory;
 import dev.tidemark.server.node.DirectoryLock;
@@ -75,6 +76,34 @@ class RestoreTest {
     Files.createDirectory(marker);
     runRestore().assertFailure(ExitCode.IN_USE, "--force");
     runRestore("--force").assertSuccess();
+  }
+
+  @Test
+  void backupInTheTargetIsNotMovedAside() {
+    backup = restored.resolve("backup");
+    createBackup();
+
+    runRestore("--force").assertSuccess();
+
+    assertThat(backup.resolve("manifest.json")).exists();
+    assertRestoredServerHasRoot();
+  }
+
+  @Test
+  void interruptedRestoreFindsTheInputsThatItMovedAside() throws IOException {
+    backup = restored.resolve("server-0/backup");
+    createBackup();
+    Path authority = restored.resolve("certificates/authority");
+    CertificateAuthority.create(authority);
+    String expectedCertificate = Files.readString(authority.resolve("ca.crt"));
+    String[] options = {"--force", "--servers=127.0.0.1:7400", "--authority=" + authority};
+    runRestore(options).assertSuccess();
+    runRestore(options).assertFailure(ExitCode.USAGE, "manifest.json");
+    Files.createDirectory(new ClusterDirectory(restored).getRestoreStagingDirectory());
+
+    runRestore(options).assertSuccess();
+
+    assertThat(restored.resolve("server-0/certificates/ca.crt")).hasContent(expectedCertificate);
   }
 
   @Test

@@ -78,7 +78,7 @@ public record ClusterDirectory(Path path) {
     }
   }
 
-  Path getCertificatesDirectory() {
+  public Path getCertificatesDirectory() {
     return path.resolve(CERTIFICATES);
   }
 

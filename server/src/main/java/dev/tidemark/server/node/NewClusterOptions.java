@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -127,6 +128,11 @@ public final class NewClusterOptions {
 
   public boolean hasAuthority() {
     return authority != null;
+  }
+
+  /** Replaces the path of {@code --authority}, if given, with the result of {@code resolver}. */
+  public void resolveAuthority(UnaryOperator<Path> resolver) {
+    authority = authority == null ? null : resolver.apply(authority);
   }
 
   /** Returns whether {@code --servers} was given. */
