@@ -54,6 +54,9 @@ final class Applier {
 
   private volatile @Nullable CopyRequest copyRequest;
 
+  /** The {@code minimumIndex} of the last request. It stays set between attempts to copy. */
+  private volatile long requestedCopyIndex;
+
   Applier(
       DurableLog log,
       LogListener listener,
@@ -98,6 +101,7 @@ final class Applier {
 
   /** Asks for one attempt to copy the state, unless it covers {@code minimumIndex} by then. */
   void requestCopy(Member source, long minimumIndex) {
+    requestedCopyIndex = minimumIndex;
     copyRequest = new CopyRequest(source, minimumIndex);
     requestStep();
   }
@@ -107,6 +111,11 @@ final class Applier {
    */
   boolean needsCopy() {
     return appliedIndex < log.getTail().getBaseIndex() && appliedIndex < getMinCopyIndex();
+  }
+
+  /** Returns whether this server's log or the leader's cannot continue the state. */
+  boolean isAwaitingCopy() {
+    return appliedIndex < requestedCopyIndex || needsCopy();
   }
 
   /** Returns the lowest index from which the log can continue a state. */

@@ -278,7 +278,7 @@ public final class MicroRaftLog implements ReplicatedLog {
   @Override
   public boolean needsStoreCopy() {
     Parts started = parts;
-    return started != null && started.applier().needsCopy();
+    return started != null && started.applier().isAwaitingCopy();
   }
 
   @Override

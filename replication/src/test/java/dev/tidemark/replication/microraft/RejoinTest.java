@@ -229,6 +229,30 @@ class RejoinTest {
     assertThat(faulty.getLog().needsStoreCopy()).isFalse();
   }
 
+  @Test
+  void laggingFollowerNeedsStoreCopyUntilItIsInstalled() {
+    Node lagging = startCluster(3).get(1);
+    cluster.stop(lagging);
+    long missedValue = cluster.commit();
+    for (Node node : cluster.getRunningNodes()) {
+      waitUntil(
+          "the missed entry is overwritten",
+          () -> {
+            commitPastRetention();
+            return !cluster.hasStoredEntry(node, missedValue);
+          });
+    }
+    CompletableFuture<Void> copyStart = new CompletableFuture<>();
+    lagging.delayCopies(copyStart);
+    lagging.start(false);
+    waitUntil("the copy is requested", () -> copyStart.getNumberOfDependents() > 0);
+
+    assertThat(lagging.getLog().needsStoreCopy()).as("needsStoreCopy during the copy").isTrue();
+    copyStart.complete(null);
+    waitUntil("the follower needs no copy", () -> !lagging.getLog().needsStoreCopy());
+    assertThat(lagging.getInstallCount()).isPositive();
+  }
+
   /** Leaves {@code faulty} with a purged log, and no state. */
   private void stopAndDeleteStore(Node faulty) {
     long firstValue = faulty.getState().values().getFirst();
