@@ -75,7 +75,7 @@ final class DiskFence {
       checkNonce(request.loggedNonce());
     }
     // A voter that was promoted after that index need not have acknowledged it.
-    if (!request.membersChanged() || context.getConsensus().isVoter(selfId)) {
+    if (!request.exemptsReplica() || context.getConsensus().isVoter(selfId)) {
       checkAcknowledgedIndex(request.unanimousIndex());
     }
     if (request.assignedNonce() != PeerMessage.VERIFIED && context.getGate().isVerified()) {

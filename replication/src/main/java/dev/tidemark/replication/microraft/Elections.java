@@ -143,10 +143,20 @@ final class Elections {
     long processId = processIdsByVoter.getOrDefault(target.id(), 0L);
     VoteRequest identified = request.withNonces(loggedNonce, assignedNonce, processId);
     long unanimousIndex = context.getLog().getUnanimousIndex();
-    long membersIndex = context.getConsensus().getMembersIndex();
-    context
-        .getNetwork()
-        .sendMessage(target, identified.withUnanimousIndex(unanimousIndex, membersIndex));
+    boolean exempt = needsReplicaExemption(target, unanimousIndex);
+    context.getNetwork().sendMessage(target, identified.withUnanimousIndex(unanimousIndex, exempt));
+  }
+
+  /**
+   * A voter that was promoted after {@code unanimousIndex} may lack both that entry and its
+   * promotion, exactly like one that was restored to before its promotion. With an odd number of
+   * voters both are fenced: the others tolerate as many failures as before the promotion. With an
+   * even number they would tolerate one less, but any two majorities share a second voter.
+   */
+  private boolean needsReplicaExemption(Member target, long unanimousIndex) {
+    Consensus consensus = context.getConsensus();
+    return consensus.getMembersIndex() > unanimousIndex
+        && (!consensus.isVoter(target.id()) || consensus.listVoterIds().size() % 2 == 0);
   }
 
   /**

@@ -157,6 +157,31 @@ class DiskFenceTest {
   void restoredMachineIsFencedAfterAReadReplicaWasAddedWithoutAVoter() throws IOException {
     startCluster(5);
     commitAfterSnapshotWithMarker();
+
+    assertOldDiskIsFencedAfterAddingReplica();
+  }
+
+  @Test
+  void machineThatIsRestoredToBeforeItsPromotionIsFenced() throws IOException {
+    startCluster(4);
+    List<Member> members = new ArrayList<>(cluster.waitForLeader().getLog().getMembers());
+    moved = cluster.addNode(false);
+    Member replica = moved.getMember();
+    members.add(replica);
+    cluster.changeMembers(List.copyOf(members));
+    cluster.commit();
+    cluster.waitUntilCaughtUp();
+    takeSnapshotWithMarker();
+    moved.start(false);
+    members.remove(replica);
+    members.add(new Member(replica.id(), replica.clientAddress(), replica.peerAddress(), true));
+    cluster.changeMembers(members);
+    waitUntilUnanimous(commitAndGetIndex());
+
+    assertOldDiskIsFencedAfterAddingReplica();
+  }
+
+  private void assertOldDiskIsFencedAfterAddingReplica() throws IOException {
     Node candidate = nodes.get(2);
     Node witness = nodes.get(3);
     cluster.stop(witness);
@@ -197,16 +222,27 @@ class DiskFenceTest {
   }
 
   private void commitAfterSnapshotWithMarker() throws IOException {
+    takeSnapshotWithMarker();
+    long laterIndex = commitAndGetIndex();
+    moved.start(false);
+    waitUntilUnanimous(laterIndex);
+  }
+
+  private void takeSnapshotWithMarker() throws IOException {
     cluster.stop(moved);
     oldDisk = cluster.takeBackup(moved);
     oldMarker = Files.readAllBytes(cluster.getMarkerFile(moved));
+  }
+
+  private long commitAndGetIndex() {
     cluster.commit();
-    long laterIndex =
-        cluster.getRunningNodes().stream()
-            .mapToLong(node -> node.getState().position().index())
-            .max()
-            .orElseThrow();
-    moved.start(false);
+    return cluster.getRunningNodes().stream()
+        .mapToLong(node -> node.getState().position().index())
+        .max()
+        .orElseThrow();
+  }
+
+  private void waitUntilUnanimous(long laterIndex) {
     for (Node node : nodes) {
       waitUntil(
           "every voter is known to hold an entry after the snapshot",

@@ -149,7 +149,7 @@ final class PeerCodec {
         frame.writeInt(request.lastTerm()).writeLong(request.lastIndex());
         frame.writeLong(request.loggedNonce()).writeLong(request.assignedNonce());
         frame.writeLong(request.assigneeProcessId()).writeLong(request.unanimousIndex());
-        frame.writeBoolean(request.membersChanged());
+        frame.writeBoolean(request.exemptsReplica());
       }
       case VoteReply(
               int term,

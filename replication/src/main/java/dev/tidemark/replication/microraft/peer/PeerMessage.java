@@ -102,7 +102,8 @@ public sealed interface PeerMessage {
    * @param assigneeProcessId the only process that may take it: the one that granted the pre-vote
    * @param unanimousIndex an index that every voter of that time has acknowledged; 0 if the
    *     candidate knows none, and from release 0.2
-   * @param membersChanged whether the candidate's membership is newer than {@code unanimousIndex}
+   * @param exemptsReplica whether {@code unanimousIndex} does not apply to a receiver whose own log
+   *     does not make it a voter
    */
   record VoteRequest(
       int term,
@@ -114,7 +115,7 @@ public sealed interface PeerMessage {
       long assignedNonce,
       long assigneeProcessId,
       long unanimousIndex,
-      boolean membersChanged)
+      boolean exemptsReplica)
       implements PeerMessage {
     public VoteRequest(int term, boolean preVote, boolean sticky, int lastTerm, long lastIndex) {
       this(term, preVote, sticky, lastTerm, lastIndex, 0, 0, 0, 0, false);
@@ -131,10 +132,10 @@ public sealed interface PeerMessage {
           assigned,
           processId,
           unanimousIndex,
-          membersChanged);
+          exemptsReplica);
     }
 
-    public VoteRequest withUnanimousIndex(long index, long membersIndex) {
+    public VoteRequest withUnanimousIndex(long index, boolean exempt) {
       return new VoteRequest(
           term,
           preVote,
@@ -145,7 +146,7 @@ public sealed interface PeerMessage {
           assignedNonce,
           assigneeProcessId,
           index,
-          membersIndex > index);
+          exempt);
     }
   }
 

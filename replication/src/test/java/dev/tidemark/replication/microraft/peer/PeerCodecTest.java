@@ -23,7 +23,7 @@ class PeerCodecTest {
     assertThat(decodeTruncated(append, 0)).isEqualTo(append);
     assertThat(decodeTruncated(append, Long.BYTES))
         .isEqualTo(new Append(3, 4, 5, false, Admission.NONE, batch));
-    assertThat(decodeTruncated(request.withUnanimousIndex(7, 8), Long.BYTES + 1))
+    assertThat(decodeTruncated(request.withUnanimousIndex(7, true), Long.BYTES + 1))
         .isEqualTo(request);
     assertThat(decodeTruncated(new VoteReply(3, true, true, 4, 5, true, 7), Long.BYTES + 1))
         .isEqualTo(new VoteReply(3, true, true, 4, 5, false, 0));
