@@ -13,7 +13,7 @@
 - **Cost:** 8 bytes in each append and vote request, which 0.2 ignores and does not send, and one more write to the marker for each advance.
 - **Five voters had two more escapes.** The candidate might not know the index, although the third voter of its majority did. And it withheld the
   index after any membership change, such as a read replica added while a voter was down. Now a granted pre-vote carries the voter's index, which
-  the candidate repeats in its vote requests. After a change it sends the index with a flag, and a receiver checks it if its own log makes it a voter.
+  the candidate repeats in its vote requests. After a change it sends the index with a flag, and a receiver checks it if its own log makes it a voter. [Bug 186](bug-186-restored-replica-escapes-fence.md) narrowed that flag.
   That costs 8 bytes in a vote reply and one in a request. With the check turned into an error, 10,000 simulated runs raised none.
   The tests are `restoredMachineIsFencedByAnIndexThatOnlyAnotherVoterKnows` and `restoredMachineIsFencedAfterAReadReplicaWasAddedWithoutAVoter` in `DiskFenceTest`.
 - **Not covered, by reading:** the check compares indexes and not terms, so uncommitted entries in the snapshot hide as many later ones.
