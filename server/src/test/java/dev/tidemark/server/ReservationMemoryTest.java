@@ -46,13 +46,38 @@ class ReservationMemoryTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"600, 13", "10000, 6", "40000, 1"})
+  @CsvSource({"10000, 6", "40000, 1"})
   void reservationsAboveTheBudgetExpireAndTheirVotesCommit(int oidCount, int expectedHeldCount) {
     LongStream.rangeClosed(1, 20).forEach(id -> reserveObjects(id, oidCount));
 
     assertThat(LongStream.rangeClosed(1, 20).filter(this::isHeld)).hasSize(expectedHeldCount);
     assertThat(client.commit(createObject(getFirstOid(19), 1))).isPositive();
     commitWithReservation(20);
+  }
+
+  @Test
+  void mediumReservationsAreCompactedInsteadOfExpiring() {
+    LongStream.rangeClosed(1, 20).forEach(id -> reserveObjects(id, 600));
+
+    assertThat(LongStream.rangeClosed(1, 20).filter(this::isHeld)).hasSize(20);
+    assertThat(isDelayed(createObject(getFirstOid(20) + 599, 1))).isTrue();
+    assertThat(isDelayed(createObject(getFirstOid(20) + 600, 1))).isFalse();
+    commitWithReservation(20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {350, 1_000})
+  void compactedReservationLocksItsCheckedMapsWhole(int keyCount) {
+    createMaps(3);
+    reserveObjects(2, LARGE_OID_COUNT);
+    reserveMaps(createPuts(1, 0, keyCount), createKeyCheck(2));
+
+    assertThat(isDelayed(createPuts(1, keyCount - 1, keyCount))).isTrue();
+    assertThat(isDelayed(createPuts(1, keyCount, keyCount + 1))).isFalse();
+    assertThat(isDelayed(createKeyCheck(1))).isTrue();
+    assertThat(isDelayed(createPuts(2, 1, 2))).isTrue();
+    assertThat(isDelayed(createKeyCheck(2))).isFalse();
+    assertThat(isDelayed(createPuts(3, 0, 1))).isFalse();
   }
 
   @Test

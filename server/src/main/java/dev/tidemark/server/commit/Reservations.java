@@ -184,8 +184,9 @@ final class Reservations {
   }
 
   /** A replacement queues behind the waiters, so that it cannot starve them. */
-  void reserve(Reserve request, ReservedLocks locks, Consumer<PrimaryReply> reply) {
+  void reserve(Reserve request, ReservedLocks requestedLocks, Consumer<PrimaryReply> reply) {
     release(request.reservationId());
+    ReservedLocks locks = compactIfBudgetIsLow(requestedLocks);
     LockSet lockSet = locks.lockSet();
     if (lockSet.isEmpty() && request.uploadBytes() == 0) {
       reply.accept(new Done(0));
@@ -200,6 +201,18 @@ final class Reservations {
           uploadPermits.acquire(
               request.uploadBytes(), request.holdsLocks(), () -> reservation.grant(0));
     }
+  }
+
+  /** Keeps a few reservations in the lock table's form from filling the budget. */
+  private ReservedLocks compactIfBudgetIsLow(ReservedLocks locks) {
+    if (locks.heapBytes() <= MAX_SMALL_RESERVATION_BYTES) {
+      return locks;
+    }
+    long budgetBytes = memory.getReservationBytes();
+    long otherBytes = reservations.values().stream().mapToLong(other -> other.heapBytes).sum();
+    return otherBytes > Math.max(budgetBytes / 16, budgetBytes / 2 - locks.heapBytes())
+        ? locks.createCompactCopy()
+        : locks;
   }
 
   /**

@@ -8,6 +8,21 @@ import java.util.List;
 
 /** The locks of a reservation, and the heap that they take while it is granted. */
 record ReservedLocks(LockSet lockSet, long heapBytes) {
+  private static final long[] NO_IDS = {};
+
+  /** Returns the smallest form, in which each map with checked ranges is locked whole. */
+  ReservedLocks createCompactCopy() {
+    SortedLocks sorted = SortedLocks.createFromLockSet(lockSet).createUnindexedCopy();
+    return createFromSortedLocks(sorted, List.of(), ReceivedRequest.OVERHEAD_BYTES);
+  }
+
+  private static ReservedLocks createFromSortedLocks(
+      SortedLocks sorted, List<MapFootprint> indexedMaps, long otherHeapBytes) {
+    return new ReservedLocks(
+        new LockSet(NO_IDS, NO_IDS, indexedMaps, sorted),
+        otherHeapBytes + Long.BYTES * sorted.countLocks());
+  }
+
   /**
    * Takes a reservation's maps as they are decoded, so that a large one never holds them all.
    *
@@ -17,7 +32,6 @@ record ReservedLocks(LockSet lockSet, long heapBytes) {
    */
   static final class Builder {
     private static final int INDEXED_SHARE_DIVISOR = 16;
-    private static final long[] NO_IDS = {};
 
     private final Reserve request;
     private final boolean large;
@@ -76,10 +90,7 @@ record ReservedLocks(LockSet lockSet, long heapBytes) {
             heapBytes + CommitCost.computeRequestHeapBytes(objectCostBytes, List.of()));
       }
       sortedLocks.addLockIds(LockSet.createFromReserve(request, List.of()));
-      SortedLocks sorted = sortedLocks.build();
-      return new ReservedLocks(
-          new LockSet(NO_IDS, NO_IDS, indexedMaps, sorted),
-          heapBytes + Long.BYTES * sorted.countLocks());
+      return createFromSortedLocks(sortedLocks.build(), indexedMaps, heapBytes);
     }
   }
 }

@@ -49,6 +49,18 @@ final class SortedLocks {
     return builder.build();
   }
 
+  /** Returns locks that cover these and their ranges without {@link RangeLocks}. */
+  SortedLocks createUnindexedCopy() {
+    Builder builder = new Builder();
+    builder.exclusiveIds.addElements(0, exclusiveIds);
+    builder.sharedIds.addElements(0, sharedIds);
+    builder.unindexedRootOids.addElements(0, unindexedRootOids);
+    builder.unindexedRootOids.addElements(0, writtenRootOids);
+    builder.lockedRootOids.addElements(0, lockedRootOids);
+    builder.lockedRootOids.addElements(0, checkedRootOids);
+    return builder.build();
+  }
+
   long countLocks() {
     return (long) exclusiveIds.length
         + sharedIds.length
