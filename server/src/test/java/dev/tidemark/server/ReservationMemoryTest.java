@@ -153,7 +153,7 @@ class ReservationMemoryTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, true", "100, false", "40000, true"})
+  @CsvSource({"1, false", "100, false", "40000, true"})
   void largeReservationDelaysChecksOfItsKeys(int keyCount, boolean delaysEveryCheck) {
     createMaps(3);
     reserveMaps(createPuts(1, 0, keyCount), createPuts(2, 0, 5_000));

@@ -26,12 +26,14 @@ record ReservedLocks(LockSet lockSet, long heapBytes) {
   /**
    * Takes a reservation's maps as they are decoded, so that a large one never holds them all.
    *
-   * <p>A reservation above a 16th of the budget gets {@link SortedLocks}. Only its maps with
-   * checked ranges or several keys stay in the tables, up to half the budget. A map whose ranges or
-   * keys do not fit is locked whole.
+   * <p>A reservation above a 16th of the budget gets {@link SortedLocks}. Its maps stay in the
+   * tables, up to half the budget. A map whose ranges or keys do not fit is locked whole.
    */
   static final class Builder {
     private static final int INDEXED_SHARE_DIVISOR = 16;
+
+    /** More are probably counters, which lose nothing without an index but would fill it. */
+    private static final int MAX_INDEXED_SINGLE_KEY_MAPS = 1_000;
 
     private final Reserve request;
     private final boolean large;
@@ -62,7 +64,9 @@ record ReservedLocks(LockSet lockSet, long heapBytes) {
               VoteCost.computeBytes(List.of(write), 0), 1, List.of(map));
       long keyBytes = (long) Long.BYTES * map.keyIds().length;
       boolean isIndexed =
-          (map.hasRanges() || map.keyIds().length > 1)
+          (map.hasRanges()
+                  || map.keyIds().length > 1
+                  || request.mapWrites().size() <= MAX_INDEXED_SINGLE_KEY_MAPS)
               && mapBytes <= Math.min(maxIndexedBytes - indexedBytes, remainingBytes - keyBytes);
       if (!large || isIndexed) {
         indexedMaps.add(map);
