@@ -3,6 +3,7 @@ package dev.tidemark.replication.microraft.store;
 import dev.tidemark.protocol.io.Disk;
 import dev.tidemark.protocol.io.Disk.OpenFlag;
 import dev.tidemark.protocol.io.DiskFile;
+import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.microraft.store.LogEnvironment.MarkerDirectory;
 import java.io.IOException;
@@ -51,6 +52,7 @@ final class DiskMarker implements AutoCloseable {
   private final Disk disk;
   private final MarkerDirectory markerDirectory;
   private final String fileName;
+  private final boolean standalone;
   private final Path logDirectory;
   private final long logDirectoryHash;
   private final ByteBuffer fileContent;
@@ -66,6 +68,7 @@ final class DiskMarker implements AutoCloseable {
     this.disk = disk;
     this.markerDirectory = markerDirectory;
     fileName = settings.databaseId() + "-" + settings.memberId() + SUFFIX;
+    standalone = settings.kind() == ClusterKind.STANDALONE;
     logDirectory = settings.directory().toAbsolutePath();
     logDirectoryHash = hashPath(logDirectory);
     byte[] owner = logDirectory.toString().getBytes(StandardCharsets.UTF_8);
@@ -148,7 +151,16 @@ final class DiskMarker implements AutoCloseable {
    * @param lastDirectoryHash {@link #getLogDirectoryHash} at the last write of the log's state
    */
   boolean provesLostLogWrite(long logWriteCounter, long lastDirectoryHash) throws IOException {
-    ByteBuffer content = readOwnMarker();
+    Path marker = path;
+    return marker != null
+        && (provesLostLogWrite(marker, logWriteCounter, lastDirectoryHash)
+            || provesLostLogWrite(
+                getPreservedPath(marker, lastDirectoryHash), logWriteCounter, lastDirectoryHash));
+  }
+
+  private boolean provesLostLogWrite(Path marker, long logWriteCounter, long lastDirectoryHash)
+      throws IOException {
+    ByteBuffer content = readMarker(disk, marker);
     if (content == null || content.getLong(24) <= logWriteCounter) {
       return false;
     }
@@ -159,6 +171,30 @@ final class DiskMarker implements AutoCloseable {
     return Files.exists(writtenDirectory)
         ? Files.isSameFile(writtenDirectory, logDirectory)
         : hashPath(writtenDirectory) == lastDirectoryHash;
+  }
+
+  private Path getPreservedPath(Path marker, long directoryHash) {
+    return marker.resolveSibling(Long.toHexString(directoryHash) + "-" + fileName);
+  }
+
+  /**
+   * Renames a standalone server's {@code marker} if it names another log directory, and returns
+   * whether it did. A server that runs in that directory keeps writing to the renamed file.
+   */
+  private boolean preserveForeignMarker(Path marker) throws IOException {
+    ByteBuffer content = standalone ? readMarker(disk, marker) : null;
+    if (content == null
+        || content
+            .position(HEADER_BYTES)
+            .equals(fileContent.duplicate().clear().position(HEADER_BYTES))) {
+      return false;
+    }
+    try {
+      disk.renameFile(marker, getPreservedPath(marker, hashPath(decodeLogDirectory(content))));
+      return true;
+    } catch (NoSuchFileException _) {
+      return false;
+    }
   }
 
   /** Returns a hash of the log directory's absolute path. */
@@ -192,7 +228,9 @@ final class DiskMarker implements AutoCloseable {
   /** Stops publishing the counters, and returns whether there was a marker. */
   synchronized boolean deleteMarker() throws IOException {
     active = false;
-    return deleteFile();
+    Path marker = path;
+    boolean preserved = marker != null && preserveForeignMarker(marker);
+    return deleteFile() || preserved;
   }
 
   /** Publishes the counters from now on. */
@@ -217,10 +255,15 @@ final class DiskMarker implements AutoCloseable {
     try {
       Path marker = markerDirectory.prepareDirectory().resolve(fileName);
       path = marker;
+      preserveForeignMarker(marker);
       DiskFile created = disk.openFile(marker, OpenFlag.WRITE, OpenFlag.CREATE);
       file = created;
       created.writeFully(fileContent.clear(), 0);
       created.truncateFile(fileContent.limit());
+      Path supersededMarker = getPreservedPath(marker, logDirectoryHash);
+      if (disk.fileExists(supersededMarker)) {
+        disk.deleteFile(supersededMarker);
+      }
       warned = false;
     } catch (IOException e) {
       abandonFile(e);

@@ -20,6 +20,8 @@ import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The marker detects a standalone server's rollback under any path, and allows separate copies. */
 class RolledBackDirectoryTest {
@@ -71,6 +73,27 @@ class RolledBackDirectoryTest {
       FileTrees.deleteTree(copy);
     }
     assertThat(appendCommand(original)).isEqualTo(copiedIndex + 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesRollbackAfterCopyHasStarted(boolean copyIsCurrent) throws IOException {
+    appendCommand(copyLog(copyIsCurrent ? original : olderCopy, "started"));
+
+    FileTrees.deleteTree(original);
+    assertRefused(Files.move(olderCopy, original));
+  }
+
+  @Test
+  void startsNewCopyAtPathOfDeletedCopy() throws IOException {
+    Path copy = copyLog(original, "copy");
+    for (int commandCount = 0; commandCount < 3; commandCount++) {
+      appendCommand(copy);
+    }
+    appendCommand(original);
+    FileTrees.deleteTree(copy);
+
+    assertThat(appendCommand(copyLog(original, "copy"))).isEqualTo(copiedIndex + 3);
   }
 
   private void assertRefused(Path directory) {
