@@ -16,6 +16,8 @@ import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.Signature;
+import java.security.SignatureException;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
@@ -50,6 +52,7 @@ public final class CertificateAuthority {
   private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(20 * 365);
   private static final Duration CLOCK_SKEW = Duration.ofDays(1);
   private static final String KEY_FILE = "ca.key";
+  private static final String SIGNATURE_ALGORITHM = "SHA256withECDSA";
 
   private final Path directory;
 
@@ -91,7 +94,10 @@ public final class CertificateAuthority {
     return new CertificateAuthority(targetDirectory);
   }
 
-  /** Refuses this authority unless {@code ca.crt} in {@code certificateDirectory} lists it. */
+  /**
+   * Refuses this authority unless {@code ca.crt} in {@code certificateDirectory} lists it and its
+   * key matches.
+   */
   public void checkIsTrustedBy(Path certificateDirectory) throws IOException {
     Path authorityFile = directory.resolve(TlsCredentials.AUTHORITIES_FILE);
     Path trustedFile = certificateDirectory.resolve(TlsCredentials.AUTHORITIES_FILE);
@@ -101,6 +107,7 @@ public final class CertificateAuthority {
           "%s does not list the authority in %s. Put the cluster's current authority there; nothing was changed"
               .formatted(trustedFile, directory));
     }
+    var _ = readMatchingKey(readCertificates(authorityFile).getFirst());
   }
 
   private static List<X509Certificate> readCertificates(Path file) throws IOException {
@@ -130,8 +137,7 @@ public final class CertificateAuthority {
     String authorityText = Files.readString(directory.resolve(TlsCredentials.AUTHORITIES_FILE));
     try {
       X509Certificate authority = Pem.parseCertificates(authorityText)[0];
-      PrivateKey authorityKey =
-          Pem.parsePrivateKey(Files.readString(directory.resolve(KEY_FILE)), authority);
+      PrivateKey authorityKey = readMatchingKey(authority);
       KeyPair keys = generateKeyPair();
       X500Name subject =
           new X500NameBuilder()
@@ -167,11 +173,35 @@ public final class CertificateAuthority {
       PrivateFiles.writeText(
           outputDirectory.resolve(TlsCredentials.CERTIFICATE_FILE), certificateText);
     } catch (GeneralSecurityException | OperatorCreationException failure) {
-      throw new CommandException(
-          ExitCode.USAGE,
-          "Cannot use the authority in " + directory + ": " + failure.getMessage(),
-          failure);
+      throw createUnusableAuthorityError(failure);
     }
+  }
+
+  /** Reads {@code ca.key}, and refuses it unless {@code authority} verifies its signatures. */
+  private PrivateKey readMatchingKey(X509Certificate authority) throws IOException {
+    try {
+      PrivateKey key =
+          Pem.parsePrivateKey(Files.readString(directory.resolve(KEY_FILE)), authority);
+      Signature signature = Signature.getInstance(SIGNATURE_ALGORITHM);
+      signature.initSign(key);
+      byte[] signatureBytes = signature.sign();
+      signature.initVerify(authority.getPublicKey());
+      if (!signature.verify(signatureBytes)) {
+        throw new SignatureException(
+            "%s does not match the first certificate in %s"
+                .formatted(KEY_FILE, TlsCredentials.AUTHORITIES_FILE));
+      }
+      return key;
+    } catch (GeneralSecurityException failure) {
+      throw createUnusableAuthorityError(failure);
+    }
+  }
+
+  private CommandException createUnusableAuthorityError(Exception cause) {
+    return new CommandException(
+        ExitCode.USAGE,
+        "Cannot use the authority in " + directory + ": " + cause.getMessage(),
+        cause);
   }
 
   private static KeyPair generateKeyPair() throws GeneralSecurityException {
@@ -222,7 +252,9 @@ public final class CertificateAuthority {
       throws IOException, OperatorCreationException {
     return Pem.format(
         "CERTIFICATE",
-        certificate.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key)).getEncoded());
+        certificate
+            .build(new JcaContentSignerBuilder(SIGNATURE_ALGORITHM).build(key))
+            .getEncoded());
   }
 
   private static String formatKey(KeyPair keys) {

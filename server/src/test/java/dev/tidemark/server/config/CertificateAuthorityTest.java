@@ -42,6 +42,23 @@ class CertificateAuthorityTest {
     assertThat(output.resolve(TlsCredentials.AUTHORITIES_FILE)).hasContent(authorities);
   }
 
+  @Test
+  void refusesKeyOfAnotherAuthority(@TempDir Path directory) throws Exception {
+    CertificateAuthority authority = CertificateAuthority.create(directory.resolve("old"));
+    CertificateAuthority.create(directory.resolve("new"));
+    Files.writeString(
+        directory.resolve("old/ca.crt"), Files.readString(directory.resolve("new/ca.crt")));
+    Path outputDirectory = directory.resolve("server");
+
+    assertThatThrownBy(
+            () ->
+                authority.issueCertificate(
+                    outputDirectory, Role.SERVER, "server", List.of("localhost"), EXPIRY))
+        .hasMessageContaining("ca.key does not match the first certificate in ca.crt");
+
+    assertThat(outputDirectory).doesNotExist();
+  }
+
   private static CertificateAuthority writeRsaAuthority(Path directory) throws Exception {
     KeyPair keys = KeyPairGenerator.getInstance("RSA").generateKeyPair();
     X500Name name = new X500Name("CN=authority");
