@@ -27,6 +27,9 @@ import org.slf4j.LoggerFactory;
 public final class NodeMirroringStore extends ForwardingObjectStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeMirroringStore.class);
 
+  /** Bounds the apply thread's reads for a commit that clears or deletes a large map. */
+  private static final int MAX_VERIFIED_DELETE_COUNT = 4096;
+
   private final @Nullable SegmentObjectStore mirrorStore;
   private final Runnable onRepair;
   private volatile boolean mirrorFailed;
@@ -83,6 +86,7 @@ public final class NodeMirroringStore extends ForwardingObjectStore {
     // The mirror lacks a node that was unreadable when the mirror was built.
     mirrorPatches.removeIf(patch -> mirror.getCurrentTid(patch.oid()) != patch.baseTid());
     LongArrayList supersededOids = new LongArrayList();
+    LongArrayList deletedOids = new LongArrayList();
     mirrorPatches.forEach(patch -> supersededOids.add(patch.oid()));
     // The iteration is lazy, because the list encodes each node on demand to bound its memory.
     Iterable<Write> mirrorWrites =
@@ -92,6 +96,9 @@ public final class NodeMirroringStore extends ForwardingObjectStore {
                 .map(
                     write -> {
                       if (!isNode(write.envelope())) {
+                        if (deletedOids.size() < MAX_VERIFIED_DELETE_COUNT) {
+                          deletedOids.add(write.oid());
+                        }
                         return new Write(write.oid(), Write.BLIND, null);
                       }
                       supersededOids.add(write.oid());
@@ -100,6 +107,7 @@ public final class NodeMirroringStore extends ForwardingObjectStore {
                 .iterator();
     mirror.applyVersions(tid, mirrorWrites, mirrorPatches);
     supersededOids.forEach(this::repairCheckpointedNode);
+    deletedOids.forEach(this::repairCheckpointedNode);
   }
 
   /**

@@ -101,6 +101,19 @@ final class NodeMirroringStoreTest {
   }
 
   @Test
+  void applyRepairsADamagedNodeBeforeItIsDeleted() throws IOException {
+    reopenStores(1);
+    damageLeaf(storeDirectory);
+
+    mirroringStore.apply(2, List.of(new Write(LEAF_OID, Write.BLIND, null)));
+    mirroringStore.sync();
+    reopenStores(2);
+
+    assertThat(store.load(LEAF_OID, 1).envelope()).isEqualTo(encodeLeaf(1));
+    assertThat(store.load(LEAF_OID, 2).envelope()).isNull();
+  }
+
+  @Test
   void scrubRepairsTheMirrorFromTheStore() throws IOException {
     reopenStores(1);
     damageLeaf(mirrorDirectory);
