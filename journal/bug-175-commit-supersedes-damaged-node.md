@@ -4,9 +4,10 @@
 - **How it showed.** On a standalone server, a bit flipped in the record of a cached leaf, and a client wrote to that leaf. Its versions
   after the flip were unreadable, and every later incremental backup failed.
 - **Cause.** Votes no longer verified stored nodes. Only a current version can be repaired, and the mirror keeps no history. Backups did not read the mirror.
-- **Fix.** Apply loads each node that it rewrites or patches for the first time since the checkpoint, which repairs it from the mirror.
+- **Fix.** Apply loads each node that it rewrites, patches or deletes for the first time since the checkpoint, which repairs it from the mirror.
   Incremental backups load through the mirror.
+- **Failed attempt.** The first fix omitted deleted nodes, so removals that merged the damaged leaf still ended the backup.
 - **Cost.** On a standalone server, one read on the apply thread for each changed node and checkpoint. Its effect on throughput was not measured.
-- **Not covered.** Damage to a version that is superseded before the next checkpoint. A full backup copies the store's files, and refuses a
-  damaged current node until a load or the scrubber has repaired it.
-- **Tests.** `NodeMirroringStoreTest.applyRepairsADamagedNodeBeforeItIsSuperseded` and `DamagedNodeTest.incrementalBackupReadsADamagedLeafFromTheMirror`.
+- **Not covered.** Damage to a version that is superseded before the next checkpoint. The nodes that a commit deletes after its first 4,096,
+  because clearing a large map would otherwise read all its leaves on the apply thread. These and the first backup are bug 191.
+- **Tests.** `NodeMirroringStoreTest.applyRepairsADamagedNodeBeforeItIsSuperseded`, `applyRepairsADamagedNodeBeforeItIsDeleted` and `DamagedNodeTest.incrementalBackupReadsADamagedLeafFromTheMirror`.

@@ -224,6 +224,14 @@ class DamagedNodeTest {
     runBackup();
   }
 
+  @Test
+  @ExpectedFailure(bug = 191, message = "has a damaged current record")
+  void firstBackupReadsADamagedLeafFromTheMirror() throws IOException {
+    damageLeaf();
+
+    runBackup();
+  }
+
   private void runBackup() {
     TestCluster.runCommand(
         new BackupCommand(),
