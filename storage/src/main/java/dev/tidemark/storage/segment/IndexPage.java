@@ -9,7 +9,6 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +51,7 @@ final class IndexPage {
   private State storedState;
   private boolean closed;
   private int entryCount;
-  private final BitSet changedSlots = new BitSet(0);
+  private final SlotSet changedSlots = new SlotSet();
 
   /**
    * Creates a page that is not loaded yet.
@@ -126,10 +125,7 @@ final class IndexPage {
     }
     WORDS.setRelease(getEntries(), getEntryOffset(oid) + Long.BYTES, address);
     WORDS.setRelease(getEntries(), getEntryOffset(oid), tid);
-    int slot = (int) oid & (SLOT_COUNT - 1);
-    boolean first = !changedSlots.get(slot);
-    changedSlots.set(slot);
-    return first;
+    return changedSlots.addSlot((int) oid & (SLOT_COUNT - 1));
   }
 
   int getEntryCount() {
@@ -138,15 +134,14 @@ final class IndexPage {
 
   /** Returns the entries that changed since the last call, each once. */
   Delta takeDelta() {
-    LongArrayList updates = new LongArrayList(3 * changedSlots.cardinality());
-    for (int slot = changedSlots.nextSetBit(0);
-        slot >= 0;
-        slot = changedSlots.nextSetBit(slot + 1)) {
-      updates.add(slot);
-      updates.add(getTidWord(slot));
-      updates.add(getAddress(slot));
-    }
-    changedSlots.clear();
+    LongArrayList updates = new LongArrayList(3 * changedSlots.getSlotCount());
+    changedSlots.visitSlots(
+        slot -> {
+          updates.add(slot);
+          updates.add(getTidWord(slot));
+          updates.add(getAddress(slot));
+        });
+    changedSlots.clearSlots();
     return new Delta(this, entryCount, updates);
   }
 
