@@ -13,7 +13,8 @@ Admission charges 96 bytes for an object.
 
 **Open.** A page still retains about 380 bytes of heap, and more during a checkpoint, besides its native memory. No budget covers them, and
 they accumulate over commits. With a million objects 200,000 apart and `-Xmx1g`, a standalone server did not answer within `commitTimeout`,
-nor a client that connected 10 s after its restart.
+nor a client that connected 10 s after its restart. A second run saved the commit, and served when checked 75 s after its restart. Neither ran
+out of heap; exhaustion by further pages is inferred from their size.
 
 **Not attempted.** A higher charge for each commit would not bound the accumulated pages. That needs a limit on the page count at admission,
 derived from the smallest heap, or an index that stores sparse ranges together.
