@@ -113,6 +113,35 @@ class BufferBudgetTest {
         .isTrue();
   }
 
+  /** The sockets share 32 KiB/s round-robin, in the 64 KiB steps of {@code TCP_NOTSENT_LOWAT}. */
+  @Test
+  @ExpectedFailure(bug = 189, message = "evicted slow receivers")
+  void slowReceiversOfLargeFramesDoNotEvictEachOther() {
+    int frameBytes = 300_000;
+    List<Peer> peers = Stream.generate(Peer::new).limit(8).toList();
+    Queue<Peer> waitingPeers = new ArrayDeque<>(peers);
+    Queue<Peer> receivingPeers = new ArrayDeque<>();
+    for (int step = 1; step <= 2000; step++) {
+      nowNanos += Duration.ofMillis(50).toNanos();
+      Peer next = waitingPeers.peek();
+      if (next != null && next.connection.canBufferLargeFrame(frameBytes)) {
+        receivingPeers.add(waitingPeers.remove());
+        next.reply = ByteBuffer.allocate(2 * frameBytes).limit(0);
+        next.connection.send(0, new Message.Invalidations(1, 2, new byte[frameBytes]));
+      }
+      if (step % 40 == 0 && !receivingPeers.isEmpty()) {
+        Peer receiver = receivingPeers.remove();
+        receiver.transferBytes(0, 64 << 10);
+        if (receiver.reply.position() <= frameBytes) {
+          receivingPeers.add(receiver);
+        }
+      }
+    }
+
+    assertThat(peers).as("evicted slow receivers").noneMatch(peer -> peer.connection.isClosed());
+    assertThat(peers).allMatch(peer -> peer.reply.position() > frameBytes);
+  }
+
   /** The limit of each buffer is what the network has let through so far. */
   private final class Peer implements PolledSocket, ConnectionHandler {
     final SocketConnection connection =
