@@ -43,6 +43,7 @@ final class Link {
   private final Connection connection;
   private long lastRequestId;
   private long receivedChunkCount;
+  private boolean bulkReplySinceTick;
   private boolean flushNeeded;
   private boolean clockQueryReceived;
   private long lastCommitReadingMicros;
@@ -160,6 +161,7 @@ final class Link {
         && reply instanceof Message.OidBlock unclaimed) {
       session.oidPool.discardOidsBelow(unclaimed.firstOid());
     }
+    bulkReplySinceTick |= reply instanceof Message.Bulk;
     ReplyHandler handler = requests.get(requestId);
     if (handler != null && handler.onReply(reply)) {
       requests.remove(requestId);
@@ -178,6 +180,12 @@ final class Link {
       bulkReads.countWait(tickNanos);
     }
     receivedChunkCount = connection.getReceivedChunkCount();
+    bulkReplySinceTick = false;
+  }
+
+  /** Returns whether chunks, but no complete bulk reply, arrived since {@link #countReadWait}. */
+  boolean isReceivingChunkedReply() {
+    return receivedChunkCount != connection.getReceivedChunkCount() && !bulkReplySinceTick;
   }
 
   long getNanos() {

@@ -95,6 +95,11 @@ final class Operations {
         .toList();
   }
 
+  /** Excludes {@code transferNanos}, in which one message used the link, from reads' timeouts. */
+  void postponeReadDeadlines(long transferNanos) {
+    listReads().forEach(read -> read.deadlineNanos += transferNanos);
+  }
+
   void expire(long nowNanos) {
     unfinished.stream()
         .filter(operation -> nowNanos - operation.deadlineNanos >= 0)

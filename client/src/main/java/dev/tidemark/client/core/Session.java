@@ -581,6 +581,10 @@ final class Session {
       }
     }
     if (state instanceof Serving(Link link)) {
+      if ((link.isReceivingChunkedReply() || heartbeat.isReceivingPartialMessage())
+          && findLeasedGeneration() != null) {
+        operations.postponeReadDeadlines(heartbeat.getTickNanos());
+      }
       link.extendReadDeadlines();
       link.countReadWait(heartbeat.isReceivingPartialMessage() ? 0 : heartbeat.getTickNanos());
     }

@@ -8,6 +8,7 @@ import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.Message.Loaded;
 import dev.tidemark.protocol.Message.Pong;
 import dev.tidemark.protocol.Version;
+import dev.tidemark.protocol.wire.Frames;
 import dev.tidemark.testing.ExpectedFailure;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReadWindowTest extends ScriptedSession {
   private static final int SERVER_OID_LIMIT = 16_384;
   private static final int SERVER_REQUEST_LIMIT = 1024;
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
   private static final long[] OIDS = LongStream.range(100, 60_100).toArray();
 
   @Test
@@ -92,6 +94,47 @@ class ReadWindowTest extends ScriptedSession {
     }
   }
 
+  /** With {@code ticksPerChunk} above 1, most ticks receive only a part of a chunk. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5})
+  void loadsDoNotTimeOutWhileALargeReplyArrives(int ticksPerChunk) {
+    CompletableFuture<Version[]> largeLoad = begin().load(X);
+    CompletableFuture<Version[]> smallLoad = begin().load(Y);
+
+    receiveChunks(UNAVAILABLE_TIMEOUT.multipliedBy(10), ticksPerChunk);
+
+    assertThat(largeLoad).isNotDone();
+    takeRequests().forEach(this::answerRequest);
+    assertLoaded(largeLoad, X, 5);
+    assertLoaded(smallLoad, Y, 5);
+  }
+
+  @Test
+  void loadTimesOutAfterItsChunksStop() {
+    CompletableFuture<Version[]> load = begin().load(X);
+    receiveChunks(UNAVAILABLE_TIMEOUT.multipliedBy(2), 1);
+
+    idle(UNAVAILABLE_TIMEOUT.minusSeconds(1));
+    assertThat(load).isNotDone();
+    idle(Duration.ofSeconds(2));
+
+    assertThat(getFailure(load)).isInstanceOf(UnavailableException.class);
+  }
+
+  @Test
+  void unansweredLoadTimesOutWhileOtherLargeRepliesComplete() {
+    CompletableFuture<Version[]> load = begin().load(X);
+    server.expect(Load.class);
+    for (int index = 0; index <= UNAVAILABLE_TIMEOUT.dividedBy(TICK_INTERVAL); index++) {
+      server.pushChunk();
+      expectMiss(begin(), OIDS[index], 5);
+      scheduler.advance(TICK_INTERVAL);
+      server.answerLastPing();
+    }
+
+    assertThat(getFailure(load)).isInstanceOf(UnavailableException.class);
+  }
+
   /** Models a saturated link: replies arrive continuously, and delay each pong by 4 s. */
   @Test
   @ExpectedFailure(bug = 32, message = "connection closed while replies arrive")
@@ -126,6 +169,17 @@ class ReadWindowTest extends ScriptedSession {
 
     assertThat(envelope.get()).isNull();
     expectHit(begin(), X, 5);
+  }
+
+  private void receiveChunks(Duration duration, int ticksPerChunk) {
+    for (long tick = 1; tick <= duration.dividedBy(TICK_INTERVAL); tick++) {
+      server.receivedBytes += Frames.CHUNK_BYTES / ticksPerChunk;
+      if (tick % ticksPerChunk == 0) {
+        server.pushChunk();
+        server.answerLastPing();
+      }
+      scheduler.advance(TICK_INTERVAL);
+    }
   }
 
   private WeakReference<byte[]> answerFirstOid(Request<Load> request) {
