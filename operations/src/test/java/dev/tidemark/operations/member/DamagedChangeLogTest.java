@@ -63,13 +63,7 @@ class DamagedChangeLogTest {
   @Test
   void changesExpireOnlyOnceEveryPeerHasAnsweredWithoutThem() throws IOException {
     try (LocalCluster cluster = TestCluster.configure(directory).create().start();
-        TidemarkClient client =
-            TidemarkClient.builder()
-                .servers(cluster.getClientAddress(0))
-                .inMemoryCache()
-                .cacheSizeBytes(8 << 20)
-                .unavailableTimeout(Duration.ofMinutes(2))
-                .connect()) {
+        TidemarkClient client = connectWithLongTimeout(cluster)) {
       long firstTid = client.begin().create(client.allocateOids(1), new byte[1]).commit();
       long lastTid = client.begin().create(client.allocateOids(1), new byte[1]).commit();
       cluster.stopServer(2);
@@ -80,13 +74,7 @@ class DamagedChangeLogTest {
           CompletableFuture.supplyAsync(
               () -> client.changesSince(firstTid).map(Change::tid).toList(),
               Thread::startVirtualThread);
-      TestCluster.waitUntil(
-          "the request to the stopped server has failed",
-          () ->
-              tids.isDone()
-                  || TestCluster.readLog(cluster, 0)
-                      .contains("Server 2 cannot supply the changes"));
-      TestCluster.restartServer(cluster, 2);
+      restartPeerAfterFailedRequest(cluster, tids);
       assertThat(tids.join()).startsWith(lastTid);
 
       damageChangeLog(cluster, 2, lastTid);
@@ -99,28 +87,79 @@ class DamagedChangeLogTest {
   void containsTidUsesTheRecordsOfPeers() throws IOException {
     try (LocalCluster cluster = TestCluster.configure(directory).create().start();
         TidemarkClient client = CheckedLoad.connect(cluster.getClientAddress(0))) {
-      long firstTid = client.begin().create(client.allocateOids(1), new byte[1]).commit();
-      long lastTid = client.begin().create(client.allocateOids(1), new byte[1]).commit();
-      // TIDs are consecutive while they are ahead of the clock.
-      while (client.containsTid(firstTid + TID_STEP)) {
-        firstTid = lastTid;
-        lastTid = client.begin().create(client.allocateOids(1), new byte[1]).commit();
-      }
-      damageChangeLog(cluster, 0, lastTid);
+      long firstTid = commitAroundUnusedTid(client);
+      damageChangeLog(cluster, 0, client.getLastTid());
 
       assertThat(client.containsTid(firstTid)).isTrue();
       assertThat(client.containsTid(firstTid + TID_STEP)).isFalse();
     }
   }
 
-  /** Overwrites a server's change files once its checkpoint covers {@code tid}. */
-  private static void damageChangeLog(LocalCluster cluster, int serverIndex, long tid)
-      throws IOException {
+  @Test
+  void containsTidWaitsForTheOnlyServerWithTheRecords() throws IOException {
+    try (LocalCluster cluster = TestCluster.configure(directory).create().start();
+        TidemarkClient client = connectWithLongTimeout(cluster)) {
+      long unusedTid = commitAroundUnusedTid(client) + TID_STEP;
+      long lastTid = client.getLastTid();
+      waitForCheckpoint(cluster, 2, lastTid);
+      cluster.stopServer(2);
+      damageChangeLog(cluster, 0, lastTid);
+      damageChangeLog(cluster, 1, lastTid);
+
+      CompletableFuture<Boolean> isContained =
+          CompletableFuture.supplyAsync(
+              () -> client.containsTid(unusedTid), Thread::startVirtualThread);
+      restartPeerAfterFailedRequest(cluster, isContained);
+
+      assertThat(isContained.join()).isFalse();
+    }
+  }
+
+  private static TidemarkClient connectWithLongTimeout(LocalCluster cluster) {
+    return TidemarkClient.builder()
+        .servers(cluster.getClientAddress(0))
+        .inMemoryCache()
+        .cacheSizeBytes(8 << 20)
+        .unavailableTimeout(Duration.ofMinutes(2))
+        .connect();
+  }
+
+  /** Returns the TID of a commit whose successor is more than {@link #TID_STEP} above it. */
+  private static long commitAroundUnusedTid(TidemarkClient client) {
+    long firstTid = client.begin().create(client.allocateOids(1), new byte[1]).commit();
+    long lastTid = client.begin().create(client.allocateOids(1), new byte[1]).commit();
+    // TIDs are consecutive while they are ahead of the clock.
+    while (client.containsTid(firstTid + TID_STEP)) {
+      firstTid = lastTid;
+      lastTid = client.begin().create(client.allocateOids(1), new byte[1]).commit();
+    }
+    return firstTid;
+  }
+
+  /** Restarts server 2 once server 0 has failed to read from it, or {@code result} is done. */
+  private static void restartPeerAfterFailedRequest(
+      LocalCluster cluster, CompletableFuture<?> result) {
+    TestCluster.waitUntil(
+        "the request to the stopped server has failed",
+        () ->
+            result.isDone()
+                || TestCluster.readLog(cluster, 0).contains("Server 2 cannot supply the changes"));
+    TestCluster.restartServer(cluster, 2);
+  }
+
+  private static StateDirectory waitForCheckpoint(LocalCluster cluster, int serverIndex, long tid) {
     StateDirectory state =
         new StateDirectory(cluster.getDataDirectory(serverIndex).resolve("state"));
     TestCluster.waitUntil(
         "a checkpoint covers the commit",
         () -> state.readCheckpoint(new UUID(0, 0)).getLastTid() >= tid);
+    return state;
+  }
+
+  /** Overwrites a server's change files once its checkpoint covers {@code tid}. */
+  private static void damageChangeLog(LocalCluster cluster, int serverIndex, long tid)
+      throws IOException {
+    StateDirectory state = waitForCheckpoint(cluster, serverIndex, tid);
     for (String name : StoreFiles.listNames(state.getChangesDirectory(), ".changes")) {
       Files.write(state.getChangesDirectory().resolve(name), new byte[100]);
     }

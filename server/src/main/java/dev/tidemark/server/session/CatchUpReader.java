@@ -75,7 +75,9 @@ public final class CatchUpReader {
 
   private @Nullable Invalidations readFromPeers(long afterTid, int maxBytes) {
     long lastTid = tail.getLastTid();
-    return afterTid < expiredTid.getAsLong() || afterTid >= lastTid
+    // Every change log of a restored cluster starts at its restored TID.
+    long floorTid = Math.max(expiredTid.getAsLong(), state.get().getRestoredTid());
+    return afterTid < floorTid || afterTid >= lastTid
         ? null
         : changeLog.readFromPeers(afterTid, lastTid, maxBytes);
   }
@@ -96,7 +98,11 @@ public final class CatchUpReader {
     }
   }
 
-  /** Returns the lowest TID of this history from {@code minimumTid} on, as far as it is known. */
+  /**
+   * Returns the lowest TID of this history from {@code minimumTid} on, as far as any server knows.
+   *
+   * @throws ControlException if a peer that may have the records is unavailable
+   */
   long findTid(long minimumTid) {
     ReplicatedState current = state.get();
     long tid = current.skipForeignResidues(current.skipAbandonedTids(minimumTid));
@@ -104,20 +110,12 @@ public final class CatchUpReader {
     if (tid <= 0 || tid >= lastTid) {
       return tid;
     }
-    try {
-      Invalidations batch = changeLog.read(tid - 1, lastTid, 1);
-      if (batch == null) {
-        batch = readFromPeers(tid - 1, 1);
-      }
-      return batch == null || batch.records().length == 0
-          ? tid
-          : InvalidationRecords.getFirstTid(batch.records());
-    } catch (ControlException _) {
-      return tid; // No available server retains it.
-    } catch (DamagedRecordException e) {
-      LOG.error("The change log is damaged at TID {}", tid, e);
-      counters.damagedRecords.increment();
-      return tid;
+    Invalidations batch = readIfIntact(tid - 1, () -> changeLog.read(tid - 1, lastTid, 1));
+    if (batch == null) {
+      batch = readFromPeers(tid - 1, 1);
     }
+    return batch == null || batch.records().length == 0
+        ? tid
+        : InvalidationRecords.getFirstTid(batch.records());
   }
 }

@@ -182,17 +182,21 @@ final class ClientSession extends Session {
     memory.addAsyncRead(
         budget,
         budget.getChangeReadBytes(),
-        callback -> context.catchUpExecutor().execute(() -> callback.accept(task.get())),
+        callback -> context.catchUpExecutor().execute(() -> callback.accept(computeReply(task))),
         openRead(requestId, 0));
   }
 
-  private Message readChanges(long afterTid) {
-    Invalidations batch;
+  /** Returns the result of {@code task}, or a refusal if it needs an unavailable peer. */
+  private static Message computeReply(Supplier<Message> task) {
     try {
-      batch = context.catchUpReader().readBatchFromAnyServer(afterTid);
+      return task.get();
     } catch (ControlException failure) {
       return new Refused(failure.getCode(), String.valueOf(failure.getMessage()));
     }
+  }
+
+  private Message readChanges(long afterTid) {
+    Invalidations batch = context.catchUpReader().readBatchFromAnyServer(afterTid);
     if (batch != null) {
       return new Changes(batch);
     }
