@@ -262,6 +262,55 @@ class ReservationMemoryTest {
     assertThat(client.getReply(queuedRequestId)).isInstanceOf(Reserved.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reservedVoteThatWaitsForLocksYieldsItsUploadPermit(boolean reservationIsHeld) {
+    long voteRequestId = submitBlockedReservedVote(reservationIsHeld);
+    long permitRequestId = client.submit(Reserve.createUpload(4, 2 * MIB, true));
+    renewReservationsFor(Duration.ofMillis(900), 2, 3);
+    assertThat(client.getReply(voteRequestId)).isNull();
+
+    renewReservationsFor(Duration.ofMillis(200), 2, 3);
+
+    assertThat(client.getReply(voteRequestId))
+        .isInstanceOfSatisfying(
+            Refused.class, refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.OVERLOADED));
+    client.call(Reserve.createRelease(3));
+    assertThat(client.getReply(permitRequestId)).isInstanceOf(Reserved.class);
+    assertThat(isHeld(2)).isTrue();
+  }
+
+  @Test
+  void reservedVoteKeepsAnUploadPermitThatNoOtherUploadNeeds() {
+    long voteRequestId = submitBlockedReservedVote(true);
+    client.call(Reserve.createUpload(4, MIB / 2, true));
+    assertThat(client.call(Reserve.createUpload(5, MIB / 2, true))).isNull();
+    renewReservationsFor(Duration.ofMillis(1_500), 2, 3, 4);
+
+    client.call(Reserve.createRelease(2));
+
+    assertThat(client.getReply(voteRequestId)).isInstanceOf(Saved.class);
+  }
+
+  /** The vote names reservation 1, holds upload permit 3, and waits for reservation 2. */
+  private long submitBlockedReservedVote(boolean reservationIsHeld) {
+    if (reservationIsHeld) {
+      reserveObjects(1, 1);
+    }
+    reserveObjects(2, 1);
+    client.call(Reserve.createUpload(3, 2 * MIB, true));
+    Write[] writes = {createObject(getFirstOid(1), 2 * MIB), createObject(getFirstOid(2), 1)};
+    return client.submit(client.createVote(true, 1, NO_OIDS, writes));
+  }
+
+  private void renewReservationsFor(Duration duration, long... reservationIds) {
+    Duration interval = Duration.ofMillis(100);
+    for (long step = 0; step < duration.dividedBy(interval); step++) {
+      server.scheduler.runFor(interval);
+      assertThat(LongStream.of(reservationIds)).allMatch(this::isHeld);
+    }
+  }
+
   private void createMaps(int mapCount) {
     client.commit(
         LongStream.rangeClosed(1, mapCount)

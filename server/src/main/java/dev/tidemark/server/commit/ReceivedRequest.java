@@ -39,7 +39,7 @@ final class ReceivedRequest {
         };
     this.limitedBytes =
         switch (message) {
-          case Vote vote -> VoteCost.computeLimitedBytes(vote.writes(), countLocks(vote));
+          case Vote vote -> computeLimitedBytes(vote);
           case Reserve reserve ->
               Math.max(
                   reserve.uploadBytes(),
@@ -50,6 +50,10 @@ final class ReceivedRequest {
 
   static long computeCostBytes(Vote vote) {
     return VoteCost.computeBytes(vote.writes(), countLocks(vote));
+  }
+
+  static long computeLimitedBytes(Vote vote) {
+    return VoteCost.computeLimitedBytes(vote.writes(), countLocks(vote));
   }
 
   private static long countLocks(Vote vote) {

@@ -100,6 +100,10 @@ final class Reservations {
     }
 
     private void grantLocks() {
+      if (reply == null) {
+        // A vote has consumed it and is about to replace its locks. Nothing would release a pin.
+        return;
+      }
       long grantTid = lastTid.getAsLong();
       keyPin = recentKeys.pinAfter(grantTid);
       long limitBytes =
@@ -107,7 +111,7 @@ final class Reservations {
               ? memory.getReservationBytes()
               : memory.getLargeReservationBytes();
       boolean fitsBudget = grantedBytes + heapBytes <= limitBytes;
-      if (fitsBudget && reply != null) {
+      if (fitsBudget) {
         chargedBytes = heapBytes;
         grantedBytes += chargedBytes;
       }
@@ -273,6 +277,10 @@ final class Reservations {
 
   boolean isReservedUploadWaiting() {
     return uploadPermits.isReservedUploadWaiting();
+  }
+
+  boolean hasReservedUploadBehind(long uploadBytes) {
+    return uploadPermits.hasReservedUploadBehind(uploadBytes);
   }
 
   void close(Refused refusal) {

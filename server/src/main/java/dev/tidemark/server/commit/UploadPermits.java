@@ -48,7 +48,7 @@ final class UploadPermits {
 
   /** {@code onGranted} may run before this returns. */
   Permit acquire(long costBytes, boolean reserved, Runnable onGranted) {
-    Lane lane = lanes[(costBytes > memory.getPoolBytes() ? 2 : 0) + (reserved ? 1 : 0)];
+    Lane lane = getLane(costBytes, reserved);
     Permit permit = new Permit(costBytes, lane, onGranted);
     lane.waiting.add(permit);
     grantWaiting(lane);
@@ -72,6 +72,15 @@ final class UploadPermits {
   boolean isReservedUploadWaiting() {
     return reservedOversized.waiting.stream()
         .anyMatch(permit -> !fitsSharedLimit(permit, oversized.grantedBytes));
+  }
+
+  /** Returns whether an upload waits in the lane of a reserved vote of {@code costBytes}. */
+  boolean hasReservedUploadBehind(long costBytes) {
+    return !getLane(costBytes, true).waiting.isEmpty();
+  }
+
+  private Lane getLane(long costBytes, boolean reserved) {
+    return lanes[(costBytes > memory.getPoolBytes() ? 2 : 0) + (reserved ? 1 : 0)];
   }
 
   private boolean fitsSharedLimit(Permit permit, long otherBytes) {

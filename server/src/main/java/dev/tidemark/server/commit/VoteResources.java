@@ -130,6 +130,11 @@ final class VoteResources {
       return voteCostBytes > memory.getPoolBytes() && !hasReservation;
     }
 
+    /** Returns whether its upload permit is a reserved one, even if its reservation has expired. */
+    boolean hasReservedPermit() {
+      return sizeClass > 0 && footprint.vote().reservationId() != 0;
+    }
+
     private Refused createHeapRefusal() {
       context.counters().overloadRefusals.increment();
       return new Refused(

@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  * the real current TIDs of its objects in the store, however many commits are in flight.
  */
 final class Votes {
+  /** A vote waits this long for locks before it yields its reserved upload permit. */
+  private static final long PERMIT_YIELD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final Map<CommitId, PendingCommit> commits = new LinkedHashMap<>();
   private final ConflictIndex conflictIndex;
   private final LockTable lockTable;
@@ -269,18 +272,19 @@ final class Votes {
         end(refusal);
       } else if (!blocked) {
         scheduleWaitExpiry(vote.commitId(), sequence, waitTimeoutNanos);
+        if (charge.hasReservedPermit()) {
+          long uploadBytes = ReceivedRequest.computeLimitedBytes(vote);
+          schedulePermitYield(vote.commitId(), sequence, uploadBytes);
+        }
       }
       blocked = refusal == null;
     }
 
     /** Returns a refusal if the holder of its locks may be waiting for its upload permit. */
     @Nullable Refused findPermitRefusal() {
-      if (!charge.isOversizedWithoutReservation() || !reservations.isReservedUploadWaiting()) {
-        return null;
-      }
-      context.counters().overloadRefusals.increment();
-      return new Refused(
-          ErrorCode.OVERLOADED, "A large commit with a reservation needs this vote's memory");
+      return charge.isOversizedWithoutReservation() && reservations.isReservedUploadWaiting()
+          ? createPermitRefusal()
+          : null;
     }
 
     /** Ends a vote that waits for locks. It was never proposed, so its client may repeat it. */
@@ -421,8 +425,8 @@ final class Votes {
 
   /** A waiting vote delays later ones, so it lasts only while its client renews it. */
   private void expireWaitIfDue(CommitId commitId, long sequence) {
-    PendingCommit commit = commits.get(commitId);
-    if (commit == null || commit.sequence != sequence || !commit.blocked) {
+    PendingCommit commit = findBlockedCommit(commitId, sequence);
+    if (commit == null) {
       return;
     }
     long remainingNanos = waitTimeoutNanos - commit.getNanosSinceRenewal();
@@ -431,6 +435,33 @@ final class Votes {
     } else {
       commit.withdraw();
     }
+  }
+
+  /**
+   * A vote may need locks beyond its reservation, whose holder may be waiting for its upload
+   * permit. The refusal is delayed because it also ends the priority of the vote's reserved locks.
+   */
+  private void schedulePermitYield(CommitId commitId, long sequence, long uploadBytes) {
+    context
+        .scheduler()
+        .schedule(PERMIT_YIELD_NANOS, () -> yieldPermitIfNeeded(commitId, sequence, uploadBytes));
+  }
+
+  private void yieldPermitIfNeeded(CommitId commitId, long sequence, long uploadBytes) {
+    PendingCommit commit = findBlockedCommit(commitId, sequence);
+    if (commit == null) {
+      return;
+    }
+    if (reservations.hasReservedUploadBehind(uploadBytes)) {
+      commit.end(createPermitRefusal());
+    } else {
+      schedulePermitYield(commitId, sequence, uploadBytes);
+    }
+  }
+
+  private @Nullable PendingCommit findBlockedCommit(CommitId commitId, long sequence) {
+    PendingCommit commit = commits.get(commitId);
+    return commit != null && commit.sequence == sequence && commit.blocked ? commit : null;
   }
 
   private void expireIfDue(CommitId commitId) {
@@ -444,6 +475,12 @@ final class Votes {
     } else {
       abort(commitId);
     }
+  }
+
+  private Refused createPermitRefusal() {
+    context.counters().overloadRefusals.increment();
+    return new Refused(
+        ErrorCode.OVERLOADED, "A large commit with a reservation needs this vote's memory");
   }
 
   private Refused createExpiryRefusal() {

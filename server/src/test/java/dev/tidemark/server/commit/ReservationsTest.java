@@ -15,10 +15,12 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ReservationsTest {
+  private final LockTable lockTable = new LockTable();
+  private final RecentKeys recentKeys = new RecentKeys(0, 1 << 20);
   private final Reservations reservations =
       new Reservations(
-          new LockTable(),
-          new RecentKeys(0, 0),
+          lockTable,
+          recentKeys,
           new CommitMemory(1L << 30),
           new StoppedScheduler(),
           Duration.ofSeconds(1),
@@ -64,6 +66,22 @@ class ReservationsTest {
       release(id);
     }
     assertThat(holderIds).containsExactly(largeId);
+  }
+
+  @Test
+  void reservationThatIsConsumedWhileItWaitsPinsNoKeys() {
+    LockTable.Request holder =
+        new LockTable.Request(createLocks(7).lockSet(), false, () -> {}, () -> {});
+    lockTable.acquire(holder);
+    reserve(1, 7);
+    Reservations.Consumed consumed = reservations.consume(1);
+    lockTable.release(holder);
+    recentKeys.unpin(consumed.keyPin());
+
+    recentKeys.recordEveryKey(2, 7);
+    recentKeys.recordEveryKey(3, 7);
+
+    assertThat(recentKeys.getFloorTid()).isEqualTo(2);
   }
 
   private void reserve(long id, long... oids) {
