@@ -76,7 +76,7 @@ public final class Replica implements AutoCloseable {
               nextCheckpoint -> {
                 state.writeCheckpoint(nextCheckpoint);
                 if (mirroringStore != null) {
-                  mirroringStore.setMirrorHorizon(nextCheckpoint.getLastCommitTid());
+                  mirroringStore.setCheckpointTid(nextCheckpoint.getLastCommitTid());
                   FileTrees.deleteTree(state.getNodeCopiesDirectory());
                 }
               },

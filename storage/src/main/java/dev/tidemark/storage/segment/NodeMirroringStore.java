@@ -8,7 +8,6 @@ import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ForwardingObjectStore;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.Patch;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -21,19 +20,19 @@ import org.slf4j.LoggerFactory;
  * the other. A replay of the log reads those nodes, and a standalone server has no peer to supply a
  * damaged one. Each {@link #sync} covers both stores, so both have every node that a replay reads.
  *
+ * <p>The mirror retains the same history as the store, because a superseded version cannot be
+ * repaired in place. So {@link #apply} need not read the versions that it supersedes.
+ *
  * <p>A mirror that fails is no longer used. It then ends before the next checkpoint, and {@link
  * NodeMirrors} rebuilds it at the next start.
  */
 public final class NodeMirroringStore extends ForwardingObjectStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeMirroringStore.class);
 
-  /** Bounds the apply thread's reads for a commit that clears or deletes a large map. */
-  private static final int MAX_VERIFIED_DELETE_COUNT = 4096;
-
   private final @Nullable SegmentObjectStore mirrorStore;
   private final Runnable onRepair;
   private volatile boolean mirrorFailed;
-  private volatile long mirrorHorizonTid;
+  private volatile long checkpointTid;
 
   /** Confined to the apply thread. */
   private long previousCommitTid;
@@ -48,13 +47,25 @@ public final class NodeMirroringStore extends ForwardingObjectStore {
     this.mirrorStore = mirrorStore;
     this.onRepair = onRepair;
     previousCommitTid = checkpointTid;
-    setMirrorHorizon(checkpointTid);
+    this.checkpointTid = checkpointTid;
   }
 
-  /** Lets the mirror reclaim the versions that end at or below a durable checkpoint's TID. */
-  public void setMirrorHorizon(long checkpointTid) {
-    mirrorHorizonTid = checkpointTid;
-    updateMirror(mirror -> mirror.setHorizon(checkpointTid));
+  /** Records a durable checkpoint's TID, which limits the mirror's horizon. */
+  public void setCheckpointTid(long checkpointTid) {
+    this.checkpointTid = checkpointTid;
+  }
+
+  @Override
+  public void setHorizon(long horizonTid) {
+    updateMirror(mirror -> mirror.setHorizon(Math.min(horizonTid, checkpointTid)));
+    store.setHorizon(horizonTid);
+  }
+
+  /** Includes the mirror's history, which shares the disk and the horizon. */
+  @Override
+  public long getHistoryBytes() {
+    return store.getHistoryBytes()
+        + (mirrorStore == null || mirrorFailed ? 0 : mirrorStore.getHistoryBytes());
   }
 
   /** The mirror goes first, so that it has every version that a concurrent load can find. */
@@ -85,40 +96,18 @@ public final class NodeMirroringStore extends ForwardingObjectStore {
     List<Patch> mirrorPatches = new ArrayList<>(patches);
     // The mirror lacks a node that was unreadable when the mirror was built.
     mirrorPatches.removeIf(patch -> mirror.getCurrentTid(patch.oid()) != patch.baseTid());
-    LongArrayList supersededOids = new LongArrayList();
-    LongArrayList deletedOids = new LongArrayList();
-    mirrorPatches.forEach(patch -> supersededOids.add(patch.oid()));
     // The iteration is lazy, because the list encodes each node on demand to bound its memory.
     Iterable<Write> mirrorWrites =
         () ->
             writes.stream()
                 .filter(write -> isNode(write.envelope()) || mirror.getCurrentTid(write.oid()) > 0)
                 .map(
-                    write -> {
-                      if (!isNode(write.envelope())) {
-                        if (deletedOids.size() < MAX_VERIFIED_DELETE_COUNT) {
-                          deletedOids.add(write.oid());
-                        }
-                        return new Write(write.oid(), Write.BLIND, null);
-                      }
-                      supersededOids.add(write.oid());
-                      return write;
-                    })
+                    write ->
+                        isNode(write.envelope())
+                            ? write
+                            : new Write(write.oid(), Write.BLIND, null))
                 .iterator();
     mirror.applyVersions(tid, mirrorWrites, mirrorPatches);
-    supersededOids.forEach(this::repairCheckpointedNode);
-    deletedOids.forEach(this::repairCheckpointedNode);
-  }
-
-  /**
-   * Repairs the store's current version of {@code oid}, which is impossible once it is superseded.
-   * It skips versions after the checkpoint, so a node is read once per checkpoint.
-   */
-  private void repairCheckpointedNode(long oid) {
-    long currentTid = store.getCurrentTid(oid);
-    if (currentTid > 0 && currentTid <= mirrorHorizonTid) {
-      var _ = findIntactVersion(this, oid, store.getLastTid());
-    }
   }
 
   static boolean isNode(byte @Nullable [] envelope) {
@@ -156,7 +145,7 @@ public final class NodeMirroringStore extends ForwardingObjectStore {
     if (version == null || version.startTid() == currentTid) {
       return version;
     }
-    if (currentTid <= snapshotTid || snapshotTid < mirrorHorizonTid) {
+    if (currentTid <= snapshotTid) {
       return null;
     }
     // During a replay, the mirror may lack the commit that superseded the version in the store.

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test starts with a store that has one leaf, of TID 1, and no mirror. */
@@ -68,9 +69,10 @@ final class NodeMirroringStoreTest {
     assertThat(repairCount).hasValue(1);
   }
 
+  /** A repair in {@code apply} would show a read on the apply thread (bug 192). */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void applyRepairsADamagedNodeBeforeItIsSuperseded(boolean isPatch) throws IOException {
+  void damagedNodeStaysReadableAfterItIsSupersededUnread(boolean isPatch) throws IOException {
     reopenStores(1);
     damageLeaf(storeDirectory);
 
@@ -82,9 +84,48 @@ final class NodeMirroringStoreTest {
     mirroringStore.sync();
     reopenStores(2);
 
-    assertThat(store.load(LEAF_OID, 1).envelope()).isEqualTo(encodeLeaf(1));
+    assertThat(repairCount).hasValue(0);
+    assertThat(mirroringStore.load(LEAF_OID, 1).envelope()).isEqualTo(encodeLeaf(1));
+    assertThat(mirroringStore.load(LEAF_OID, 2).envelope()).isEqualTo(encodeLeaf(2));
     assertThat(store.load(LEAF_OID, 2).envelope()).isEqualTo(encodeLeaf(2));
-    assertThat(repairCount).hasValue(1);
+  }
+
+  @Test
+  void mirrorSuppliesAVersionThatIsDamagedAfterItsSuccessorsCheckpoint() throws IOException {
+    reopenStores(1);
+    mirroringStore.apply(3, List.of(new Write(LEAF_OID, Write.BLIND, encodeLeaf(3))));
+    mirroringStore.sync();
+    reopenStores(3);
+    mirroringStore.setHorizon(1);
+    damageLeaf(storeDirectory);
+
+    Version version = mirroringStore.load(LEAF_OID, 2);
+    assertThat(version.envelope()).isEqualTo(encodeLeaf(1));
+    assertThat(version.startTid()).isEqualTo(1);
+    assertThat(version.endTid()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 2, true", "2, 1, true", "2, 2, false"})
+  void mirrorRetainsHistoryUntilTheHorizonAndTheCheckpointPassIt(
+      long horizonTid, long checkpointTid, boolean isRetained) {
+    reopenStores(1);
+    mirroringStore.apply(2, List.of(new Write(LEAF_OID, Write.BLIND, encodeLeaf(2))));
+    mirroringStore.setCheckpointTid(checkpointTid);
+    mirroringStore.setHorizon(horizonTid);
+
+    assertThat(mirroringStore.getHistoryBytes() > store.getHistoryBytes()).isEqualTo(isRetained);
+  }
+
+  @Test
+  void versionThatPrecedesTheMirrorIsReportedAsDamaged() throws IOException {
+    store.apply(2, List.of(new Write(LEAF_OID, Write.BLIND, encodeLeaf(2))));
+    store.sync();
+    reopenStores(2);
+    damageLeaf(storeDirectory);
+
+    assertThatThrownBy(() -> mirroringStore.load(LEAF_OID, 1))
+        .isInstanceOf(DamagedRecordException.class);
   }
 
   @ParameterizedTest
@@ -101,7 +142,7 @@ final class NodeMirroringStoreTest {
   }
 
   @Test
-  void applyRepairsADamagedNodeBeforeItIsDeleted() throws IOException {
+  void damagedNodeStaysReadableAfterItIsDeleted() throws IOException {
     reopenStores(1);
     damageLeaf(storeDirectory);
 
@@ -109,7 +150,7 @@ final class NodeMirroringStoreTest {
     mirroringStore.sync();
     reopenStores(2);
 
-    assertThat(store.load(LEAF_OID, 1).envelope()).isEqualTo(encodeLeaf(1));
+    assertThat(mirroringStore.load(LEAF_OID, 1).envelope()).isEqualTo(encodeLeaf(1));
     assertThat(store.load(LEAF_OID, 2).envelope()).isNull();
   }
 
