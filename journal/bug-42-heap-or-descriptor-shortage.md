@@ -9,7 +9,7 @@
   - A `CompletableFuture` stage that fails without heap never completes. So a caller that has waited through such an error applies its own timeout.
   - The first `connect()` makes sure of 16 free descriptors before the lookup.
   - The JVM never repeats a class initialization that ran out of heap, so `connect()` runs the static initializers of the client, protocol and tree classes that a client uses.
-- **Failed first.** The caller's timeout used a `CountDownLatch`. After an `OutOfMemoryError` the JDK's timed `await` waits without a limit, and one of four runs under load hung there.
+- **Failed first.** The caller's timeout used a `CountDownLatch`. After an `OutOfMemoryError` the JDK's timed `await` waits without a limit, and one of four runs under load hung there. The descriptor check opened sockets, whose JDK classes need descriptors to initialize. An independent model-written test found that in a JVM without an earlier socket; the check now opens a file.
 - **Measured.** Six threads incremented counters while their JVM exhausted its 64 MiB heap 12 times. In four runs every thread resumed, and no count was wrong. Two calls waited for their 40 s timeout, and twice a thread waited for 58 s, probably behind a vote that it had failed to close.
 - **Limits.** Classes of the JDK, of libraries and of typed objects are still initialized at their first use. Two small commits after `connect()` initialized six of the JDK and one of fastutil. Most of those are internal, so a list of them would hold for one JDK build only. Other threads can take the 16 descriptors before the lookup.
 - **Cost.** The cache is discarded, also when the error left it intact. One more timer a second for each client.

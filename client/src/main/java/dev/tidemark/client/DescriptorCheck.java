@@ -1,5 +1,7 @@
 package dev.tidemark.client;
 
+import java.io.File;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.lang.foreign.Linker;
 import java.nio.channels.SocketChannel;
@@ -21,7 +23,12 @@ final class DescriptorCheck {
       return;
     }
     try {
-      openAndCloseSockets(REQUIRED_DESCRIPTOR_COUNT);
+      // The JDK's socket classes need descriptors to initialize, so a socket cannot be the probe.
+      File moduleImage = new File(System.getProperty("java.home"), "lib/modules");
+      if (moduleImage.canRead()) {
+        openAndCloseFile(moduleImage, REQUIRED_DESCRIPTOR_COUNT);
+      }
+      SocketChannel.open().close();
     } catch (IOException e) {
       throw new UnavailableException(
           "The first connect() needs %s free file descriptors: %s; try again"
@@ -30,10 +37,10 @@ final class DescriptorCheck {
     lookupInitialized = Linker.nativeLinker().defaultLookup().find("calloc").isPresent();
   }
 
-  private static void openAndCloseSockets(int count) throws IOException {
+  private static void openAndCloseFile(File file, int count) throws IOException {
     if (count > 0) {
-      try (var _ = SocketChannel.open()) {
-        openAndCloseSockets(count - 1);
+      try (var _ = new FileInputStream(file)) {
+        openAndCloseFile(file, count - 1);
       }
     }
   }

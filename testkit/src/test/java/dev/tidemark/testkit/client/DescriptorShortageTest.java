@@ -8,7 +8,6 @@ import dev.tidemark.client.UnavailableException;
 import dev.tidemark.testkit.EmbeddedServer;
 import java.io.FileInputStream;
 import java.io.IOException;
-import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -53,7 +52,6 @@ class DescriptorShortageTest {
       // Unlike an open JAR file, a directory of classes needs a descriptor for each.
       Class.forName("dev.tidemark.client.DescriptorCheck");
       Class.forName(UnavailableException.class.getName());
-      SocketChannel.open().close();
       List<FileInputStream> files = openAllDescriptors();
       try {
         builder.connect().close();
