@@ -44,6 +44,7 @@ public final class IndexQuery<T, K, V> {
   private final Index<T, K, V> index;
   private final MapHandle handle;
   private final Ref<StoredCollection> definitions;
+  private final FormerMembers formerMembers;
 
   // Assigned only on a new copy.
   private KeyInterval interval = KeyInterval.ALL;
@@ -56,11 +57,13 @@ public final class IndexQuery<T, K, V> {
       ObjectSnapshot snapshot,
       Index<T, K, V> index,
       MapHandle handle,
-      Ref<StoredCollection> definitions) {
+      Ref<StoredCollection> definitions,
+      FormerMembers formerMembers) {
     this.snapshot = snapshot;
     this.index = index;
     this.handle = handle;
     this.definitions = definitions;
+    this.formerMembers = formerMembers;
   }
 
   public IndexQuery<T, K, V> equalTo(K key) {
@@ -212,7 +215,7 @@ public final class IndexQuery<T, K, V> {
   Optional<Member<T>> findMember(K key) {
     checkUnique();
     TreeEntry entry = snapshot.openMap(handle).findEntry(encodeKey(key), 1);
-    if (entry == null) {
+    if (entry == null || formerMembers.containsEntry(snapshot, index, entry)) {
       return Optional.empty();
     }
     Ref<T> reference = new Ref<>(MemberEntries.readMemberOid(index, entry));
@@ -297,6 +300,17 @@ public final class IndexQuery<T, K, V> {
   }
 
   private EntryCursor openCursor(int referenceDepth) {
+    EntryCursor cursor = openMapCursor(referenceDepth);
+    return () -> {
+      TreeEntry entry = cursor.readNext();
+      while (entry != null && formerMembers.containsEntry(snapshot, index, entry)) {
+        entry = cursor.readNext();
+      }
+      return entry;
+    };
+  }
+
+  private EntryCursor openMapCursor(int referenceDepth) {
     KeyInterval remaining =
         lastKey == null
             ? interval
@@ -335,7 +349,8 @@ public final class IndexQuery<T, K, V> {
   }
 
   private IndexQuery<T, K, V> copyQuery() {
-    IndexQuery<T, K, V> copy = new IndexQuery<>(snapshot, index, handle, definitions);
+    IndexQuery<T, K, V> copy =
+        new IndexQuery<>(snapshot, index, handle, definitions, formerMembers);
     copy.interval = interval;
     copy.intersection = intersection;
     copy.lastKey = lastKey;

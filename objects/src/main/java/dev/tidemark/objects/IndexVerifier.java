@@ -36,13 +36,15 @@ final class IndexVerifier {
    *
    * @param isCompleteById whether each scanned index holds all of those members that are readable
    * @param damagedOidsById the damaged members that each index is not known to hold
+   * @param formerMembers shared by all batches of the scan
    */
   private record Scan(
       long generation,
       long snapshotTid,
       long nextOid,
       Map<Integer, Boolean> isCompleteById,
-      Map<Integer, Set<Long>> damagedOidsById) {
+      Map<Integer, Set<Long>> damagedOidsById,
+      FormerMembers formerMembers) {
     Set<Long> getDamagedOids(int indexId) {
       return damagedOidsById.getOrDefault(indexId, Set.of());
     }
@@ -55,9 +57,18 @@ final class IndexVerifier {
     }
   }
 
+  /**
+   * The result of a scan of all current members.
+   *
+   * @param isCompleteById whether each index that needs a verification holds every member. It has
+   *     no result for an index that may lack only damaged members
+   */
+  record ScanResult(Map<Integer, Boolean> isCompleteById, FormerMembers formerMembers) {}
+
   private final ObjectDatabase database;
   private final Declarations<?> declarations;
-  private volatile Scan lastScan = new Scan(0, 0, END_OF_SCAN, Map.of(), Map.of());
+  private volatile Scan lastScan =
+      new Scan(0, 0, END_OF_SCAN, Map.of(), Map.of(), FormerMembers.NONE);
 
   IndexVerifier(ObjectDatabase database, Declarations<?> declarations) {
     this.database = database;
@@ -80,20 +91,21 @@ final class IndexVerifier {
     if (!collection.needsVerification(index)) {
       return index.state() == State.COMPLETE;
     }
-    Scan scan = lastScan;
-    if (scan.findResult(snapshot, index) == null) {
-      scan = scanSnapshot(snapshot, collection, index);
-    }
+    Scan scan = getOrRunScan(snapshot, collection, index);
     return scan.isCompleteById().getOrDefault(index.id(), false)
         && scan.getDamagedOids(index.id()).stream()
             .noneMatch(oid -> oid != replacedOid && isOmittedInSnapshot(snapshot, oid, index.id()));
   }
 
-  /**
-   * Returns, by ID, whether each index that needs a verification holds every current member. It has
-   * no result for an index that may lack only damaged members.
-   */
-  Map<Integer, Boolean> scanMembers(StoredCollection collection) {
+  /** Returns the objects whose entries a query of {@code index} must skip. */
+  FormerMembers findFormerMembers(
+      ObjectSnapshot snapshot, StoredCollection collection, StoredIndex index) {
+    return collection.needsVerification(index)
+        ? getOrRunScan(snapshot, collection, index).formerMembers()
+        : FormerMembers.NONE;
+  }
+
+  ScanResult scanMembers(StoredCollection collection) {
     Scan scan = startScan(collection);
     while (scan.nextOid() != END_OF_SCAN) {
       Scan previous = scan;
@@ -102,7 +114,15 @@ final class IndexVerifier {
     lastScan = scan;
     Map<Integer, Boolean> isCompleteById = new HashMap<>(scan.isCompleteById());
     scan.damagedOidsById().keySet().forEach(id -> isCompleteById.remove(id, true));
-    return isCompleteById;
+    return new ScanResult(isCompleteById, scan.formerMembers());
+  }
+
+  private Scan getOrRunScan(
+      ObjectSnapshot snapshot, StoredCollection collection, StoredIndex index) {
+    Scan scan = lastScan;
+    return scan.findResult(snapshot, index) == null
+        ? scanSnapshot(snapshot, collection, index)
+        : scan;
   }
 
   /** Synchronized, so that concurrent queries share one scan. */
@@ -127,7 +147,7 @@ final class IndexVerifier {
     collection.indexes().stream()
         .filter(collection::needsVerification)
         .forEach(index -> isCompleteById.put(index.id(), true));
-    return new Scan(0, 0, 0, isCompleteById, Map.of());
+    return new Scan(0, 0, 0, isCompleteById, Map.of(), new FormerMembers());
   }
 
   private Scan scanBatch(ObjectSnapshot snapshot, StoredCollection collection, Scan scan) {
@@ -144,6 +164,7 @@ final class IndexVerifier {
       try {
         for (ObjectVersion member : loader.loadPrefix(Arrays.copyOfRange(oids, position, end))) {
           isCompleteById.replaceAll((id, isComplete) -> isComplete && !isOmitted(member, id));
+          scan.formerMembers().addIfFormerMember(member);
           position++;
         }
       } catch (RefusedException refusal) {
@@ -178,7 +199,8 @@ final class IndexVerifier {
         snapshot.getSnapshotTid(),
         isLastBatch ? END_OF_SCAN : oids[oids.length - 1] + 1,
         isCompleteById,
-        damagedOidsById);
+        damagedOidsById,
+        scan.formerMembers());
   }
 
   /** Returns those of {@code oids} that have an entry in {@code stored}. */

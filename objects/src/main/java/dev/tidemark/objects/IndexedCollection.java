@@ -4,7 +4,6 @@ import dev.tidemark.objects.StoredCollection.State;
 import dev.tidemark.objects.StoredCollection.StoredIndex;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -125,7 +124,12 @@ public final class IndexedCollection<T> {
       throw new IncompleteIndexException(collection.name(), index.name, snapshot.getSnapshotTid());
     }
     var _ = declarations.getSampledDeclaration(snapshot, collection, stored, false);
-    return new IndexQuery<>(snapshot, index, stored.getHandle(), definitions);
+    return new IndexQuery<>(
+        snapshot,
+        index,
+        stored.getHandle(),
+        definitions,
+        verifier.findFormerMembers(snapshot, collection, stored));
   }
 
   /** Returns whether queries can use {@code index} in {@code snapshot}. */
@@ -147,6 +151,10 @@ public final class IndexedCollection<T> {
     declarations.checkDeclared(index);
     StoredIndex started = database.run(transaction -> lifecycle.startBuild(transaction, index));
     var _ = declarations.getDeclaration(started);
+    StoredCollection initial = database.read(snapshot -> snapshot.get(definitions));
+    if (started.state() == State.BUILDING && !initial.isVerified(started)) {
+      removeEntries(verifier.scanMembers(initial).formerMembers());
+    }
     finishBuild(started);
     StoredCollection collection = database.read(snapshot -> snapshot.get(definitions));
     if (!collection.isVerified(started)) {
@@ -219,9 +227,25 @@ public final class IndexedCollection<T> {
 
   /** Returns the indexes that lack members, and whose builds it has therefore started again. */
   private List<StoredIndex> verifyIndexes(StoredCollection collection, boolean canBuild) {
-    Map<Integer, Boolean> isCompleteById = verifier.scanMembers(collection);
+    IndexVerifier.ScanResult result = verifier.scanMembers(collection);
+    if (canBuild) {
+      removeEntries(result.formerMembers());
+    } else if (!result.formerMembers().isEmpty()) {
+      return List.of(); // Queries skip their entries only in an unverified index.
+    }
     return database.run(
-        transaction -> lifecycle.recordVerification(transaction, isCompleteById, canBuild));
+        transaction ->
+            lifecycle.recordVerification(transaction, result.isCompleteById(), canBuild));
+  }
+
+  private void removeEntries(FormerMembers formerMembers) {
+    if (!formerMembers.isEmpty()) {
+      LOG.warn(
+          "Removing the index entries that byte-level writes left in the collection {}, for {}. checkIndexes names each replaced object; add makes it a member again",
+          declarations.collectionName,
+          formerMembers);
+      formerMembers.removeEntries(database, definitions, declarations);
+    }
   }
 
   private void finishBuild(StoredIndex started) {

@@ -22,6 +22,8 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One member is damaged, and the indexes are unverified, as those of version 0.2 are. */
 class DamagedMemberVerificationTest {
@@ -71,11 +73,100 @@ class DamagedMemberVerificationTest {
     assertThat(listUnverifiedIndexes()).isEmpty();
   }
 
+  @Test
+  void omittedDamagedMembersCanBeReplacedAfterADrop() throws IOException {
+    openDatabase();
+    Ref<Post> first = insertOmittedMember(new Post("tide", MARKER));
+    Ref<Post> second = insertOmittedMember(new Post("gale", MARKER));
+    reopenWithDamage();
+    assertDamagedRecord(() -> countEntries(BY_SLUG));
+    assertDamagedObject(
+        second, () -> database.run(tx -> tx.set(first, clearFields(new Post("tide", "new")))));
+
+    posts.dropIndex("bySlug");
+    database.run(tx -> tx.set(first, clearFields(new Post("tide", "new"))));
+    database.run(tx -> tx.set(second, clearFields(new Post("gale", "new"))));
+    posts.buildIndex(BY_SLUG);
+    assertAllMembersIndexed(2);
+  }
+
+  @Test
+  void deleteOfAnOmittedDamagedMemberEndsTheRefusal() throws IOException {
+    openDatabase();
+    insertPosts(0, 3);
+    Ref<Post> member = insertOmittedMember(new Post("tide", MARKER));
+    reopenWithDamage();
+    assertDamagedObject(member, () -> countEntries(BY_SLUG));
+    database.run(tx -> tx.delete(member));
+    assertAllMembersIndexed(3);
+  }
+
+  @Test
+  void repairResumesAfterTheReplacementOfADamagedMember() throws IOException {
+    openDatabase();
+    Ref<Post> member = database.run(tx -> posts.insert(tx, new Post("tide", MARKER)));
+    insertOmittedMember(new Post("gale", "intact"));
+    reopenWithDamage();
+    assertThatThrownBy(() -> countEntries(BY_SLUG)).isInstanceOf(IncompleteIndexException.class);
+    assertDamagedObject(member, () -> posts.buildIndex(BY_SLUG));
+    database.run(tx -> tx.set(member, clearFields(new Post("tide", "new"))));
+    posts.buildIndex(BY_SLUG);
+    posts.buildIndex(BY_LENGTH);
+    assertAllMembersIndexed(2);
+  }
+
+  /** The first transaction of a build indexes 64 members. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 100})
+  void buildResumesAfterTheDeleteOfADamagedMember(int precedingCount) throws IOException {
+    openDatabase();
+    posts.dropIndex("bySlug");
+    insertPosts(0, precedingCount);
+    Ref<Post> member = database.run(tx -> posts.insert(tx, new Post("tide", MARKER)));
+    reopenWithDamage();
+    assertDamagedObject(member, () -> posts.buildIndex(BY_SLUG));
+    database.run(tx -> tx.delete(member));
+    posts.buildIndex(BY_SLUG);
+    assertAllMembersIndexed(precedingCount);
+  }
+
+  /** Stores a member without entries, as if the builds of version 0.2 had omitted it. */
+  private Ref<Post> insertOmittedMember(Post post) {
+    return database.run(
+        tx -> {
+          long oid = tx.unwrap().allocateOids(1);
+          tx.createAt(oid, post, new Membership(posts.definitions.oid(), List.of()));
+          tx.checkCurrent(posts.definitions)
+              .openMap(tx.get(posts.definitions).getMembersHandle())
+              .put(StoredCollection.createMemberEntry(oid));
+          return new Ref<Post>(oid);
+        });
+  }
+
+  private void assertAllMembersIndexed(int memberCount) {
+    assertThat(countEntries(BY_SLUG)).isEqualTo(memberCount);
+    assertThat(countEntries(BY_LENGTH)).isEqualTo(memberCount);
+    IndexReport report = database.read(tx -> posts.checkIndexes(tx));
+    assertThat(report).isEqualTo(new IndexReport(memberCount, 2L * memberCount, List.of()));
+  }
+
+  private static void assertDamagedObject(Ref<Post> member, ThrowingCallable operation) {
+    assertDamagedRecord(operation);
+    assertThatThrownBy(operation).hasMessageFindingMatch("(?i)object " + member.oid() + "\\b");
+  }
+
   private Ref<Post> createDamagedMember(String slug) throws IOException {
     openDatabase();
     insertPosts(0, 21);
     Ref<Post> member = database.run(tx -> posts.insert(tx, new Post(slug, MARKER)));
     insertPosts(21, 40);
+    reopenWithDamage();
+    assertDamagedRecord(() -> database.read(tx -> tx.get(member)));
+    return member;
+  }
+
+  /** Makes the indexes unverified, and damages each record that contains {@link #MARKER}. */
+  private void reopenWithDamage() throws IOException {
     database.run(
         tx ->
             tx.update(
@@ -95,8 +186,6 @@ class DamagedMemberVerificationTest {
       }
     }
     openDatabase();
-    assertDamagedRecord(() -> database.read(tx -> tx.get(member)));
-    return member;
   }
 
   private void insertPosts(int start, int end) {
