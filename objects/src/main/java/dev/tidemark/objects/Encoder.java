@@ -74,7 +74,7 @@ final class Encoder {
       throw new SchemaException("Cannot encode " + value.getClass().getName() + ": " + reason, e);
     }
     if (inheritance != null) {
-      MovedRecords.listMovedFields(value, Objects.requireNonNull(previous).value())
+      MovedRecords.listMovedFields(value, Objects.requireNonNull(previous).value(), changes.origins)
           .forEach(changes::recordDisplacement);
       changes.checkNoFieldLost();
     }
@@ -122,6 +122,7 @@ final class Encoder {
         instance == wholeObject && previous != null && fields.isStoredIn(previous.value());
     changes.addRecord(
         isSameObject ? Objects.requireNonNull(previous).value() : fields.getOriginal(instance),
+        instance,
         fields);
     fields.values.forEach(
         (name, value) -> {

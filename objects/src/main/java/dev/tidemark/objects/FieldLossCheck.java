@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FieldLossCheck {
   final ReadRecords readRecords = new ReadRecords();
+  private final RecordOrigins origins = new RecordOrigins();
   private final ObjectDatabase database;
   private final Transaction transaction;
   private final RecordChanges changes;
@@ -28,6 +29,7 @@ final class FieldLossCheck {
     return new RecordChanges(
         snapshotTid,
         readRecords,
+        origins,
         source -> {
           // A snapshot of its own lacks this transaction's writes, and adds no read check.
           try (ObjectSnapshot separate =
@@ -38,9 +40,15 @@ final class FieldLossCheck {
         });
   }
 
-  /** Adds the {@code writeChanges} of a write of {@code sizeBytes} over {@code previous}. */
-  void recordWrite(RecordChanges writeChanges, int sizeBytes, @Nullable Decoded previous) {
-    changes.addChanges(writeChanges, sizeBytes + (previous == null ? 0 : previous.sizeBytes()));
+  /**
+   * Adds the {@code writeChanges} of a write of {@code sizeBytes} over {@code previous}, in the
+   * object or map {@code targetOid}.
+   */
+  void recordWrite(
+      long targetOid, RecordChanges writeChanges, int sizeBytes, @Nullable Decoded previous) {
+    int totalBytes = sizeBytes + (previous == null ? 0 : previous.sizeBytes());
+    changes.addChanges(writeChanges, totalBytes);
+    origins.addOrigins(writeChanges.computeOrigins(targetOid), totalBytes);
     scheduleCheck(previous);
   }
 
@@ -49,7 +57,8 @@ final class FieldLossCheck {
     if (!value.unknownFields().isEmpty()) {
       RecordChanges removal = createChanges();
       removal.removeRecords(value);
-      recordWrite(removal, 0, value);
+      changes.addChanges(removal, value.sizeBytes());
+      scheduleCheck(value);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.tidemark.objects;
 
+import dev.tidemark.objects.RecordOrigins.RecordKey;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,9 +11,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,22 +23,24 @@ import org.jspecify.annotations.Nullable;
  * value. The elements of a collection share one position, so an insertion moves none of them.
  */
 final class MovedRecords {
-  private record Key(Object original, Map<String, Bytes> unknownValues) {}
-
   /** The position of a map's keys, and of the elements of a collection inside a collection. */
   private static final Object ELEMENTS = new Object();
 
   /** Replaces a paired element until its removal from the list. */
   private static final Object PAIRED = new Object();
 
-  private final Map<Key, UnknownFields> removedRecords = new HashMap<>();
-  private final Set<Key> addedRecords = new HashSet<>();
+  private final Map<RecordKey, UnknownFields> removedRecords = new HashMap<>();
+  private final Set<RecordKey> addedRecords = new HashSet<>();
+  private final RecordOrigins origins;
 
-  private MovedRecords() {}
+  private MovedRecords(RecordOrigins origins) {
+    this.origins = origins;
+  }
 
   /** Returns the fields of the records of {@code previous} that {@code value} has elsewhere. */
-  static Collection<UnknownFields> listMovedFields(Object value, Object previous) {
-    MovedRecords moves = new MovedRecords();
+  static Collection<UnknownFields> listMovedFields(
+      Object value, Object previous, RecordOrigins origins) {
+    MovedRecords moves = new MovedRecords(origins);
     moves.comparePosition(value, previous);
     moves.removedRecords.keySet().retainAll(moves.addedRecords);
     return moves.removedRecords.values();
@@ -44,18 +49,18 @@ final class MovedRecords {
   private void comparePosition(@Nullable Object value, @Nullable Object previous) {
     List<Object> elements = listElements(value);
     List<Object> previousElements = listElements(previous);
-    Map<Key, Integer> counts = new HashMap<>();
+    Map<RecordKey, Integer> counts = new HashMap<>();
     elements.forEach(element -> countRecord(counts, element, 1));
     previousElements.forEach(element -> countRecord(counts, element, -1));
     counts.values().removeIf(count -> count <= 0);
     addedRecords.addAll(counts.keySet());
-    compareElements(elements, previousElements);
+    compareElements(elements, previousElements, !isSet(value));
   }
 
-  private void countRecord(Map<Key, Integer> counts, Object element, int increment) {
+  private void countRecord(Map<RecordKey, Integer> counts, Object element, int increment) {
     UnknownFields fields = UnknownFields.find(element);
     if (fields != null && fields.source != null) {
-      Key key = new Key(fields.getOriginal(element), fields.values);
+      RecordKey key = origins.resolveKey(fields.getOriginal(element), fields);
       if (counts.merge(key, increment, Integer::sum) < 0) {
         removedRecords.put(key, fields);
       }
@@ -66,23 +71,71 @@ final class MovedRecords {
    * Pairs each element with its previous version. The records inside an unpaired element count as
    * added or removed.
    */
-  private void compareElements(List<Object> elements, List<Object> previousElements) {
+  private void compareElements(
+      List<Object> elements, List<Object> previousElements, boolean isOrdered) {
     List<Object> unpaired = new ArrayList<>(elements);
     List<Object> unpairedPrevious = new ArrayList<>(previousElements);
-    pairElements(unpaired, unpairedPrevious, element -> element);
-    pairElements(unpaired, unpairedPrevious, MovedRecords::getOriginal);
-    pairElements(unpaired, unpairedPrevious, MovedRecords::listScalars);
+    pairElements(unpaired, unpairedPrevious, isOrdered, element -> element);
+    pairElements(unpaired, unpairedPrevious, isOrdered, MovedRecords::getOriginal);
+    pairElements(unpaired, unpairedPrevious, isOrdered, MovedRecords::listScalars);
     // After an insertion or a removal, the order does not identify an element.
     if (unpaired.size() == unpairedPrevious.size()) {
-      pairElements(unpaired, unpairedPrevious, _ -> ELEMENTS);
+      if (!isOrdered) {
+        findKeyComponent(unpaired, unpairedPrevious)
+            .ifPresent(
+                index ->
+                    pairElements(
+                        unpaired,
+                        unpairedPrevious,
+                        false,
+                        element -> listScalars(element).get(index)));
+      }
+      pairElements(unpaired, unpairedPrevious, isOrdered, _ -> ELEMENTS);
     }
     unpaired.forEach(element -> compareChildren(element, null));
     unpairedPrevious.forEach(previous -> compareChildren(null, previous));
   }
 
-  /** Compares the elements that have equal keys, in order, and removes them from both lists. */
+  /**
+   * Returns the index of a component that has the same distinct values in both lists, which have
+   * equal sizes. It is empty if two such components pair the elements differently.
+   */
+  private static OptionalInt findKeyComponent(
+      List<Object> elements, List<Object> previousElements) {
+    List<List<Object>> rows = elements.stream().map(MovedRecords::listScalars).toList();
+    List<List<Object>> previousRows =
+        previousElements.stream().map(MovedRecords::listScalars).toList();
+    int componentCount =
+        Stream.concat(rows.stream(), previousRows.stream()).mapToInt(List::size).min().orElse(0);
+    Map<List<Integer>, Integer> componentByPairing = new HashMap<>();
+    for (int component = 0; component < componentCount; component++) {
+      Map<Object, Integer> previousIndexByValue = new HashMap<>();
+      for (int index = 0; index < previousRows.size(); index++) {
+        previousIndexByValue.put(previousRows.get(index).get(component), index);
+      }
+      List<Integer> pairing = new ArrayList<>();
+      for (List<Object> row : rows) {
+        Optional.ofNullable(previousIndexByValue.remove(row.get(component)))
+            .ifPresent(pairing::add);
+      }
+      if (pairing.size() == rows.size()) {
+        componentByPairing.put(pairing, component);
+      }
+    }
+    return componentByPairing.size() == 1
+        ? OptionalInt.of(componentByPairing.values().iterator().next())
+        : OptionalInt.empty();
+  }
+
+  /**
+   * Compares the elements that have equal keys, and removes them from both lists. Several elements
+   * with one key are paired in order if {@code isOrdered}, and otherwise stay unpaired.
+   */
   private void pairElements(
-      List<Object> elements, List<Object> previousElements, UnaryOperator<Object> keyFunction) {
+      List<Object> elements,
+      List<Object> previousElements,
+      boolean isOrdered,
+      UnaryOperator<Object> keyFunction) {
     if (elements.isEmpty() || previousElements.isEmpty()) {
       return;
     }
@@ -92,8 +145,18 @@ final class MovedRecords {
           .computeIfAbsent(keyFunction.apply(previousElements.get(index)), _ -> new ArrayDeque<>(1))
           .add(index);
     }
+    List<Object> keys = elements.stream().map(keyFunction).toList();
+    if (!isOrdered) {
+      previousIndexesByKey.values().removeIf(indexes -> indexes.size() > 1);
+      Set<Object> distinctKeys = new HashSet<>();
+      for (Object key : keys) {
+        if (!distinctKeys.add(key)) {
+          previousIndexesByKey.remove(key);
+        }
+      }
+    }
     for (int index = 0; index < elements.size(); index++) {
-      Queue<Integer> matches = previousIndexesByKey.get(keyFunction.apply(elements.get(index)));
+      Queue<Integer> matches = previousIndexesByKey.get(keys.get(index));
       if (matches != null && !matches.isEmpty()) {
         compareChildren(
             elements.set(index, PAIRED), previousElements.set(matches.remove(), PAIRED));
@@ -131,6 +194,12 @@ final class MovedRecords {
     getChildren(value)
         .forEach((position, child) -> comparePosition(child, previousChildren.remove(position)));
     previousChildren.values().forEach(child -> comparePosition(null, child));
+  }
+
+  private static boolean isSet(@Nullable Object value) {
+    return value instanceof Optional<?> optional
+        ? isSet(optional.orElse(null))
+        : value instanceof Set;
   }
 
   private static List<Object> listElements(@Nullable Object value) {

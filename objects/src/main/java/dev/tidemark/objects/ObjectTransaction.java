@@ -233,7 +233,7 @@ public final class ObjectTransaction extends ObjectSnapshot {
     writtenObjectBytes += encoded.data().length;
     guard.runTypedWrite(
         () -> transaction.create(oid, encoded.data(), References.of(encoded.referencedOids())));
-    fieldLossCheck.recordWrite(changes, encoded.data().length, null);
+    fieldLossCheck.recordWrite(oid, changes, encoded.data().length, null);
     writeCount++;
   }
 
@@ -244,7 +244,7 @@ public final class ObjectTransaction extends ObjectSnapshot {
     writtenObjectBytes += encoded.data().length;
     guard.runTypedWrite(
         () -> transaction.store(oid, encoded.data(), References.of(encoded.referencedOids())));
-    fieldLossCheck.recordWrite(changes, encoded.data().length, previous);
+    fieldLossCheck.recordWrite(oid, changes, encoded.data().length, previous);
     writeCount++;
   }
 

@@ -441,7 +441,8 @@ public final class PersistentSortedMap<K, V> {
             : valueCodec.decode(handle, previous);
     RecordChanges changes = transaction.fieldLossCheck.createChanges();
     Encoded encoded = valueCodec.encode(Objects.requireNonNull(value, "value"), replaced, changes);
-    transaction.fieldLossCheck.recordWrite(changes, encoded.data().length, replaced);
+    transaction.fieldLossCheck.recordWrite(
+        handle.rootOid(), changes, encoded.data().length, replaced);
     long[] valueOids = encoded.referencedOids();
     long[] keyOids = key.referencedOids();
     long[] oids = Arrays.copyOf(valueOids, valueOids.length + keyOids.length);

@@ -1,5 +1,6 @@
 package dev.tidemark.objects;
 
+import dev.tidemark.objects.RecordOrigins.RecordKey;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,10 +25,12 @@ final class RecordChanges {
 
   private static final int RECORD_OVERHEAD_BYTES = 512;
 
-  /** With {@code sourceOid}, an equal record of another object or map cancels no removal. */
-  private record Key(Object value, Map<String, Bytes> unknownValues, long sourceOid) {}
+  /** A written {@code instance} that is counted under {@code origin}. */
+  private record Addition(Object instance, RecordKey origin) {}
 
-  /** The additions minus the removals of one {@link Key}, and the fields of a removal if any. */
+  /**
+   * The additions minus the removals of one {@link RecordKey}, and the fields of a removal if any.
+   */
   private record Change(int count, UnknownFields fields) {
     @Nullable Change addChange(Change other) {
       int sum = count + other.count;
@@ -39,13 +42,17 @@ final class RecordChanges {
   private record Written(Class<?> type, Object original) {}
 
   final long snapshotTid;
+  final RecordOrigins origins;
   private final ReadRecords readRecords;
   private final Predicate<ValueSource> unchangedSourceTest;
 
   /** Only records with unknown fields are counted. */
-  private final Map<Key, Change> changes = new HashMap<>();
+  private final Map<RecordKey, Change> changes = new HashMap<>();
 
   private long changeBytes;
+
+  /** The written records with unknown fields. Only the changes of one write have any. */
+  private final List<Addition> additions = new ArrayList<>();
 
   /** By type, one removal that {@link #changes} had no capacity for. No addition cancels it. */
   private final Map<Class<?>, UnknownFields> uncountedRemovals = new HashMap<>();
@@ -68,14 +75,18 @@ final class RecordChanges {
 
   /** Creates the changes of an encoding outside any transaction, where no instance is outdated. */
   RecordChanges(ReadRecords readRecords) {
-    this(0, readRecords, _ -> true);
+    this(0, readRecords, new RecordOrigins(), _ -> true);
   }
 
   /** {@code unchangedSourceTest} compares a source with the snapshot {@code snapshotTid}. */
   RecordChanges(
-      long snapshotTid, ReadRecords readRecords, Predicate<ValueSource> unchangedSourceTest) {
+      long snapshotTid,
+      ReadRecords readRecords,
+      RecordOrigins origins,
+      Predicate<ValueSource> unchangedSourceTest) {
     this.snapshotTid = snapshotTid;
     this.readRecords = readRecords;
+    this.origins = origins;
     this.unchangedSourceTest = unchangedSourceTest;
   }
 
@@ -95,9 +106,27 @@ final class RecordChanges {
     displacedFields.putIfAbsent(fields.type, fields);
   }
 
-  /** Counts the record {@code original} as written again with {@code fields}. */
-  void addRecord(Object original, @Nullable UnknownFields fields) {
+  /**
+   * Counts the record {@code original} as written again, as {@code instance} with {@code fields}.
+   */
+  void addRecord(Object original, Object instance, UnknownFields fields) {
     countRecord(original, fields, 1);
+    if (fields.source != null) {
+      additions.add(new Addition(instance, origins.resolveKey(original, fields)));
+    }
+  }
+
+  /** Returns the origin of each record whose key changes by this write to {@code targetOid}. */
+  Map<RecordKey, RecordKey> computeOrigins(long targetOid) {
+    Map<RecordKey, RecordKey> originsByWrittenKey = new HashMap<>();
+    for (Addition addition : additions) {
+      RecordKey written =
+          new RecordKey(addition.instance(), addition.origin().unknownValues(), targetOid);
+      if (!written.equals(addition.origin())) {
+        originsByWrittenKey.put(written, addition.origin());
+      }
+    }
+    return originsByWrittenKey;
   }
 
   /** Notes the origin of a written {@code instance}, which has {@code ownFields} attached. */
@@ -193,9 +222,7 @@ final class RecordChanges {
   private void countRecord(Object value, @Nullable UnknownFields fields, int count) {
     if (fields != null && fields.source != null) {
       changes.merge(
-          new Key(value, fields.values, fields.source.oid),
-          new Change(count, fields),
-          Change::addChange);
+          origins.resolveKey(value, fields), new Change(count, fields), Change::addChange);
     }
   }
 }

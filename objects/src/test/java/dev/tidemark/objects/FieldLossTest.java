@@ -258,6 +258,53 @@ class FieldLossTest {
   }
 
   @Test
+  void secondWriteOfACopyInItsPositionIsNoRemoval() {
+    Ref<Old.Issue> issue = createWithNewCode(new Issue(List.of(TIDE)));
+    oldCode.execute(
+        tx -> {
+          Old.Draft edited =
+              copyFields((Record) tx.get(issue).articles().getFirst(), new Old.Draft("Ebb"));
+          Old.Article appended = oldMap.get(tx, 2).orElseThrow();
+          tx.set(issue, new Old.Issue(List.of(edited, appended)));
+          tx.set(issue, new Old.Issue(List.of(edited, appended, new Old.Draft("Fog"))));
+        });
+    oldCode.execute(
+        tx -> {
+          Old.Draft edited =
+              copyFields((Record) oldMap.get(tx, 1).orElseThrow(), new Old.Draft("Low tide"));
+          oldMap.put(tx, 1, edited);
+          oldMap.put(
+              tx,
+              1,
+              copyFields((Record) oldMap.get(tx, 1).orElseThrow(), new Old.Draft("High tide")));
+          oldMap.put(tx, 1, copyFields(edited, new Old.Draft("Ebb")));
+          oldMap.put(tx, 3, new Old.Draft("Fog"));
+        });
+    List<Article> expected = List.of(new Draft("Ebb", "print"), GALE, new Draft("Fog", null));
+    assertThat(readWithNewCode(issue)).isEqualTo(new Issue(expected));
+    assertThat(listMapValues()).isEqualTo(expected);
+  }
+
+  @Test
+  void secondWriteThatMovesOrRemovesACopyBesideANewInstanceIsRefused() {
+    Ref<Old.Page> page = createWithNewCode(new Page(Optional.of(TIDE), List.of(), Map.of()));
+    for (boolean isMoved : List.of(false, true)) {
+      assertRefused(
+          tx -> {
+            Old.Draft edited =
+                copyFields((Record) tx.get(page).current().orElseThrow(), new Old.Draft("Ebb"));
+            tx.set(page, new Old.Page(Optional.of(edited), List.of(), Map.of()));
+            tx.set(
+                page,
+                new Old.Page(
+                    Optional.of(new Old.Draft("Fog")),
+                    List.of(),
+                    isMoved ? Map.of("1", edited) : Map.of()));
+          });
+    }
+  }
+
+  @Test
   void movesAndUnambiguousRemovalsSucceed() {
     oldCode.run(
         tx -> {
