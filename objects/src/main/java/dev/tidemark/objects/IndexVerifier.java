@@ -5,7 +5,9 @@ import dev.tidemark.client.RefusedException;
 import dev.tidemark.objects.StoredCollection.State;
 import dev.tidemark.objects.StoredCollection.StoredIndex;
 import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.TypedObjects;
 import dev.tidemark.tree.KeyInterval;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -66,12 +68,14 @@ final class IndexVerifier {
   record ScanResult(Map<Integer, Boolean> isCompleteById, FormerMembers formerMembers) {}
 
   private final ObjectDatabase database;
+  private final long collectionOid;
   private final Declarations<?> declarations;
   private volatile Scan lastScan =
       new Scan(0, 0, END_OF_SCAN, Map.of(), Map.of(), FormerMembers.NONE);
 
-  IndexVerifier(ObjectDatabase database, Declarations<?> declarations) {
+  IndexVerifier(ObjectDatabase database, long collectionOid, Declarations<?> declarations) {
     this.database = database;
+    this.collectionOid = collectionOid;
     this.declarations = declarations;
   }
 
@@ -151,7 +155,8 @@ final class IndexVerifier {
   }
 
   private Scan scanBatch(ObjectSnapshot snapshot, StoredCollection collection, Scan scan) {
-    long[] oids = collection.listMemberOids(snapshot, scan.nextOid(), BATCH_MEMBERS);
+    MemberBatch batch = MemberBatch.listBatch(snapshot, collection, scan.nextOid(), BATCH_MEMBERS);
+    long[] oids = batch.oids();
     Map<Integer, Boolean> isCompleteById = new HashMap<>(scan.isCompleteById());
     Class<?> memberType = declarations.memberType;
     BatchLoader<?> loader =
@@ -163,8 +168,10 @@ final class IndexVerifier {
           Math.min(oids.length, position + (position < refusedEnd ? 1 : loader.getBatchSize()));
       try {
         for (ObjectVersion member : loader.loadPrefix(Arrays.copyOfRange(oids, position, end))) {
-          isCompleteById.replaceAll((id, isComplete) -> isComplete && !isOmitted(member, id));
-          scan.formerMembers().addIfFormerMember(member);
+          if (batch.hasOnlyMembers() || hasMembership(member)) {
+            isCompleteById.replaceAll((id, isComplete) -> isComplete && !isOmitted(member, id));
+            scan.formerMembers().addIfFormerMember(member);
+          }
           position++;
         }
       } catch (RefusedException refusal) {
@@ -178,7 +185,10 @@ final class IndexVerifier {
         }
       }
     }
-    boolean isLastBatch = oids.length < BATCH_MEMBERS;
+    if (!batch.hasOnlyMembers()) {
+      damagedOids.clear(); // They may include the damaged node, which no commit can replace.
+    }
+    boolean isLastBatch = batch.isLast();
     Map<Integer, Set<Long>> damagedOidsById = new HashMap<>();
     for (StoredIndex index : collection.indexes()) {
       if (isCompleteById.getOrDefault(index.id(), false)) {
@@ -213,6 +223,11 @@ final class IndexVerifier {
         .distinct()
         .limit(oids.size())
         .collect(Collectors.toSet());
+  }
+
+  private boolean hasMembership(ObjectVersion version) {
+    byte[] data = version.data();
+    return data != null && TypedObjects.findCollectionOid(ByteBuffer.wrap(data)) == collectionOid;
   }
 
   private static boolean isOmittedInSnapshot(ObjectSnapshot snapshot, long oid, int indexId) {

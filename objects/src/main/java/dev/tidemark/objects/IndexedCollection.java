@@ -34,7 +34,7 @@ public final class IndexedCollection<T> {
     this.database = database;
     this.definitions = definitions;
     this.declarations = declarations;
-    verifier = new IndexVerifier(database, declarations);
+    verifier = new IndexVerifier(database, definitions.oid(), declarations);
     writer = new MemberWriter<>(definitions, declarations, verifier);
     lifecycle = new IndexLifecycle(definitions);
   }

@@ -9,6 +9,7 @@ import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.objects.StoredCollection.StoredIndex;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.testkit.EmbeddedServer;
+import dev.tidemark.tree.TreeEntry;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -130,6 +132,38 @@ class DamagedMemberVerificationTest {
     assertAllMembersIndexed(precedingCount);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void membersInADamagedLeafOfTheirMapAreVerified(boolean isMemberOmitted) throws IOException {
+    openDatabase();
+    insertPosts(0, 1000);
+    IndexedCollection<Post> other = database.openCollection("other", Post.class);
+    database.run(tx -> other.insert(tx, new Post("fog", "intact")));
+    Post post = new Post("tide", "intact");
+    Ref<Post> member =
+        isMemberOmitted ? insertOmittedMember(post) : database.run(tx -> posts.insert(tx, post));
+    insertPosts(1000, 2000);
+    // The entry's value is otherwise unused, and makes its leaf contain the marker.
+    TreeEntry entry =
+        new TreeEntry(
+            StoredCollection.createMemberEntry(member.oid()).key(),
+            MARKER.getBytes(StandardCharsets.ISO_8859_1),
+            new long[] {member.oid()});
+    database.execute(tx -> tx.openMap(tx.get(posts.definitions).getMembersHandle()).put(entry));
+    reopenWithDamage(
+        path -> path.toString().contains("/state/") && path.toString().endsWith(".segment"));
+    assertDamagedRecord(
+        () -> database.read(tx -> tx.get(posts.definitions).listMemberOids(tx, member.oid(), 1)));
+
+    if (isMemberOmitted) {
+      assertThatThrownBy(() -> countEntries(BY_SLUG)).isInstanceOf(IncompleteIndexException.class);
+    } else {
+      assertThat(listUnverifiedIndexes()).isEmpty();
+      database.run(tx -> posts.insert(tx, new Post("gale", "new")));
+      assertThat(countEntries(BY_SLUG)).isEqualTo(2002);
+    }
+  }
+
   /** Stores a member without entries, as if the builds of version 0.2 had omitted it. */
   private Ref<Post> insertOmittedMember(Post post) {
     return database.run(
@@ -167,6 +201,10 @@ class DamagedMemberVerificationTest {
 
   /** Makes the indexes unverified, and damages each record that contains {@link #MARKER}. */
   private void reopenWithDamage() throws IOException {
+    reopenWithDamage(path -> path.endsWith("objects/00000001.segment"));
+  }
+
+  private void reopenWithDamage(Predicate<Path> fileFilter) throws IOException {
     database.run(
         tx ->
             tx.update(
@@ -177,7 +215,7 @@ class DamagedMemberVerificationTest {
     server.getServer().getCore().takeCheckpoint();
     closeDatabase();
     try (Stream<Path> files = Files.walk(directory)) {
-      for (Path file : files.filter(path -> path.endsWith("objects/00000001.segment")).toList()) {
+      for (Path file : files.filter(fileFilter).toList()) {
         String content = Files.readString(file, StandardCharsets.ISO_8859_1);
         Files.writeString(
             file,
