@@ -1,4 +1,4 @@
-# Bug 160: replacing a damaged member left its index entries
+# Bug 160: replacing a damaged member left its index entries (partly open)
 
 **Found by** a model's review of the fix of bug 55. The manual described it.
 
@@ -13,15 +13,29 @@ damaged, and now skips it.
 
 **Rejected.** A check in queries alone misses `countEntries`, `listEntries` and `listIncluded`, which load no member, and all clients of 0.2.
 
-**Limits.** Entries that an earlier byte-level write left remain until the index is dropped and built again; queries that load the member refuse them
-([bug 55](bug-55-index-bypassed.md)). The primary does not find a collection whose name `removeRoot` has removed.
-Both are expected failures, and no fix was attempted. The first needs a membership lookup for each counted entry. The second needs a scan of all objects at
-the vote, or a refusal of `removeRoot`, which programs of 0.2 may call.
-
 **Damaged definitions** also hid the collection from the primary. It now refuses to replace a damaged object that no intact collection lists while a named root
 is damaged, unless the same commit writes that root.
 
 **Cost.** Such a write reads every index of the collection. If object 0 is damaged on every server, it must be replaced before any other such object, also in
 an untyped database. No format changed.
 
-**Test.** `DamagedMemberTest`.
+**Entries that version 0.2 left.** Its servers saved any byte-level write of a member. `IndexVerifier` already reads each member of such an index, so it now collects
+those that are deleted or have no membership (`FormerMembers`). Queries of an unverified index skip their entries, and `openCollection` or `buildIndex` removes the entries before it stores the verification.
+Only such a collection has its indexes read. Three processes that opened 20,000 members with 10,000 former ones took about 6 s, on three servers and a busy host (one run).
+
+**Open.** Three cases remain, each with an expected failure. Queries that load the member refuse its entry ([bug 55](bug-55-index-bypassed.md)), and `checkIndexes` reports it.
+- The primary does not find a collection whose name `removeRoot` has removed.
+- A write under 0.2 stored a member's data, such as an earlier version. The header then agrees with the value, and only the index differs.
+- The primary does not check a commit that writes the definitions, which is how a tool copies or restores a whole collection. It has no index functions, so it cannot tell whether the entries that such a commit leaves are right.
+
+The patches of the two attempts are in `experiments/stale-index-entries`, and apply to the commit that added `FormerMembers`. Each made its expected failure pass.
+
+**Failed attempt: search all objects for definitions** (`scan-definitions.patch`). No index lists objects by type, so for a damaged non-member the vote reads the whole database. With 30 million objects of 4 bytes, three of three deletes
+of one ended in `UnavailableException` after 30 s; without the patch, it took 57 ms. So a large database could replace no damaged object. A stored list of all collections changes the format and misses those that already have no name, and
+a refusal of `removeRoot` breaks programs of 0.2.
+
+**Failed attempt: compare all entries in the verification** (`compare-entries.patch`). It ran `checkIndexes`, and rebuilt each index with a violation. One damaged member again prevented the verification (bug 177), and `buildIndex`
+failed because its index was dropped: six tests failed. The first opening of 20,000 intact members with 500 words each took 14.1 instead of 2.6 s (one run each, on a busy host).
+A repair in place that skips unreadable members might pass those tests, and was not built. It would still make every upgraded collection read all entries in one snapshot, in each process that starts meanwhile.
+
+**Tests.** `DamagedMemberTest` and `FormerMembersTest`.

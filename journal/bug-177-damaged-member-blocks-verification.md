@@ -10,7 +10,8 @@
 proves that the build included it.
 
 **Limit.** A damaged member without an entry either has no key or was omitted. Only that index stays unverified and is refused, until the member is readable, replaced or
-deleted. The replacement's own unique check ignores the member. With two such members in a unique index, the first must be deleted or get a null key.
+deleted. The replacement's own unique check ignores the member. With two such members in a unique index, the first must be deleted or get a null key, or the index be dropped and built again.
+A build or repair needs the value of each member, so it stops at a damaged one, names it, and resumes after its replacement or deletion.
 
 **Rejected.** Skipping damaged members would accept a duplicate key if the build had omitted one whose repair only timed out.
 
