@@ -139,6 +139,20 @@ public final class ClientClocks {
   }
 
   /**
+   * Returns whether a client's time is after {@code firstMicros} and before {@code lastMicros}, by
+   * more than the tolerance.
+   */
+  synchronized boolean hasReadingBetween(long firstMicros, long lastMicros, long nowNanos) {
+    return readingsByAddress.values().stream()
+        .map(Readings::last)
+        .anyMatch(
+            reading ->
+                !reading.isExpired(nowNanos)
+                    && reading.computeMinMicros(nowNanos) > firstMicros + TOLERANCE_MICROS
+                    && reading.computeMaxMicros(nowNanos) < lastMicros - TOLERANCE_MICROS);
+  }
+
+  /**
    * Returns the age of the last confirmation of {@code serverMicros}, or {@code Long.MAX_VALUE}. It
    * counts from the query, because a pause may lie between the reading and its arrival.
    */

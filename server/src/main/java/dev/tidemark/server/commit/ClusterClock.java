@@ -122,7 +122,10 @@ public final class ClusterClock {
     long alternativeMicros =
         latestMicros > micros ? latestMicros : Math.min(wallMicros, clientMicros);
     boolean disputedByClient =
-        clientMicros > micros || alternativeMicros < wallMicros - TOLERANCE_MICROS;
+        clientMicros > micros
+            || alternativeMicros < wallMicros - TOLERANCE_MICROS
+            || (wallMicros < micros
+                && clientClocks.hasReadingBetween(wallMicros, micros, monotonicNanos.getAsLong()));
     return new CommitTime(micros, alternativeMicros, disputedByClient);
   }
 

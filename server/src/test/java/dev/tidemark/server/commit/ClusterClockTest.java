@@ -147,6 +147,29 @@ class ClusterClockTest {
         .isEqualTo(new CommitTime(START_MICROS + YEAR_MICROS, START_MICROS, false));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void clientBetweenBothTimesDisputesAWallClockThatWasSetBack(boolean hasCorrectClient) {
+    voterIds = List.of(0);
+    ClusterClock clock = clocks.getFirst();
+    ClientClocks clients = clock.getClientClocks();
+    wallErrorMicros[0] = YEAR_MICROS;
+    var _ = clock.readCommitTime();
+    clients.recordReading(
+        "local",
+        new ClientClocks.Reading(START_MICROS + YEAR_MICROS, getNanos(), getNanos(), getNanos()));
+    if (hasCorrectClient) {
+      clients.recordReading(
+          "remote", new ClientClocks.Reading(START_MICROS, -1, getNanos(), getNanos()));
+    }
+
+    wallErrorMicros[0] = -8_000_000;
+
+    assertThat(clock.readCommitTime())
+        .isEqualTo(
+            new CommitTime(START_MICROS + YEAR_MICROS, START_MICROS - 8_000_000, hasCorrectClient));
+  }
+
   @Test
   void firstCommitAfterAMachinePauseHasNoUndisputedEarlierTime() {
     voterIds = List.of(0);
