@@ -15,6 +15,7 @@ import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.server.admin.CommitPages;
 import dev.tidemark.server.admin.HistoryCommands;
 import dev.tidemark.server.admin.HistoryCommands.Location;
+import dev.tidemark.server.admin.NodeRepair;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.copy.StateDownload;
@@ -28,6 +29,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,7 +96,23 @@ final class BackupWriter {
         damage);
   }
 
+  /** Copies a second time if {@code server} can repair the damage of the first copy. */
   private BackupManifest copyBase(ControlClient server, long pinnedTid) {
+    AtomicReference<long[]> damagedOids = new AtomicReference<>();
+    try {
+      return downloadBase(server, pinnedTid, damagedOids::set);
+    } catch (ControlException failure) {
+      long[] oids = damagedOids.get();
+      if (oids == null || !NodeRepair.requestRepair(server, oids)) {
+        throw failure;
+      }
+    }
+    System.err.println("The server has repaired those records, so the backup copies it again");
+    return downloadBase(server, pinnedTid, _ -> {});
+  }
+
+  private BackupManifest downloadBase(
+      ControlClient server, long pinnedTid, Consumer<long[]> damageListener) {
     Location pinned = HistoryCommands.locate(server, null, pinnedTid);
     try (StateDownload download = new StateDownload(server)) {
       archive.writeManifest(createManifest(List.of(), 0, pinned));
@@ -105,7 +124,7 @@ final class BackupWriter {
       for (String name : download.copyTo(base, progress::advance)) {
         files.add(archive.describe(BackupManifest.BASE_DIRECTORY + "/" + name));
       }
-      firstTid = Math.max(firstTid, verifyBase(new StateDirectory(base)));
+      firstTid = Math.max(firstTid, verifyBase(new StateDirectory(base), damageListener));
       long baseTid =
           new StateDirectory(base).readCheckpoint(pinned.position().databaseId()).getLastTid();
       // The store may hold later commits than the checkpoint; the first increment covers them.
@@ -120,9 +139,10 @@ final class BackupWriter {
    * Returns the lowest TID whose records are intact. A cluster repairs one server's damaged record
    * from another; a restored one could not.
    */
-  private static long verifyBase(StateDirectory base) throws IOException {
+  private static long verifyBase(StateDirectory base, Consumer<long[]> damageListener)
+      throws IOException {
     try {
-      long intactTid = StoreVerifier.verifyStore(base.getObjectsDirectory());
+      long intactTid = StoreVerifier.verifyStore(base.getObjectsDirectory(), damageListener);
       if (intactTid > 0) {
         System.err.println(
             "A superseded record is damaged on the server, so the backup covers no TID below "

@@ -11,10 +11,12 @@ import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.operations.backup.BackupCommand;
+import dev.tidemark.operations.backup.RestoreCommand;
 import dev.tidemark.protocol.io.Disk;
 import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.testing.ExpectedFailure;
+import dev.tidemark.testkit.EmbeddedServer;
 import dev.tidemark.testkit.LocalCluster;
 import dev.tidemark.tree.TreeEntry;
 import java.io.IOException;
@@ -225,11 +227,35 @@ class DamagedNodeTest {
   }
 
   @Test
-  @ExpectedFailure(bug = 191, message = "has a damaged current record")
   void firstBackupReadsADamagedLeafFromTheMirror() throws IOException {
     damageLeaf();
 
     runBackup();
+
+    Path restored = directory.resolve("restored");
+    TestCluster.runCommand(
+        new RestoreCommand(),
+        ExitCode.SUCCESS,
+        "--input=" + directory.resolve("backup"),
+        "--directory=" + restored);
+    try (EmbeddedServer server = EmbeddedServer.start(restored, Map.of());
+        TidemarkClient client = server.createClientBuilder().connect()) {
+      assertThat(listInitialKeys()).allMatch(key -> hasKey(client, handle, key));
+    }
+  }
+
+  @Test
+  void firstBackupFailsIfBothCopiesOfALeafAreDamaged() throws IOException {
+    damageLeaf();
+    damageMirroredLeaf();
+
+    assertThat(
+            TestCluster.runCommand(
+                new BackupCommand(),
+                ExitCode.CORRUPTION,
+                "--servers=" + cluster.getServers(),
+                "--output=" + directory.resolve("backup")))
+        .contains("has a damaged current record");
   }
 
   private void runBackup() {

@@ -85,6 +85,14 @@ public final class HistoryCommands {
                   current.getChangeLog(), current.getCore().getExpiredChangesTid(), request));
         });
     commands.register(
+        NodeRepair.COMMAND,
+        Role.ADMIN,
+        PAGE_MEMORY_BYTES,
+        body -> {
+          NodeRepair.repairNodes(replica.get().getMirroredStore(), Json.decode(body, long[].class));
+          return new byte[0];
+        });
+    commands.register(
         RangeVerifier.COMMAND,
         Role.ADMIN,
         body -> {

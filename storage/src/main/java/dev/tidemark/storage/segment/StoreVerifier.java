@@ -34,8 +34,15 @@ public final class StoreVerifier {
    * @throws DamagedRecordException if the manifest, the index or a current record is damaged
    */
   public static long verifyStore(Path directory) throws IOException {
+    return verifyStore(directory, _ -> {});
+  }
+
+  /** Passes any {@link Report#damagedOids} to {@code damageListener} before it throws for them. */
+  public static long verifyStore(Path directory, Consumer<long[]> damageListener)
+      throws IOException {
     Report report = inspectStore(directory, () -> {});
     if (report.damagedOids().length > 0) {
+      damageListener.accept(report.damagedOids());
       throw new DamagedRecordException(
           "Object %s has a damaged current record (%s objects in all)"
               .formatted(report.damagedOids()[0], report.damagedOids().length));
