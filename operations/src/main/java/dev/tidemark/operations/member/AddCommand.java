@@ -1,6 +1,9 @@
 package dev.tidemark.operations.member;
 
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.protocol.transport.Addresses;
+import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
@@ -49,7 +52,16 @@ final class AddCommand extends OnlineCommand {
     ClusterDirectory layout = new ClusterDirectory(directory);
     Member member = createServerDirectory(view, layout);
     int memberId = member.id();
-    changeMembers(view, new MemberChange(member, List.of()));
+    try {
+      changeMembers(view, new MemberChange(member, List.of()));
+    } catch (ControlException failure) {
+      // After UNAVAILABLE the change may still take effect, and the server needs its directory.
+      if (failure.getCode() != ErrorCode.UNAVAILABLE
+          && waitForPrimary().getMembers().stream().noneMatch(member::isSameServer)) {
+        FileTrees.deleteTree(layout.getServerDirectory(memberId));
+      }
+      throw failure;
+    }
     return "Added server %s as a read replica. Copy %s to its host and run: tidemark server --config %s"
         .formatted(memberId, layout.getServerDirectory(memberId), layout.getConfigFile(memberId));
   }

@@ -255,7 +255,7 @@ abstract class OnlineCommand implements Callable<Integer> {
     }
   }
 
-  private ClusterView waitForPrimary() throws InterruptedException {
+  final ClusterView waitForPrimary() throws InterruptedException {
     return waitUntil("there is a primary", _ -> true);
   }
 }

@@ -8,6 +8,7 @@ import dev.tidemark.operations.CommandOutcome;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.protocol.transport.FreePorts;
+import dev.tidemark.protocol.transport.Role;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.node.DirectoryLock;
@@ -111,6 +112,23 @@ class MemberChangeTest {
         runAdd(cluster, directory).assertFailure(ExitCode.IN_USE);
       }
       assertThat(cluster.getDirectory().listMemberIds()).hasSize(3);
+    }
+  }
+
+  @Test
+  void refusedAddLeavesNoServerDirectory() throws IOException {
+    try (LocalCluster cluster = TestCluster.configure(directory).tls(true).create().start()) {
+      CommandOutcome outcome =
+          runCommand(
+              new MemberCommand(),
+              "add",
+              SuccessorClusterTest.findAddresses(1),
+              "--directory=" + directory,
+              "--servers=" + cluster.getServers(),
+              "--certificates=" + cluster.getCertificates(Role.WRITE));
+
+      assertThat(outcome.output()).contains("requires the role");
+      assertThat(cluster.getDirectory().listMemberIds()).containsExactly(0, 1, 2);
     }
   }
 
