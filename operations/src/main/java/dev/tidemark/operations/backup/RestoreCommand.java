@@ -81,23 +81,20 @@ public final class RestoreCommand implements Callable<Integer> {
           new StagedCluster(layout, layout.getRestoreStagingDirectory(), cluster);
       List<Path> presentEntries = listPresentEntries(layout, staged);
       PrivateFiles.createDirectory(directory);
-      try (DirectoryLock _ = DirectoryLock.acquire(directory)) {
+      try (DirectoryLock _ = DirectoryLock.acquire(directory);
+          RestoreCounter counter = restorer.getCounter()) {
         // After a failure, earlier contents are unchanged and must stay usable.
         staged.beginStaging(/* keepMarker= */ presentEntries.isEmpty());
-        boolean installationStarted = false;
         try {
           restorer.restoreInto(staged.getState());
           if (cluster.hasServers()) {
             staged.createServers(manifest.position().databaseId());
           }
           List<Path> stagedEntries = staged.listStagedEntries(presentEntries);
-          installationStarted = true;
+          counter.recordIndex();
           staged.installEntries(stagedEntries, presentEntries);
         } catch (IOException | RuntimeException failure) {
           staged.discardStaging(failure);
-          if (!installationStarted) {
-            restorer.getCounter().releaseIndex(failure);
-          }
           throw failure;
         }
         staged.completeStaging();
@@ -113,17 +110,15 @@ public final class RestoreCommand implements Callable<Integer> {
 
   /** Returns where an interrupted run has moved {@code path}, or otherwise {@code path}. */
   private static Path findMovedPath(ClusterDirectory layout, Path path) {
-    Path absolutePath = path.toAbsolutePath().normalize();
-    if (Files.exists(path)
-        || !absolutePath.startsWith(layout.path())
-        || !Files.exists(layout.getRestoreStagingDirectory())) {
+    if (Files.exists(path) || !Files.exists(layout.getRestoreStagingDirectory())) {
       return path;
     }
     try {
+      List<Path> aliases = PathAliases.listAliasesIn(layout.path(), path);
       Optional<Path> movedPath =
           FileTrees.listEntries(layout.path()).stream()
               .filter(RestoreCommand::isReplacedDirectory)
-              .map(entry -> entry.resolve(layout.path().relativize(absolutePath)))
+              .flatMap(entry -> aliases.stream().map(layout.path()::relativize).map(entry::resolve))
               .filter(Files::exists)
               .max(Comparator.naturalOrder());
       movedPath.ifPresent(
@@ -139,8 +134,9 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   /** Returns whether {@code entry} contains {@code --input} and is no part of a cluster. */
-  private boolean isBackupEntry(ClusterDirectory layout, Path entry) {
-    return input.toAbsolutePath().normalize().startsWith(entry)
+  private static boolean isBackupEntry(
+      ClusterDirectory layout, Path entry, List<Path> inputAliases) {
+    return inputAliases.stream().anyMatch(alias -> alias.startsWith(entry))
         && !entry.getFileName().toString().startsWith("server-")
         && !entry.equals(layout.getCertificatesDirectory())
         && !DataDirectory.isInitialized(entry);
@@ -151,12 +147,13 @@ public final class RestoreCommand implements Callable<Integer> {
       throws IOException {
     List<Path> entries =
         new ArrayList<>(Files.exists(directory) ? FileTrees.listEntries(layout.path()) : List.of());
+    List<Path> inputAliases = PathAliases.listAliasesIn(layout.path(), input);
     boolean interrupted = entries.remove(layout.getRestoreStagingDirectory());
     entries.removeIf(
         entry ->
             entry.endsWith(Archive.LOST_AND_FOUND)
                 || staged.containsExternalData(entry)
-                || isBackupEntry(layout, entry));
+                || isBackupEntry(layout, entry, inputAliases));
     boolean replacedEarlier = entries.removeIf(RestoreCommand::isReplacedDirectory);
     if (!force
         && ((replacedEarlier && !interrupted)

@@ -10,7 +10,10 @@ import dev.tidemark.client.HistoryDivergedException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.TidemarkClientBuilder;
 import dev.tidemark.operations.CommandOutcome;
+import dev.tidemark.operations.archive.Archive;
 import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.io.DurableFiles;
+import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.protocol.transport.Connection;
 import dev.tidemark.protocol.transport.ConnectionHandler;
 import dev.tidemark.protocol.transport.FreePorts;
@@ -19,6 +22,7 @@ import dev.tidemark.server.config.CertificateAuthority;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.node.ClusterDirectory;
 import dev.tidemark.server.node.DirectoryLock;
+import dev.tidemark.server.node.StateDirectory;
 import dev.tidemark.server.node.TidemarkServer;
 import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.testkit.EmbeddedServer;
@@ -104,6 +108,39 @@ class RestoreTest {
     runRestore(options).assertSuccess();
 
     assertThat(restored.resolve("server-0/certificates/ca.crt")).hasContent(expectedCertificate);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"target-link/backup", "backup-link", "target-link/latest"})
+  void linkedBackupInTheTargetIsNotMovedAside(String inputName, @TempDir Path linkDirectory)
+      throws IOException {
+    backup = restored.resolve("backup");
+    createBackup();
+    Files.createSymbolicLink(linkDirectory.resolve("target-link"), restored);
+    Files.createSymbolicLink(linkDirectory.resolve("backup-link"), backup);
+    Files.createSymbolicLink(restored.resolve("latest"), Path.of("backup"));
+    backup = linkDirectory.resolve(inputName);
+
+    runRestore("--force").assertSuccess();
+
+    assertThat(backup.resolve("manifest.json")).exists();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void interruptedRestoreFindsAMovedInputThroughALink(
+      boolean targetIsLink, @TempDir Path linkDirectory) throws IOException {
+    backup = restored.resolve("server-0/backup");
+    createBackup();
+    if (targetIsLink) {
+      restored = Files.createSymbolicLink(linkDirectory.resolve("link"), restored);
+    } else {
+      backup = Files.createSymbolicLink(linkDirectory.resolve("link"), backup);
+    }
+    runRestore("--force").assertSuccess();
+    Files.createDirectory(new ClusterDirectory(restored).getRestoreStagingDirectory());
+
+    runRestore("--force").assertSuccess();
   }
 
   @Test
@@ -319,6 +356,32 @@ class RestoreTest {
 
     assertThat(backup.resolve("restore-0")).exists();
     assertThat(backup.resolve("restore-1")).doesNotExist();
+  }
+
+  @Test
+  void killedRestoreIsNotCounted(@TempDir Path stateDirectory, @TempDir Path crashImage)
+      throws IOException {
+    createBackup();
+    try (Archive archive = Archive.openForReading(backup)) {
+      BackupManifest manifest = BackupManifest.readFrom(archive);
+      StateRestorer restorer = new StateRestorer(archive, manifest, manifest.position().tid());
+      try (RestoreCounter _ = restorer.getCounter()) {
+        restorer.restoreInto(new StateDirectory(stateDirectory));
+        for (Path file : FileTrees.listFiles(backup)) {
+          DurableFiles.copyFile(file, crashImage.resolve(backup.relativize(file)));
+        }
+
+        runRestore().assertSuccess();
+        assertThat(backup.resolve("restore-1")).as("the index of a concurrent restore").exists();
+      }
+    }
+    backup = crashImage;
+
+    runRestore("--force").assertSuccess();
+
+    assertThat(FileTrees.listEntries(backup))
+        .filteredOn(entry -> entry.getFileName().toString().startsWith("restore-"))
+        .containsExactly(backup.resolve("restore-0"));
   }
 
   @Test
