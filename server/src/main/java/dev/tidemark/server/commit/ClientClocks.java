@@ -4,8 +4,10 @@ import static dev.tidemark.server.commit.ClusterClock.TOLERANCE_MICROS;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The last wall-clock reading of each connection to a standalone server, which has no other second
@@ -29,6 +31,9 @@ public final class ClientClocks {
   private static final long MIN_WALL_MICROS = 1_000_000_000_000_000L;
 
   private static final long MAX_WALL_MICROS = 100 * MIN_WALL_MICROS;
+
+  /** With this round trip a reading is only a lower bound, so it never confirms a time. */
+  private static final long UNBOUNDED_ROUND_TRIP_NANOS = Long.MAX_VALUE / 4;
 
   /**
    * A client's clocks at some moment between the server's monotonic times {@code queryNanos} and
@@ -71,6 +76,7 @@ public final class ClientClocks {
   private record Readings(Reading first, Reading last) {}
 
   private final SequencedMap<String, Readings> readingsByAddress = new LinkedHashMap<>();
+  private final PingClocks pingClocks = new PingClocks();
 
   public synchronized void recordReading(String address, Reading reading) {
     if (reading.wallMicros() >= MIN_WALL_MICROS && reading.wallMicros() <= MAX_WALL_MICROS) {
@@ -101,6 +107,26 @@ public final class ClientClocks {
         || reading.wallMicros()
             > previous.last().computeMaxMicros(reading.replyNanos()) + JITTER_MICROS) {
       recordReading(address, reading);
+    }
+  }
+
+  /**
+   * Records a reading if the ping sent at {@code clientNanos} reveals a pause of this machine, and
+   * otherwise the client's {@code newBaseline}.
+   */
+  public synchronized void recordPing(
+      long clientId,
+      long clientNanos,
+      PingClocks.@Nullable Baseline newBaseline,
+      PingClocks.ServerTime now) {
+    OptionalLong minMicros = pingClocks.findMinMicros(clientId, clientNanos, now);
+    if (minMicros.isPresent()) {
+      long queryNanos = now.nanos() - UNBOUNDED_ROUND_TRIP_NANOS;
+      recordReading(
+          "client " + clientId,
+          new Reading(minMicros.getAsLong(), clientNanos, queryNanos, now.nanos()));
+    } else {
+      pingClocks.recordBaseline(clientId, newBaseline);
     }
   }
 

@@ -3,6 +3,8 @@ package dev.tidemark.server.session;
 import dev.tidemark.protocol.Message.ClockReading;
 import dev.tidemark.protocol.Message.KeepAlive;
 import dev.tidemark.protocol.Message.OidBlock;
+import dev.tidemark.protocol.Message.Ping;
+import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.ReservedRequestIds;
 import dev.tidemark.protocol.transport.Connection;
 import dev.tidemark.replication.ClusterKind;
@@ -20,6 +22,7 @@ final class ClientNotices {
   private final Connection connection;
   private final SessionContext context;
   private final boolean standalone;
+  private final PingClockReader pingClock;
   private long notifiedOid;
   private long clockQueryNanos;
   private boolean clockQueryOpen;
@@ -31,6 +34,7 @@ final class ClientNotices {
     this.connection = connection;
     this.context = context;
     this.standalone = context.environment().log().getClusterKind() == ClusterKind.STANDALONE;
+    this.pingClock = new PingClockReader(context, connection.getScheduler());
     this.notifiedOid = context.claimedOid().getAsLong();
     this.clockQueryNanos = connection.getScheduler().getNanos() - CLOCK_QUERY_INTERVAL_NANOS;
   }
@@ -61,6 +65,23 @@ final class ClientNotices {
           .clientClocks()
           .recordCommitReading(connection.getRemoteAddress(), addTimeBounds(reading));
     }
+  }
+
+  void recordPing(Ping ping, long sentTid) {
+    if (needsPingClock()) {
+      pingClock.recordPing(ping, sentTid);
+    }
+  }
+
+  void recordVote(Vote vote, long sentTid) {
+    if (needsPingClock()) {
+      pingClock.recordVote(vote.commitId().clientId(), sentTid);
+    }
+  }
+
+  /** A client of release 0.2 answers no clock query. */
+  private boolean needsPingClock() {
+    return standalone && answeredQueryNanos.isEmpty();
   }
 
   private ClientClocks.Reading addTimeBounds(ClockReading reading) {

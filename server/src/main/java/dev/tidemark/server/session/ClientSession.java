@@ -133,6 +133,9 @@ final class ClientSession extends Session {
       case PrimaryRequest request -> {
         boolean readOnly = request.equals(AllocateOids.QUERY);
         if (checkRole(requestId, readOnly ? Role.READ : Role.WRITE)) {
+          if (request instanceof Vote vote) {
+            notices.recordVote(vote, sentTid);
+          }
           context.router().submit(request, openRequest(requestId));
         }
       }
@@ -206,6 +209,7 @@ final class ClientSession extends Session {
 
   private void onPing(Ping ping) {
     lastPing = ping;
+    notices.recordPing(ping, getNeededTid());
     // A snapshot under this ping's lease includes every commit that is published now.
     pinnedTid = Math.min(ping.oldestSnapshotTid(), context.tail().getLastTid());
     lastPingNanos = getNanos();
