@@ -25,6 +25,7 @@ import dev.tidemark.server.state.NodeCachingStore;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.MemoryChangeLog;
 import dev.tidemark.storage.MemoryObjectStore;
+import dev.tidemark.storage.ObjectStore;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -50,7 +51,7 @@ final class ScriptedServer {
   final List<Member> members;
   long freeBytes = 1L << 40;
   Instant wallTime = Instant.parse("2027-01-01T00:00:00Z");
-  private final MemoryObjectStore objects;
+  private final ObjectStore objects;
   private final Queue<byte[]> uncommittedEntries = new ArrayDeque<>();
   private long term;
   private long lastIndex;
@@ -65,13 +66,17 @@ final class ScriptedServer {
   }
 
   ScriptedServer(long heapBytes, int changeTailBytes) {
+    this(heapBytes, changeTailBytes, new MemoryObjectStore());
+  }
+
+  ScriptedServer(long heapBytes, int changeTailBytes, ObjectStore objects) {
     this(
         heapBytes,
         changeTailBytes,
         ReplicatedState.createEmpty(new UUID(1, 2)),
         1,
         new ArrayList<>(List.of(SELF)),
-        new MemoryObjectStore());
+        objects);
   }
 
   private ScriptedServer(
@@ -80,7 +85,7 @@ final class ScriptedServer {
       ReplicatedState checkpoint,
       long term,
       List<Member> members,
-      MemoryObjectStore objects) {
+      ObjectStore objects) {
     this.objects = objects;
     store = new NodeCachingStore(objects);
     this.members = members;
@@ -151,7 +156,7 @@ final class ScriptedServer {
     return createFromCheckpoint(objects);
   }
 
-  private ScriptedServer createFromCheckpoint(MemoryObjectStore initialObjects) {
+  private ScriptedServer createFromCheckpoint(ObjectStore initialObjects) {
     return new ScriptedServer(
         ServerSettings.DEFAULTS.heapBytes(),
         ServerSettings.DEFAULTS.changeTailBytes(),

@@ -56,6 +56,16 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   }
 
   @Override
+  public int getIndexPageCount() {
+    return store.getIndexPageCount();
+  }
+
+  @Override
+  public int countMissingIndexPages(List<Write> writes, long endOid) {
+    return store.countMissingIndexPages(writes, endOid);
+  }
+
+  @Override
   public long estimateLoadBytes(long oid, long snapshotTid) {
     return store.estimateLoadBytes(oid, snapshotTid);
   }

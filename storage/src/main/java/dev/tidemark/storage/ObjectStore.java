@@ -72,6 +72,16 @@ public interface ObjectStore extends AutoCloseable {
    */
   long[] listOids(long firstOid, long endOid, int maxCount);
 
+  /** Returns the number of index pages, each of which stays in memory while the store is open. */
+  default int getIndexPageCount() {
+    return 0;
+  }
+
+  /** Counts the index pages that the ascending {@code writes} below {@code endOid} would add. */
+  default int countMissingIndexPages(List<Write> writes, long endOid) {
+    return 0;
+  }
+
   /**
    * Estimates the heap that {@link #load} would allocate, without reading the object's data. May
    * wait for the disk.

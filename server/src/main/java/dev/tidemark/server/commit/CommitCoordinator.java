@@ -57,6 +57,7 @@ final class CommitCoordinator implements PrimaryEndpoint {
   private final CommitMemory memory;
   private final OidBudget oidBudget = new OidBudget();
   private final Map<Integer, Long> loggedHeapBytesByMemberId = new HashMap<>();
+  private final IndexPageBudget indexPageBudget;
   private final Votes votes;
   private final HorizonPolicy horizonPolicy;
   private boolean ready;
@@ -70,7 +71,8 @@ final class CommitCoordinator implements PrimaryEndpoint {
     this.proposer = new Proposer(term, context);
     this.diskBudget =
         new DiskBudget(() -> context.environment().log().listVoterIds(), scheduler.getNanos());
-    this.votes = new Votes(context, proposer, diskBudget, oidBudget, memory);
+    this.indexPageBudget = new IndexPageBudget(context, memory);
+    this.votes = new Votes(context, proposer, diskBudget, oidBudget, indexPageBudget, memory);
     this.lastTickNanos = scheduler.getNanos();
     this.horizonPolicy = new HorizonPolicy(context.settings(), lastTickNanos);
     RandomGenerator random = context.environment().random();
@@ -174,6 +176,9 @@ final class CommitCoordinator implements PrimaryEndpoint {
   private void allocateOids(AllocateOids allocation, Consumer<PrimaryReply> reply) {
     Refused refusal =
         ImportGuard.findRefusal(allocation, context.environment().store(), context.state().get());
+    if (refusal == null) {
+      refusal = indexPageBudget.findClaimRefusal(allocation.minimumOid());
+    }
     if (refusal == null) {
       refusal = oidBudget.acquireOids(allocation.count());
     }

@@ -31,6 +31,9 @@ final class CommitMemory {
   private static final int HEAP_BYTES_PER_POOL_BYTE = 32;
   private static final long MAX_POOL_BYTES = 128L << 20;
 
+  /** An index page retains about 380 bytes of heap, and at least 4 KiB of native memory. */
+  private static final int HEAP_BYTES_PER_INDEX_PAGE = 16 << 10;
+
   private final long ownHeapBytes;
   private final Map<Integer, Long> heapBytesByMemberId = new HashMap<>();
   private volatile long heapBytes;
@@ -110,6 +113,27 @@ final class CommitMemory {
     return createRefusal(usedBytes, limitBytes, requiredHeapBytes);
   }
 
+  long getMaxIndexPageCount() {
+    return heapBytes / HEAP_BYTES_PER_INDEX_PAGE;
+  }
+
+  /**
+   * Returns the permanent refusal of a request with which the index has {@code pageCount} pages, or
+   * null.
+   */
+  @Nullable Refused findIndexRefusal(long pageCount) {
+    return pageCount <= getMaxIndexPageCount()
+        ? null
+        : new Refused(
+            ErrorCode.INVALID_REQUEST,
+            "The OIDs are too scattered: the store's index needs %s pages; the limit is %s, because a server has a heap of %s. Use allocated OIDs, or start every server with -Xmx%sm or more"
+                .formatted(
+                    pageCount,
+                    getMaxIndexPageCount(),
+                    Units.formatBytes(heapBytes),
+                    computeXmxMebibytes(pageCount * HEAP_BYTES_PER_INDEX_PAGE)));
+  }
+
   /** Returns whether commits that take {@code usedBytes} together fit their share. */
   boolean fitsHeap(long usedBytes) {
     return usedBytes <= getShareBytes(heapBytes);
@@ -137,7 +161,11 @@ final class CommitMemory {
                 Units.formatBytes(neededBytes),
                 Units.formatBytes(limitBytes),
                 Units.formatBytes(heapBytes),
-                // Some collectors report a little less than -Xmx.
-                Math.ceilDiv(requiredHeapBytes, 7 << 20) * 8));
+                computeXmxMebibytes(requiredHeapBytes)));
+  }
+
+  /** Some collectors report a little less than -Xmx. */
+  private static long computeXmxMebibytes(long requiredHeapBytes) {
+    return Math.ceilDiv(requiredHeapBytes, 7 << 20) * 8;
   }
 }

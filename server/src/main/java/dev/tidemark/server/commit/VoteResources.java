@@ -18,6 +18,7 @@ final class VoteResources {
   private final NodeCachingStore store;
   private final DiskBudget diskBudget;
   private final OidBudget oidBudget;
+  private final IndexPageBudget indexPageBudget;
   private final CommitMemory memory;
   private final long[] grantedBytesBySizeClass = new long[CommitMemory.SIZE_CLASS_COUNT];
   private long grantedDiskBytes;
@@ -26,11 +27,16 @@ final class VoteResources {
   private long chargedNodeBytes;
 
   VoteResources(
-      CommitContext context, DiskBudget diskBudget, OidBudget oidBudget, CommitMemory memory) {
+      CommitContext context,
+      DiskBudget diskBudget,
+      OidBudget oidBudget,
+      IndexPageBudget indexPageBudget,
+      CommitMemory memory) {
     this.context = context;
     this.store = context.environment().store();
     this.diskBudget = diskBudget;
     this.oidBudget = oidBudget;
+    this.indexPageBudget = indexPageBudget;
     this.memory = memory;
     chargedNodeBytes = store.getWrittenNodeBytes();
   }
@@ -58,6 +64,7 @@ final class VoteResources {
     private final CommitCost costWithoutNodes;
     private long diskBytes;
     private long largeHeapBytes;
+    private int indexPageCount;
     private boolean waiting;
 
     private Charge(Footprint footprint, boolean hasReservation) {
@@ -115,9 +122,18 @@ final class VoteResources {
         refusal = admitHeap(cost.heapBytes());
       }
       // A vote with a reservation may exceed the share beside others, but at most twice.
-      return refusal == null && largeHeapBytes > 0 && !memory.fitsHeap(largeCommitHeapBytes / 2)
-          ? createHeapRefusal()
-          : refusal;
+      if (refusal == null && largeHeapBytes > 0 && !memory.fitsHeap(largeCommitHeapBytes / 2)) {
+        refusal = createHeapRefusal();
+      }
+      return refusal != null ? refusal : admitIndexPages();
+    }
+
+    private @Nullable Refused admitIndexPages() {
+      int pageCount = store.countMissingIndexPages(footprint.objectWrites(), Long.MAX_VALUE);
+      Refused refusal =
+          pageCount == 0 ? null : indexPageBudget.acquirePages(footprint.objectWrites(), pageCount);
+      indexPageCount = refusal == null ? pageCount : 0;
+      return refusal;
     }
 
     /** Returns a refusal if it is one of the large commits, and they exceed the budget. */
@@ -147,6 +163,8 @@ final class VoteResources {
       endWait();
       largeCommitHeapBytes -= largeHeapBytes;
       largeHeapBytes = 0;
+      indexPageBudget.releasePages(indexPageCount);
+      indexPageCount = 0;
     }
 
     /**

@@ -53,8 +53,9 @@ final class Votes {
       Proposer proposer,
       DiskBudget diskBudget,
       OidBudget oidBudget,
+      IndexPageBudget indexPageBudget,
       CommitMemory memory) {
-    this.resources = new VoteResources(context, diskBudget, oidBudget, memory);
+    this.resources = new VoteResources(context, diskBudget, oidBudget, indexPageBudget, memory);
     this.context = context;
     this.proposer = proposer;
     this.waitTimeoutNanos =

@@ -1,6 +1,7 @@
 package dev.tidemark.storage.segment;
 
 import dev.tidemark.protocol.ObjectKind;
+import dev.tidemark.protocol.Write;
 import dev.tidemark.storage.segment.IndexChunk.Pointer;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.foreign.Arena;
@@ -47,6 +48,20 @@ final class ObjectIndex {
 
   private @Nullable IndexPage findPageOfKey(long key) {
     return pages.get(key >> IndexPage.SLOT_BITS);
+  }
+
+  /** Counts the pages that the ascending {@code writes} below {@code endOid} would add. */
+  int countMissingPages(List<Write> writes, long endOid) {
+    int missingCount = 0;
+    long previousNumber = -1;
+    for (Write write : writes) {
+      long number = write.oid() >> IndexPage.SLOT_BITS;
+      if (number != previousNumber && write.oid() < endOid && !pages.containsKey(number)) {
+        missingCount++;
+      }
+      previousNumber = number;
+    }
+    return missingCount;
   }
 
   /** Returns the address of the whole record that the current version is, or builds on. */

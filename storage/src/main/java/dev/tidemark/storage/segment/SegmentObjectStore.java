@@ -259,6 +259,16 @@ public final class SegmentObjectStore implements ObjectStore {
   }
 
   @Override
+  public int getIndexPageCount() {
+    return store.index.getPages().size();
+  }
+
+  @Override
+  public int countMissingIndexPages(List<Write> writes, long endOid) {
+    return store.index.countMissingPages(writes, endOid);
+  }
+
+  @Override
   public long estimateLoadBytes(long oid, long snapshotTid) {
     return reader.estimateVersionBytes(oid, snapshotTid);
   }

@@ -3,7 +3,6 @@ package dev.tidemark.storage.segment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
-import dev.tidemark.testing.ExpectedFailure;
 import java.lang.foreign.Arena;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -20,9 +19,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 final class ObjectIndexTest {
   private static final int ISOLATED_OID_COUNT = 4096;
-
-  /** What admission charges for each written object, besides its bytes. */
-  private static final int CHARGED_BYTES = 96;
 
   private final Arena arena = Arena.ofShared();
   private ObjectIndex index;
@@ -74,27 +70,9 @@ final class ObjectIndexTest {
         .isBetween(1L, 4096L);
   }
 
-  /** A race only because threads of earlier tests may free memory during the measurement. */
-  @Test
-  @ExpectedFailure(bug = 188, message = "retained bytes per isolated OID", race = true)
-  void isolatedOidRetainsNoMoreHeapThanAdmissionCharges() {
-    long startBytes = measureLiveHeapBytes();
-
-    putIsolatedOids();
-
-    assertThat((measureLiveHeapBytes() - startBytes) / ISOLATED_OID_COUNT)
-        .as("retained bytes per isolated OID")
-        .isLessThanOrEqualTo(CHARGED_BYTES);
-  }
-
   private void putIsolatedOids() {
     for (long pageNumber = 1; pageNumber <= ISOLATED_OID_COUNT; pageNumber++) {
       index.putEntry((pageNumber + 1) * IndexPage.SLOT_COUNT - 1, 2, 1);
     }
-  }
-
-  private static long measureLiveHeapBytes() {
-    ManagementFactory.getMemoryMXBean().gc();
-    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
   }
 }

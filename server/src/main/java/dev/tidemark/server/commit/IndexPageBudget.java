@@ -1,0 +1,58 @@
+package dev.tidemark.server.commit;
+
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.Write;
+import dev.tidemark.storage.ObjectStore;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Limits the pages of the store's index that scattered OIDs add, since a page stays in memory
+ * forever (journal/bug-188-scattered-oids-exhaust-heap.md). The commit scheduler owns it.
+ */
+final class IndexPageBudget {
+  /** This many OIDs below {@code nextOid} are writable above the limit, so allocation works. */
+  private static final long EXEMPT_OID_COUNT = 1L << 24;
+
+  private final CommitContext context;
+  private final ObjectStore store;
+  private final CommitMemory memory;
+
+  /** The new pages of admitted votes. A page that several of them add counts for each. */
+  private long pendingPageCount;
+
+  IndexPageBudget(CommitContext context, CommitMemory memory) {
+    this.context = context;
+    this.store = context.environment().store();
+    this.memory = memory;
+  }
+
+  /** Charges the {@code pageCount} new pages of {@code writes}, or returns their refusal. */
+  @Nullable Refused acquirePages(List<Write> writes, int pageCount) {
+    long totalPageCount = (long) store.getIndexPageCount() + pageCount;
+    if (totalPageCount + pendingPageCount > memory.getMaxIndexPageCount()
+        && store.countMissingIndexPages(writes, getNextOid() - EXEMPT_OID_COUNT) > 0) {
+      Refused refusal = memory.findIndexRefusal(totalPageCount);
+      return refusal != null
+          ? refusal
+          : new Refused(
+              ErrorCode.OVERLOADED, "Unfinished votes add " + pendingPageCount + " index pages");
+    }
+    pendingPageCount += pageCount;
+    return null;
+  }
+
+  void releasePages(int pageCount) {
+    pendingPageCount -= pageCount;
+  }
+
+  /** Above the limit, refuses a claim that would move the exempt OIDs and those of new nodes. */
+  @Nullable Refused findClaimRefusal(long minimumOid) {
+    return minimumOid > getNextOid() ? memory.findIndexRefusal(store.getIndexPageCount()) : null;
+  }
+
+  private long getNextOid() {
+    return context.state().get().getNextOid();
+  }
+}
