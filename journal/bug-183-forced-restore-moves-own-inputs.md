@@ -6,6 +6,8 @@
 - **Cause.** The entries to replace included those that contain the command's inputs.
 - **Fix.** The entry with the backup stays, unless it is part of the old cluster. While `.restoring` exists, a missing input inside the
   target is read from the newest `replaced-<time>` that has it, and a warning names that path.
-- **Unchanged.** Paths are compared without resolving symbolic links.
+- **Symbolic links.** The first fix compared paths as text, so a link in `--input` or `--directory` defeated it. `PathAliases` now resolves
+  one link at a time, which also works once the file has moved. `RestoreTest.linkedBackupInTheTargetIsNotMovedAside` and
+  `interruptedRestoreFindsAMovedInputThroughALink` fail without it.
 - **Cost.** None.
 - **Tests.** `RestoreTest.backupInTheTargetIsNotMovedAside` and `interruptedRestoreFindsTheInputsThatItMovedAside` fail without the fix.

@@ -7,7 +7,7 @@
 | A second restore issued OIDs that the first had allocated seconds earlier | The first OID depended only on the backup and its age | The backup counts its restores, and each skips 2^30 more OIDs: twice the burst that a primary permits |
 | `beginAtLeast` accepted 59 of 17,449 TIDs of an ancestor that still committed | Both clusters took TIDs from the same microsecond clock | Each cluster's TIDs have one even residue modulo 8, which follows from its first TID |
 | Such a TID was accepted once it was older than the change log | Nothing else identified it | The checkpoint records the last TID without the residue; later ones are checked by it |
-| Two consecutive restores could share a residue | A refused restore between them had taken an index | A restore that fails before it installs a file deletes its `restore-N`. A killed one keeps it |
+| Two consecutive restores could share a residue | A refused or killed restore between them had taken an index | A restore holds its index with a file lock, and creates `restore-N` only just before it installs a file |
 | A restore issued OIDs that were claimed after the backup | The margin is finite | None |
 
 The count wraps at 64. Adding up all earlier restores would let a nightly drill exhaust the OIDs.
@@ -16,7 +16,7 @@ The count wraps at 64. Adding up all earlier restores would let a nightly drill 
 and skips up to 2^36 more OIDs. The checkpoint has 8 more bytes, which 0.2 ignores.
 
 **Tests.** `RestoreTest.secondRestoreStartsAboveTheAllocationsOfTheFirst`, `ancestorTidThatEqualsAnOwnTidIsRefused` and
-`refusedRestoreIsNotCounted`; `SuccessorTest`.
+`refusedRestoreIsNotCounted`; `SuccessorTest`. `RestoreTest.killedRestoreIsNotCounted` fails without the lock.
 
 ## What remains, and why
 

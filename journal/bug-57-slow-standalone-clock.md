@@ -24,7 +24,7 @@
 - **What remains.** If every client shares the server's clock or runs 0.2, all inputs equal those of a correct clock at an earlier time,
   so no rule can tell the two apart. Expected failure: `RestoreTest.slowClockWithoutASecondClockDoesNotSelectALaterCommit`.
   The same holds for a pause: to a client of 0.2 that connects after it, the server's inputs are those of an earlier connection without a
-  pause. Only pings on a connection that outlasts the pause could reveal it. That covers a few seconds, and was not built.
+  pause. The last section covers a client that the server knew before the pause.
 
 ## A clock that is over a day slow
 
@@ -49,3 +49,17 @@
 - **Cost.** Up to 10 small messages a second from each committing client of a standalone server.
 - **Tests.** `RestoreTest.commitAfterAMachinePauseIsNotSelectedByAnEarlierTime` fails without the client's reading.
   `ClientClocksTest.olderQueuedReadingsDoNotOverruleTheLatestAfterAPause` covers the order.
+
+## The pings of release 0.2
+
+- **Symptom.** A client of 0.2 committed every 500 ms, and the server's machine paused for 8 s. The restore held 25 commits that were
+  requested 1 to 7.8 s after its target.
+- **Fix.** A ping has the client's monotonic time. The client reconnects after 1.1 s of silence, but its commit IDs identify it on the next
+  connection. A ping whose watermark was sent after some time was itself sent after that time; this is the client's baseline. If its clock
+  has since gained over 1 s, plus 0.1% for drift, on both clocks of the server, that gives a lower bound of the time. It counts as a reading
+  that can dispute a time but never confirm one. A delay only lowers the bound. The same restore now exits with 2, and one after a
+  `SIGSTOP` without stopped clocks succeeds.
+- **Why pings give no more.** The origin of a monotonic clock is arbitrary, so they say nothing about a clock that starts slow, or about a
+  pause before the client's first baseline. Before its first vote, nothing identifies the client of a connection: names and addresses may be shared.
+- **Cost.** The bound is up to two ping intervals, 1 s, below the true time. The server keeps 1,024 baselines.
+- **Test.** `PingClockTest.pausesAreRecordedUntilTheWallClockIsCorrected` fails without the fix; the others cover delay and drift.
