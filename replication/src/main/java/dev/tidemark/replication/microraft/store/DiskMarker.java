@@ -17,6 +17,7 @@ import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -152,10 +153,20 @@ final class DiskMarker implements AutoCloseable {
    */
   boolean provesLostLogWrite(long logWriteCounter, long lastDirectoryHash) throws IOException {
     Path marker = path;
-    return marker != null
-        && (provesLostLogWrite(marker, logWriteCounter, lastDirectoryHash)
-            || provesLostLogWrite(
-                getPreservedPath(marker, lastDirectoryHash), logWriteCounter, lastDirectoryHash));
+    if (marker == null) {
+      return false;
+    }
+    boolean sourceExists = false;
+    for (Path candidate : List.of(marker, getPreservedPath(marker, lastDirectoryHash))) {
+      if (provesLostLogWrite(candidate, logWriteCounter, lastDirectoryHash)) {
+        return true;
+      }
+      sourceExists |= namesExistingDirectory(candidate, lastDirectoryHash);
+    }
+    // A copy of an existing directory may reuse the path of a deleted copy.
+    return !sourceExists
+        && provesLostLogWrite(
+            getPreservedPath(marker, logDirectoryHash), logWriteCounter, lastDirectoryHash);
   }
 
   private boolean provesLostLogWrite(Path marker, long logWriteCounter, long lastDirectoryHash)
@@ -171,6 +182,12 @@ final class DiskMarker implements AutoCloseable {
     return Files.exists(writtenDirectory)
         ? Files.isSameFile(writtenDirectory, logDirectory)
         : hashPath(writtenDirectory) == lastDirectoryHash;
+  }
+
+  private boolean namesExistingDirectory(Path marker, long directoryHash) throws IOException {
+    ByteBuffer content = readMarker(disk, marker);
+    Path directory = content == null ? null : decodeLogDirectory(content);
+    return directory != null && hashPath(directory) == directoryHash && Files.exists(directory);
   }
 
   private Path getPreservedPath(Path marker, long directoryHash) {

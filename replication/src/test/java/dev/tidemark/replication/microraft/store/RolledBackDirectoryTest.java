@@ -85,6 +85,28 @@ class RolledBackDirectoryTest {
   }
 
   @Test
+  void refusesStartedCopyThatIsMovedOverOriginal() throws IOException {
+    for (int commandCount = 0; commandCount < 3; commandCount++) {
+      appendCommand(original);
+    }
+    appendCommand(olderCopy);
+
+    FileTrees.deleteTree(original);
+    assertRefused(Files.move(olderCopy, original));
+  }
+
+  @Test
+  void refusesRollbackOfRenamedDirectoryAfterCopyHasStarted() throws IOException {
+    Path snapshot = copyLog(original, "snapshot");
+    Path renamed = Files.move(original, parent.resolve("renamed"));
+    appendCommand(renamed);
+    appendCommand(copyLog(renamed, "started"));
+
+    FileTrees.deleteTree(renamed);
+    assertRefused(Files.move(snapshot, renamed));
+  }
+
+  @Test
   void startsNewCopyAtPathOfDeletedCopy() throws IOException {
     Path copy = copyLog(original, "copy");
     for (int commandCount = 0; commandCount < 3; commandCount++) {
