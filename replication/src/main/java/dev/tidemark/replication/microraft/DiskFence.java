@@ -16,7 +16,8 @@ import org.slf4j.LoggerFactory;
  * written on its machine, but the log names the nonce of each member's last rejoin. A verified
  * server that meets another nonce for itself, in an entry, a manifest or a vote request, becomes
  * unverified before it stores or answers anything. So does one whose log lacks an entry that a
- * candidate knows it to have acknowledged: its marker was restored together with its disk.
+ * candidate or a leader knows it to have acknowledged: its marker was restored together with its
+ * disk.
  *
  * <p>It belongs to the Raft thread. journal/rejoin.md has the argument.
  */
@@ -76,7 +77,7 @@ final class DiskFence {
     }
     // A voter that was promoted after that index need not have acknowledged it.
     if (!request.exemptsReplica() || context.getConsensus().isVoter(selfId)) {
-      checkAcknowledgedIndex(request.unanimousIndex());
+      checkAcknowledgedIndex(request.unanimousIndex(), log.getTail().getLastIndex());
     }
     if (request.assignedNonce() != PeerMessage.VERIFIED && context.getGate().isVerified()) {
       LOG.info("Member {} is unverified until an election by every voter has ended", selfId);
@@ -84,14 +85,28 @@ final class DiskFence {
     }
   }
 
-  private void checkAcknowledgedIndex(long index) {
-    if (context.getGate().isVerified() && log.getTail().getLastIndex() < index && !isOverridden()) {
+  /**
+   * Checks a leader's {@code unanimousIndex} against the {@code lastIndex} that the log had before
+   * that append, which may refill it. A trusted disk is exempt, since it may be needed to commit.
+   */
+  void checkAppend(long unanimousIndex, long lastIndex) {
+    Consensus consensus = context.getConsensus();
+    if (lastIndex < unanimousIndex
+        && consensus.getMembersIndex() <= unanimousIndex
+        && consensus.isVoter(selfId)
+        && !log.isTrustedAtStart()) {
+      checkAcknowledgedIndex(unanimousIndex, lastIndex);
+    }
+  }
+
+  private void checkAcknowledgedIndex(long index, long lastIndex) {
+    if (context.getGate().isVerified() && lastIndex < index && !isOverridden()) {
       LOG.warn(
           "Member {} has acknowledged index {}, but its log ends at {}. Its machine was restored,"
               + " so it is unverified until it has caught up",
           selfId,
           index,
-          log.getTail().getLastIndex());
+          lastIndex);
       revokeVerification(createNonce());
     }
   }

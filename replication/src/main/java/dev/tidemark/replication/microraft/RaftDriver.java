@@ -41,6 +41,7 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
   private final LogListener listener;
   private final ScaledClock clock;
   private final RejoinGate gate;
+  private final DiskFence fence;
   private final PeerNetwork network;
   private final Handover handover;
   private final Elections elections;
@@ -73,7 +74,7 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
     // A standalone server has no peer that could verify it, and refuses a damaged log instead.
     verified = log.isVerifiedAtStart() || isStandalone();
     members = settings.initialMembers();
-    DiskFence fence = new DiskFence(this, settings.memberId(), thread::fail);
+    fence = new DiskFence(this, settings.memberId(), thread::fail);
     hello = new Hello(settings.getSelf(), fence.getProcessId(), 0, List.of());
     publishMembers();
     checkOwnAddresses();
@@ -185,7 +186,12 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
         if (append.degraded()) {
           handover.markDegraded();
         }
+        long lastIndex = log.getTail().getLastIndex();
+        fence.checkAppend(append.unanimousIndex(), lastIndex);
         consensus.handleMessage(sender, append);
+        // The entries may include this member's promotion. They are not yet written or
+        // acknowledged.
+        fence.checkAppend(append.unanimousIndex(), lastIndex);
         gate.onAdmission(append.term(), append.admission());
         if (append.unanimousIndex() <= consensus.getCommitIndex()) {
           log.recordUnanimousIndex(append.unanimousIndex());

@@ -162,7 +162,48 @@ class DiskFenceTest {
   }
 
   @Test
+  void leaderFencesRestoredMachineBeforeItCatchesUp() throws IOException {
+    startCluster(5);
+    commitAfterSnapshotWithMarker();
+
+    assertLeaderFencesOldDisk();
+  }
+
+  @Test
+  void leaderFencesMachineThatIsRestoredToBeforeItsPromotion() throws IOException {
+    promoteAfterSnapshotWithMarker();
+
+    assertLeaderFencesOldDisk();
+  }
+
+  /** A fenced member rejoins with a new nonce. */
+  private void assertLeaderFencesOldDisk() throws IOException {
+    long previousNonce = getCommittedNonce();
+    returnToOldMachine();
+    moved.start(false);
+    cluster.commit();
+    cluster.waitUntilCaughtUp();
+
+    waitUntil("the old disk has rejoined", () -> getCommittedNonce() != previousNonce);
+  }
+
+  private long getCommittedNonce() {
+    return ((MicroRaftLog) nodes.getFirst().getLog())
+        .getDurableLog()
+        .getTail()
+        .getCommitPoint()
+        .nonces()
+        .getNonce(moved.getMember().id());
+  }
+
+  @Test
   void machineThatIsRestoredToBeforeItsPromotionIsFenced() throws IOException {
+    promoteAfterSnapshotWithMarker();
+
+    assertOldDiskIsFencedAfterAddingReplica();
+  }
+
+  private void promoteAfterSnapshotWithMarker() throws IOException {
     startCluster(4);
     List<Member> members = new ArrayList<>(cluster.waitForLeader().getLog().getMembers());
     moved = cluster.addNode(false);
@@ -177,8 +218,6 @@ class DiskFenceTest {
     members.add(new Member(replica.id(), replica.clientAddress(), replica.peerAddress(), true));
     cluster.changeMembers(members);
     waitUntilUnanimous(commitAndGetIndex());
-
-    assertOldDiskIsFencedAfterAddingReplica();
   }
 
   private void assertOldDiskIsFencedAfterAddingReplica() throws IOException {
