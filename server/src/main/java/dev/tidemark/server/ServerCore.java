@@ -14,6 +14,7 @@ import dev.tidemark.server.commit.PrimaryRouter;
 import dev.tidemark.server.session.Barriers;
 import dev.tidemark.server.session.CatchUpReader;
 import dev.tidemark.server.session.ClientStatus;
+import dev.tidemark.server.session.LargeRecords;
 import dev.tidemark.server.session.SessionBudgets;
 import dev.tidemark.server.session.SessionContext;
 import dev.tidemark.server.session.SessionGroup;
@@ -130,6 +131,7 @@ public final class ServerCore {
             router,
             () -> draining,
             new SessionBudgets(settings.heapBytes()),
+            new LargeRecords(),
             new SuccessorTable(),
             clock.getClientClocks(),
             claimedOid::get,

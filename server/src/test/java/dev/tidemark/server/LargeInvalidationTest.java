@@ -4,7 +4,7 @@ import static dev.tidemark.server.ScriptedServer.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.protocol.Message.AllocateOids;
-import dev.tidemark.protocol.Message.KeepAlive;
+import dev.tidemark.protocol.Message.Invalidations;
 import dev.tidemark.protocol.Message.Ping;
 import dev.tidemark.protocol.Message.Pong;
 import dev.tidemark.protocol.Write;
@@ -21,27 +21,37 @@ class LargeInvalidationTest {
   /** With the smaller tail, the record comes from the change log. */
   @ParameterizedTest
   @ValueSource(ints = {64 << 10, 4 << 20})
-  void largeRecordWaitsForBufferMemoryAndNoPongPassesIt(int changeTailBytes) {
+  void cursorsAtDifferentTidsSendOneArrayAndNoPongPassesIt(int changeTailBytes) {
     ScriptedServer server = new ScriptedServer(1 << 30, changeTailBytes);
     Client writer = server.connect();
     Client reader = server.connect();
-    long startTid = reader.watermark;
-    reader.largeFrameFits = false;
+    Ping ping = new Ping(0, reader.watermark, Long.MAX_VALUE, true);
+    writer.submit(ping);
+    reader.submit(ping);
+    reader.received.clear();
+    reader.setWritable(false);
     writer.call(new AllocateOids(1, (long) OID_COUNT * OID_STRIDE));
-    long tid =
+    writer.commit(write(2, Write.CREATE));
+    long largeTid =
         writer.commit(
             LongStream.range(0, OID_COUNT)
                 .mapToObj(index -> write(1 + index * OID_STRIDE, Write.CREATE))
                 .toArray(Write[]::new));
-    reader.submit(new Ping(0, startTid, Long.MAX_VALUE, true));
-    server.scheduler.runFor(Duration.ofSeconds(1));
-
-    assertThat(reader.watermark).isEqualTo(startTid);
-    assertThat(reader.received).noneMatch(Pong.class::isInstance).endsWith(new KeepAlive());
-
-    reader.largeFrameFits = true;
-    reader.onPong = () -> assertThat(reader.watermark).isEqualTo(tid);
+    long lastTid = writer.commit(write(3, Write.CREATE));
+    reader.onPong = () -> assertThat(reader.watermark).isEqualTo(lastTid);
+    reader.submit(ping);
+    reader.setWritable(true);
     server.scheduler.runFor(Duration.ofMillis(100));
+
     assertThat(reader.received).anyMatch(Pong.class::isInstance);
+    assertThat(findRecords(reader, largeTid)).isSameAs(findRecords(writer, largeTid));
+  }
+
+  private static byte[] findRecords(Client client, long lastTid) {
+    return client.received.stream()
+        .filter(message -> message instanceof Invalidations batch && batch.lastTid() == lastTid)
+        .map(message -> ((Invalidations) message).records())
+        .findFirst()
+        .orElseThrow();
   }
 }

@@ -231,7 +231,6 @@ final class ScriptedServer {
     /** The socket is full after this many more parts of a summary. */
     int writablePartCount = Integer.MAX_VALUE;
 
-    boolean largeFrameFits = true;
     Runnable onPong = () -> {};
 
     Client(Message hello, Role role) {
@@ -348,11 +347,6 @@ final class ScriptedServer {
     @Override
     public boolean isWritable() {
       return writable;
-    }
-
-    @Override
-    public boolean canBufferLargeFrame(int frameBytes) {
-      return largeFrameFits;
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.tidemark.storage;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.Message.Invalidations;
+import dev.tidemark.protocol.wire.Frames;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.function.Predicate;
@@ -41,7 +42,9 @@ interface ChangeRecords {
     long[] lastTid = {afterTid};
     Visitor collector =
         (tid, _, bytes, offset, length, _) -> {
-          if (tid > maxTid) {
+          // A large record is a batch of its own, which connections share.
+          if (tid > maxTid
+              || (records.size() > 0 && records.size() + length > Frames.LARGE_FRAME_BYTES)) {
             return false;
           }
           records.write(bytes, offset, length);

@@ -182,11 +182,6 @@ final class FaultInjector implements TidemarkServer.Interceptor {
     }
 
     @Override
-    public boolean canBufferLargeFrame(int frameBytes) {
-      return delegate.canBufferLargeFrame(frameBytes);
-    }
-
-    @Override
     public long getUnsentBytes() {
       return delegate.getUnsentBytes();
     }

@@ -1,11 +1,10 @@
 package dev.tidemark.protocol.transport;
 
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the memory of the connections that one event loop, which owns it, has accepted. Above half
@@ -13,12 +12,9 @@ import java.util.concurrent.TimeUnit;
  * connections shrink their buffers to their contents. If that frees too little, those that have
  * transferred nothing for the longest time are closed.
  *
- * <p>Large frames that are in transfer share a quarter of the capacity, and further ones wait, so
- * they do not evict each other. A stalled one delays no other, and may be evicted.
+ * <p>Connections that send the same array, on any event loop, are charged equal parts of it.
  */
 final class BufferBudget {
-  private static final long FRAME_STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
-
   /** A connection. Neither method may update an account. */
   interface Holder {
     /** Frees unused buffer space, and returns the bytes that remain. */
@@ -31,10 +27,10 @@ final class BufferBudget {
   /** The charge of one {@link Holder}. */
   final class Account {
     private final Holder holder;
+    private byte @Nullable [] sharedArray;
+    private long exclusiveBytes;
     private long chargedBytes;
     private long lastTransferredBytes;
-    private long unsentFrameBytes;
-    private long frameProgressNanos;
 
     private Account(Holder holder) {
       this.holder = holder;
@@ -59,22 +55,23 @@ final class BufferBudget {
       }
     }
 
-    /** Notes the unsent bytes up to the end of the holder's last large frame. */
-    void recordLargeFrameProgress(long unsentBytes, long nowNanos) {
-      if (unsentBytes == 0) {
-        largeFrameSenders.remove(this);
-      } else if (unsentBytes != unsentFrameBytes) {
-        largeFrameSenders.add(this);
-        frameProgressNanos = nowNanos;
+    /** Sets the array that the holder refers to. The caller then calls {@link #updateCharge}. */
+    @SuppressWarnings("ReferenceEquality") // Only the same instance shares memory.
+    void setSharedArray(byte @Nullable [] array) {
+      if (array == sharedArray) {
+        return;
       }
-      unsentFrameBytes = unsentBytes;
-    }
-
-    boolean canBufferLargeFrame(int frameBytes, long nowNanos) {
-      largeFrameSenders.removeIf(
-          sender -> nowNanos - sender.frameProgressNanos > FRAME_STALL_NANOS);
-      long activeBytes = largeFrameSenders.stream().mapToLong(sender -> sender.chargedBytes).sum();
-      return activeBytes == 0 || activeBytes + frameBytes <= capacityBytes / 4;
+      if (sharedArray != null) {
+        sharedArrays.removeReference(sharedArray);
+        sharingAccounts.remove(this);
+      }
+      sharedArray = array;
+      if (array != null) {
+        sharedArrays.addReference(array);
+        // A stalled holder does not update its charge when the others release its array.
+        sharingAccounts.forEach(account -> account.setCharge(account.exclusiveBytes));
+        sharingAccounts.add(this);
+      }
     }
 
     boolean isUnderPressure() {
@@ -82,23 +79,27 @@ final class BufferBudget {
     }
 
     private void setCharge(long heldBytes) {
+      exclusiveBytes = heldBytes;
+      long sharedBytes = sharedArray == null ? 0 : sharedArrays.getBytesPerReference(sharedArray);
       // One frame may exceed the whole budget, and must still be sent.
-      long bytes = Math.min(heldBytes, capacityBytes / 2);
+      long bytes = Math.min(heldBytes + sharedBytes, capacityBytes / 2);
       usedBytes += bytes - chargedBytes;
       chargedBytes = bytes;
     }
   }
 
   private final long capacityBytes;
+  private final SharedArrays sharedArrays;
 
   /** The accounts with a charge. The first has gone longest without progress. */
   private final SequencedSet<Account> accounts = new LinkedHashSet<>();
 
-  private final Set<Account> largeFrameSenders = new HashSet<>();
+  private final Set<Account> sharingAccounts = new LinkedHashSet<>();
   private long usedBytes;
 
-  BufferBudget(long capacityBytes) {
+  BufferBudget(long capacityBytes, SharedArrays sharedArrays) {
     this.capacityBytes = capacityBytes;
+    this.sharedArrays = sharedArrays;
   }
 
   Account openAccount(Holder holder) {
@@ -116,6 +117,7 @@ final class BufferBudget {
       Account account = candidates.next();
       if (account.chargedBytes >= minEvictedBytes) {
         candidates.remove();
+        account.setSharedArray(null);
         account.setCharge(0);
         account.holder.evictConnection();
       }

@@ -1,12 +1,10 @@
 package dev.tidemark.protocol.transport;
 
 import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.wire.Frames;
 
 /** One ordered, bidirectional message stream, confined to its {@link #getScheduler() scheduler}. */
 public interface Connection {
-  /** A frame above this size, such as the invalidation of a large commit, is a large frame. */
-  int LARGE_FRAME_BYTES = 256 << 10;
-
   Scheduler getScheduler();
 
   String getRemoteAddress();
@@ -34,15 +32,7 @@ public interface Connection {
     return isWritable();
   }
 
-  /**
-   * Returns whether a server's buffers have the memory for a large frame of {@code frameBytes},
-   * beside those that other connections are sending. No event follows, so the caller polls.
-   */
-  default boolean canBufferLargeFrame(int frameBytes) {
-    return true;
-  }
-
-  /** Returns whether a part of a large frame has arrived. */
+  /** Returns whether a part of a frame above {@link Frames#LARGE_FRAME_BYTES} has arrived. */
   default boolean isReceivingLargeFrame() {
     return false;
   }

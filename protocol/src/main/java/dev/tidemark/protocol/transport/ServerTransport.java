@@ -88,11 +88,13 @@ public final class ServerTransport implements Connector, AutoCloseable {
       Duration stallTimeout) {
     this.threadName = threadName;
     this.stallTimeout = stallTimeout;
+    SharedArrays sharedArrays = new SharedArrays();
     try {
       for (int index = 0; index < threadCount; index++) {
         loops.add(new ServerEventLoop(threadName + "-" + index, pollNanos, failureHandler));
         bufferBudgets.put(
-            loops.getLast(), new BufferBudget(HeapShare.CONNECTIONS.getBytes() / threadCount));
+            loops.getLast(),
+            new BufferBudget(HeapShare.CONNECTIONS.getBytes() / threadCount, sharedArrays));
       }
     } catch (IOException failure) {
       close();

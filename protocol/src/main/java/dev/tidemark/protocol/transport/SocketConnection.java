@@ -9,6 +9,7 @@ import dev.tidemark.protocol.tls.TlsStream;
 import dev.tidemark.protocol.wire.ByteBuffers;
 import dev.tidemark.protocol.wire.FrameReader;
 import dev.tidemark.protocol.wire.FrameWriter;
+import dev.tidemark.protocol.wire.Frames;
 import dev.tidemark.protocol.wire.MalformedFrameException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -96,9 +97,6 @@ public final class SocketConnection implements Connection {
   private boolean writableEventPending;
   private boolean resumeScheduled;
   private long resumeScheduledNanos;
-
-  /** The value of {@link #sentBytes} at the end of the last unsent large frame, or 0. */
-  private long largeFrameEndOffset;
 
   private long queuedRequestBytes;
   private long receivedBytes;
@@ -203,11 +201,7 @@ public final class SocketConnection implements Connection {
     if (closeReason != null) {
       return;
     }
-    int previousBytes = writer.getBufferedBytes();
     writer.write(requestId, message);
-    if (writer.getBufferedBytes() - previousBytes > LARGE_FRAME_BYTES) {
-      largeFrameEndOffset = sentBytes + writer.getBufferedBytes();
-    }
     if (writer.getBufferedBytes() >= MAX_UNFLUSHED_BYTES) {
       writeFrames();
       updateInterest();
@@ -236,24 +230,19 @@ public final class SocketConnection implements Connection {
 
   @Override
   public boolean isWritable() {
-    return getUnsentBytes() < HIGH_WATER_BYTES && !congested;
+    return getUnsentBytes() < HIGH_WATER_BYTES && !congested && !writer.hasSharedArray();
   }
 
   @Override
   public boolean isOrderedWritable() {
-    return writer.getBufferedBytes() < HIGH_WATER_BYTES;
-  }
-
-  @Override
-  public boolean canBufferLargeFrame(int frameBytes) {
-    return account == null || account.canBufferLargeFrame(frameBytes, scheduler.getNanos());
+    return writer.getBufferedBytes() < HIGH_WATER_BYTES && !writer.hasSharedArray();
   }
 
   @Override
   public boolean isReceivingLargeFrame() {
     return preambleReceived
         && input.remaining() >= Integer.BYTES
-        && input.getInt(input.position()) > LARGE_FRAME_BYTES;
+        && input.getInt(input.position()) > Frames.LARGE_FRAME_BYTES;
   }
 
   @Override
@@ -506,6 +495,7 @@ public final class SocketConnection implements Connection {
   private boolean isWritableEventDue() {
     return writableEventPending
         && !congested
+        && !writer.hasSharedArray()
         && closeReason == null
         && getUnsentBytes() < LOW_WATER_BYTES;
   }
@@ -535,11 +525,7 @@ public final class SocketConnection implements Connection {
 
   private void updateCharge() {
     if (account != null) {
-      if (largeFrameEndOffset != 0) {
-        long unsentBytes = closeReason == null ? Math.max(0, largeFrameEndOffset - sentBytes) : 0;
-        account.recordLargeFrameProgress(unsentBytes, scheduler.getNanos());
-        largeFrameEndOffset = unsentBytes == 0 ? 0 : largeFrameEndOffset;
-      }
+      account.setSharedArray(closeReason == null ? writer.getSharedArray() : null);
       // Requests from a client that reads no reply are no progress.
       account.updateCharge(getHeldBytes(), socketFull ? sentBytes : sentBytes + receivedBytes);
     }

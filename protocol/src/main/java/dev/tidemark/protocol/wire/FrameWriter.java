@@ -2,6 +2,7 @@ package dev.tidemark.protocol.wire;
 
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Bulk;
+import dev.tidemark.protocol.Message.Invalidations;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
@@ -30,12 +31,21 @@ public final class FrameWriter {
   /** The bytes at the start of the buffer that have been sent. */
   private int sentBytes;
 
+  /** The unsent records of a large invalidation. Other connections send the same array. */
+  private @Nullable ByteBuffer sharedRecords;
+
+  /** The unsent bytes of the buffer that precede {@link #sharedRecords}. */
+  private int precedingBytes;
+
   /** Creates a writer whose first bytes are the preamble. */
   public FrameWriter() {
     fields.buffer.putInt(Frames.MAGIC).putShort((short) Frames.VERSION);
   }
 
-  /** Appends a frame, or queues a large bulk message for {@link #writeChunk}. */
+  /**
+   * Appends a frame, or queues a large bulk message for {@link #writeChunk}. The records of a large
+   * invalidation are not copied, unless {@link #hasSharedArray} is already true.
+   */
   public void write(long requestId, Message message) {
     if (message instanceof Bulk bulk && MessageEncoder.estimateBytes(bulk) > Frames.CHUNK_BYTES) {
       ChunkedMessage chunked = new ChunkedMessage(requestId, bulk);
@@ -45,8 +55,17 @@ public final class FrameWriter {
       return;
     }
     int frameIndex = beginFrame(requestId);
-    MessageEncoder.encode(message, fields);
-    endFrame(frameIndex);
+    if (message instanceof Invalidations batch
+        && batch.records().length > Frames.LARGE_FRAME_BYTES
+        && !hasSharedArray()) {
+      MessageEncoder.encodeInvalidationsHeader(batch, fields.putEnum(MessageType.INVALIDATIONS));
+      endFrame(frameIndex, batch.records().length);
+      precedingBytes = getBufferedBytes();
+      sharedRecords = ByteBuffer.wrap(batch.records());
+    } else {
+      MessageEncoder.encode(message, fields);
+      endFrame(frameIndex, 0);
+    }
   }
 
   /** Appends one chunk, taking the lanes in turn. Requires {@link #getChunkedBytes} above 0. */
@@ -63,7 +82,7 @@ public final class FrameWriter {
     int frameIndex = beginFrame(message.requestId);
     fields.putEnum(MessageType.CHUNK).putUnsignedByte(lane).putBoolean(last);
     message.transferTo(fields.reserveBytes(byteCount), byteCount);
-    endFrame(frameIndex);
+    endFrame(frameIndex, 0);
     chunkedBytes -= byteCount;
     countedMessageBytes -= last ? getCountedBytes(message) : 0;
     lanes[lane] = last ? null : message;
@@ -71,7 +90,19 @@ public final class FrameWriter {
 
   /** Returns the size of the frames that have not been sent. */
   public int getBufferedBytes() {
-    return fields.buffer.position() - sentBytes;
+    return fields.buffer.position()
+        - sentBytes
+        + (sharedRecords == null ? 0 : sharedRecords.remaining());
+  }
+
+  public boolean hasSharedArray() {
+    return sharedRecords != null;
+  }
+
+  /** Returns the array that an unsent frame refers to, which {@link #getHeldBytes} excludes. */
+  @SuppressWarnings("ByteBufferBackingArray") // The buffer wraps the whole array.
+  public byte @Nullable [] getSharedArray() {
+    return sharedRecords == null ? null : sharedRecords.array();
   }
 
   /** Returns the bytes of large messages that are not framed yet. */
@@ -93,11 +124,30 @@ public final class FrameWriter {
 
   /** Removes as many of the buffered bytes as {@code channel} accepts, and returns that number. */
   public int drainTo(WritableByteChannel channel) throws IOException {
+    int byteCount = 0;
+    ByteBuffer records = sharedRecords;
+    if (records != null) {
+      if (precedingBytes > 0) {
+        byteCount = drainBuffer(channel, precedingBytes);
+        precedingBytes -= byteCount;
+      }
+      if (precedingBytes == 0) {
+        byteCount += channel.write(records);
+      }
+      if (records.hasRemaining()) {
+        return byteCount;
+      }
+      sharedRecords = null;
+    }
+    return byteCount + drainBuffer(channel, getBufferedBytes());
+  }
+
+  private int drainBuffer(WritableByteChannel channel, int maxBytes) throws IOException {
     ByteBuffer buffer = fields.buffer;
     int endIndex = buffer.position();
     int byteCount;
     try {
-      byteCount = channel.write(buffer.flip().position(sentBytes));
+      byteCount = channel.write(buffer.limit(sentBytes + maxBytes).position(sentBytes));
       sentBytes += byteCount;
     } finally {
       buffer.clear().position(endIndex);
@@ -114,7 +164,15 @@ public final class FrameWriter {
 
   /** Removes and returns all buffered bytes. */
   public byte[] takeBytes() {
-    byte[] bytes = Arrays.copyOfRange(fields.buffer.array(), sentBytes, fields.buffer.position());
+    byte[] bytes = new byte[getBufferedBytes()];
+    ByteBuffer destination = ByteBuffer.wrap(bytes);
+    ByteBuffer unsent = fields.buffer.flip().position(sentBytes);
+    if (sharedRecords != null) {
+      ByteBuffers.transferBytes(unsent, destination, precedingBytes);
+      destination.put(sharedRecords);
+      sharedRecords = null;
+    }
+    destination.put(unsent);
     fields.buffer.clear();
     sentBytes = 0;
     return bytes;
@@ -124,6 +182,7 @@ public final class FrameWriter {
   public void discard() {
     fields.buffer = ByteBuffer.allocate(0);
     sentBytes = 0;
+    sharedRecords = null;
     waitingForLane.clear();
     Arrays.fill(lanes, null);
     chunkedBytes = 0;
@@ -154,7 +213,8 @@ public final class FrameWriter {
     return frameIndex;
   }
 
-  private void endFrame(int frameIndex) {
-    fields.buffer.putInt(frameIndex, fields.buffer.position() - frameIndex - Integer.BYTES);
+  private void endFrame(int frameIndex, int sharedBytes) {
+    fields.buffer.putInt(
+        frameIndex, fields.buffer.position() - frameIndex - Integer.BYTES + sharedBytes);
   }
 }

@@ -23,6 +23,9 @@ public final class Frames {
   /** The longest frame that a client accepts: an invalidation or conflict of the largest commit. */
   public static final int MAX_FRAME_BYTES_TO_CLIENT = 33 << 20;
 
+  /** A frame above this size, such as the invalidation of a large commit, is a large frame. */
+  public static final int LARGE_FRAME_BYTES = 256 << 10;
+
   /** The longest chunked message: the largest commit with its per-object fields. */
   public static final int MAX_MESSAGE_BYTES = Limits.MAX_COMMIT_BYTES + (96 << 20);
 

@@ -216,7 +216,13 @@ final class MessageEncoder {
   }
 
   private static void encodeInvalidations(Invalidations batch, FieldWriter out) {
-    out.putLong(batch.previousTid()).putLong(batch.lastTid()).putBytes(batch.records());
+    encodeInvalidationsHeader(batch, out);
+    out.appendArray(batch.records());
+  }
+
+  /** Encodes the fields of {@code batch} that precede the contents of its records. */
+  static void encodeInvalidationsHeader(Invalidations batch, FieldWriter out) {
+    out.putLong(batch.previousTid()).putLong(batch.lastTid()).putInt(batch.records().length);
   }
 
   private static void encodeVersions(List<Version> versions, FieldWriter out) {

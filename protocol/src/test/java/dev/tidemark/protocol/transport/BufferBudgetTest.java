@@ -5,15 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.AdminReply;
 import dev.tidemark.protocol.Message.AdminRequest;
+import dev.tidemark.protocol.Message.Invalidations;
 import dev.tidemark.protocol.wire.ByteBuffers;
 import dev.tidemark.protocol.wire.FrameReader;
 import dev.tidemark.protocol.wire.FrameWriter;
 import dev.tidemark.protocol.wire.Frames;
 import dev.tidemark.protocol.wire.ReassemblyBudget;
-import dev.tidemark.testing.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
@@ -22,7 +23,7 @@ import org.junit.jupiter.api.Test;
 
 /** Connections that echo 40 KB over in-memory sockets, within a budget of 1 MiB. */
 class BufferBudgetTest {
-  private final BufferBudget budget = new BufferBudget(1 << 20);
+  private final BufferBudget budget = new BufferBudget(1 << 20, new SharedArrays());
   private final Random random = new Random(1);
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private long nowNanos;
@@ -77,69 +78,77 @@ class BufferBudgetTest {
   }
 
   @Test
-  void largeFrameWaitsOnlyWhileAnotherMakesProgress() {
-    int frameBytes = 300_000;
-    Peer receiving = new Peer();
-    Connection waiting = new Peer().connection;
-    assertThat(receiving.connection.canBufferLargeFrame(frameBytes)).isTrue();
-    receiving.reply = ByteBuffer.allocate(2 * frameBytes).limit(0);
-    receiving.connection.send(0, new Message.Invalidations(1, 2, new byte[frameBytes]));
-    assertThat(waiting.canBufferLargeFrame(frameBytes)).isFalse();
+  void slowReceiversDoNotDelayTheLargeFrameOfAFastOne() {
+    Message batch = createLargeBatch();
+    List<Peer> slowPeers = Stream.generate(Peer::new).limit(40).toList();
+    slowPeers.forEach(peer -> peer.sendMessages(batch));
+    Peer fastPeer = new Peer();
+    fastPeer.sendMessages(batch);
+    fastPeer.transferBytes(0, Integer.MAX_VALUE);
 
-    nowNanos += Duration.ofSeconds(2).toNanos();
-    receiving.transferBytes(0, 0);
-    assertThat(waiting.canBufferLargeFrame(frameBytes)).as("after a stall").isTrue();
-    receiving.transferBytes(0, 1000);
-    assertThat(waiting.canBufferLargeFrame(frameBytes)).as("after progress").isFalse();
-    receiving.transferBytes(0, Integer.MAX_VALUE);
-    assertThat(waiting.canBufferLargeFrame(frameBytes)).as("after the last byte").isTrue();
-  }
-
-  @Test
-  @ExpectedFailure(bug = 182, message = "admission beside a slow receiver")
-  void slowReceiverDelaysOtherLargeFramesForAtMostThreeSeconds() {
-    int frameBytes = 300_000;
-    Peer slow = new Peer();
-    Connection fast = new Peer().connection;
-    slow.reply = ByteBuffer.allocate(2 * frameBytes).limit(0);
-    slow.connection.send(0, new Message.Invalidations(1, 2, new byte[frameBytes]));
-    for (int second = 1; second <= 3; second++) {
-      nowNanos += Duration.ofSeconds(1).toNanos();
-      slow.transferBytes(0, 1000);
-    }
-
-    assertThat(fast.canBufferLargeFrame(frameBytes))
-        .as("admission beside a slow receiver")
-        .isTrue();
+    assertThat(fastPeer.hasReceivedReply()).isTrue();
+    assertThat(slowPeers).noneMatch(peer -> peer.connection.isClosed());
   }
 
   /** The sockets share 32 KiB/s round-robin, in the 64 KiB steps of {@code TCP_NOTSENT_LOWAT}. */
   @Test
-  @ExpectedFailure(bug = 189, message = "evicted slow receivers")
   void slowReceiversOfLargeFramesDoNotEvictEachOther() {
-    int frameBytes = 300_000;
+    Message batch = createLargeBatch();
     List<Peer> peers = Stream.generate(Peer::new).limit(8).toList();
-    Queue<Peer> waitingPeers = new ArrayDeque<>(peers);
-    Queue<Peer> receivingPeers = new ArrayDeque<>();
-    for (int step = 1; step <= 2000; step++) {
-      nowNanos += Duration.ofMillis(50).toNanos();
-      Peer next = waitingPeers.peek();
-      if (next != null && next.connection.canBufferLargeFrame(frameBytes)) {
-        receivingPeers.add(waitingPeers.remove());
-        next.reply = ByteBuffer.allocate(2 * frameBytes).limit(0);
-        next.connection.send(0, new Message.Invalidations(1, 2, new byte[frameBytes]));
-      }
-      if (step % 40 == 0 && !receivingPeers.isEmpty()) {
-        Peer receiver = receivingPeers.remove();
-        receiver.transferBytes(0, 64 << 10);
-        if (receiver.reply.position() <= frameBytes) {
-          receivingPeers.add(receiver);
-        }
-      }
+    peers.forEach(peer -> peer.sendMessages(batch));
+    for (int step = 0; step < 50; step++) {
+      nowNanos += Duration.ofSeconds(2).toNanos();
+      peers.get(step % peers.size()).transferBytes(0, 64 << 10);
     }
 
     assertThat(peers).as("evicted slow receivers").noneMatch(peer -> peer.connection.isClosed());
-    assertThat(peers).allMatch(peer -> peer.reply.position() > frameBytes);
+    assertThat(peers).allMatch(Peer::hasReceivedReply);
+  }
+
+  @Test
+  void stalledReceiverIsChargedTheWholeArrayOnceTheOthersHaveReceivedIt() {
+    List<Peer> stalledPeers = Stream.generate(Peer::new).limit(10).toList();
+    for (Peer stalledPeer : stalledPeers) {
+      Message batch = createLargeBatch();
+      List<Peer> fastPeers = Stream.generate(Peer::new).limit(20).toList();
+      fastPeers.forEach(peer -> peer.sendMessages(batch));
+      stalledPeer.sendMessages(batch);
+      fastPeers.forEach(peer -> peer.transferBytes(0, Integer.MAX_VALUE));
+      assertThat(fastPeers).allMatch(Peer::hasReceivedReply);
+    }
+
+    assertThat(stalledPeers).filteredOn(peer -> !peer.connection.isClosed()).hasSizeBetween(1, 3);
+  }
+
+  @Test
+  void framesKeepTheirOrderAroundASharedArray() {
+    Invalidations batch = createLargeBatch();
+    Message[] messages = {new Message.Pong(1), batch, new Message.Pong(2), createLargeBatch()};
+    Peer peer = new Peer();
+    peer.transferBytes(1_000, 0);
+    peer.sendMessages(messages);
+    while (peer.reply.position() < batch.records().length) {
+      assertThat(peer.connection.isOrderedWritable()).isFalse();
+      peer.transferBytes(0, 1 + peer.reply.position() / 100);
+    }
+    peer.transferBytes(0, Integer.MAX_VALUE);
+
+    assertThat(peer.hasReceivedReply()).isTrue();
+    assertThat(peer.writableEventCount).isOne();
+    FrameReader reader = new FrameReader(Frames.MAX_FRAME_BYTES_TO_CLIENT, new ReassemblyBudget(0));
+    assertThat(FrameReader.readPreamble(peer.reply.flip())).isTrue();
+    for (Message expected : messages) {
+      assertThat(reader.read(peer.reply))
+          .usingRecursiveComparison()
+          .withEqualsForType(Arrays::equals, byte[].class)
+          .isEqualTo(expected);
+    }
+  }
+
+  private Invalidations createLargeBatch() {
+    byte[] records = new byte[300_000];
+    random.nextBytes(records);
+    return new Invalidations(1, 2, records);
   }
 
   /** The limit of each buffer is what the network has let through so far. */
@@ -154,7 +163,7 @@ class BufferBudgetTest {
             Duration.ofMinutes(1));
     int writableEventCount;
     private final ByteBuffer request;
-    private final ByteBuffer expectedReply;
+    private ByteBuffer expectedReply;
     private ByteBuffer reply;
 
     Peer() {
@@ -165,6 +174,13 @@ class BufferBudgetTest {
       reply = ByteBuffer.allocate(expectedReply.capacity()).limit(0);
       connection.setBudget(budget);
       connection.start(this, null);
+    }
+
+    void sendMessages(Message... messages) {
+      expectedReply = encodeStream(messages);
+      reply = ByteBuffer.allocate(expectedReply.capacity()).limit(0);
+      Stream.of(messages).forEach(message -> connection.send(1, message));
+      connection.flush();
     }
 
     void transferBytes(long requestBytes, long replyBytes) {
@@ -180,9 +196,9 @@ class BufferBudgetTest {
       return reply.duplicate().flip().equals(expectedReply);
     }
 
-    private static ByteBuffer encodeStream(Message message) {
+    private static ByteBuffer encodeStream(Message... messages) {
       FrameWriter writer = new FrameWriter();
-      writer.write(1, message);
+      Stream.of(messages).forEach(message -> writer.write(1, message));
       return ByteBuffer.wrap(writer.takeBytes());
     }
 

@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class CatchUpStream {
   private static final long CONTENDED_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-  private static final long BUFFER_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** {@code remainder} is what follows {@code message} in its summary, if anything. */
   private record Item(Message message, int sizeBytes, @Nullable Summary remainder) {}
@@ -42,10 +41,6 @@ final class CatchUpStream {
   /** Exists from the request of a read until its last item is sent or dropped. */
   private @Nullable Reservation reservation;
 
-  /** The size of the large batch that waits for buffer memory, or 0. */
-  private int waitingFrameBytes;
-
-  private boolean bufferPollScheduled;
   private long afterTid;
   private boolean readRunning;
   private boolean expired;
@@ -74,39 +69,7 @@ final class CatchUpStream {
 
   /** Returns whether the connection has room for the next stream message. */
   boolean canSend() {
-    return (isInSummary() ? connection.isWritable() : connection.isOrderedWritable())
-        && (waitingFrameBytes == 0 || connection.canBufferLargeFrame(waitingFrameBytes));
-  }
-
-  /**
-   * Returns whether the server's buffers have the memory for {@code message}. If not, {@link
-   * #canSend} is false until they have, and {@code onProgress} runs periodically.
-   */
-  boolean tryAdmitMessage(Message message) {
-    int frameBytes = message instanceof Invalidations batch ? batch.records().length : 0;
-    boolean admitted =
-        frameBytes <= Connection.LARGE_FRAME_BYTES || connection.canBufferLargeFrame(frameBytes);
-    waitingFrameBytes = admitted ? 0 : frameBytes;
-    scheduleBufferPoll();
-    return admitted;
-  }
-
-  private void scheduleBufferPoll() {
-    if (waitingFrameBytes != 0 && !bufferPollScheduled) {
-      bufferPollScheduled = true;
-      scheduler.schedule(BUFFER_POLL_NANOS, this::pollBuffers);
-    }
-  }
-
-  private void pollBuffers() {
-    bufferPollScheduled = false;
-    if (waitingFrameBytes != 0 && !closed) {
-      if (connection.isOrderedWritable()) {
-        connection.send(0, new KeepAlive());
-      }
-      onProgress.run();
-      scheduleBufferPoll();
-    }
+    return isInSummary() ? connection.isWritable() : connection.isOrderedWritable();
   }
 
   /** Returns whether the change log no longer holds the next message. */
@@ -131,11 +94,8 @@ final class CatchUpStream {
     startReadIfGranted();
   }
 
-  /** Removes the next message, which the caller must send. Returns null if it is not admitted. */
-  @Nullable Message takeMessage() {
-    if (!tryAdmitMessage(items.element().message())) {
-      return null;
-    }
+  /** Removes the next message, which the caller must send. */
+  Message takeMessage() {
     Item item = items.remove();
     if (summary != null) {
       context.counters().catchUpBytes.add(item.sizeBytes());

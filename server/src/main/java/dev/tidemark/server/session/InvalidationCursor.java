@@ -7,7 +7,6 @@ import dev.tidemark.protocol.Message.Pong;
 import dev.tidemark.protocol.transport.Connection;
 import java.util.Comparator;
 import java.util.PriorityQueue;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One connection's position in the change log, and the replies that must follow a TID (I6). The
@@ -130,21 +129,19 @@ final class InvalidationCursor {
       if (batch == null) {
         catchUp.requestRead(sentTid, summariesAllowed);
       } else {
-        sendMessage(catchUp.tryAdmitMessage(batch) ? batch : null);
+        sendMessage(batch);
       }
     }
   }
 
-  /** {@code message} is null if it waits for buffer memory. */
-  private void sendMessage(@Nullable Message message) {
-    if (message == null) {
-      socketFull = true;
+  private void sendMessage(Message message) {
+    if (message instanceof Invalidations batch) {
+      connection.send(0, context.largeRecords().internBatch(batch));
+      sentTid = batch.lastTid();
       return;
     }
     connection.send(0, message);
-    if (message instanceof Invalidations batch) {
-      sentTid = batch.lastTid();
-    } else if (message instanceof ChangeSummary summary && summary.last()) {
+    if (message instanceof ChangeSummary summary && summary.last()) {
       sentTid = summary.lastTid();
     }
   }

@@ -30,6 +30,7 @@ public record SessionContext(
     PrimaryRouter router,
     BooleanSupplier draining,
     SessionBudgets budgets,
+    LargeRecords largeRecords,
     SuccessorTable successors,
     ClientClocks clientClocks,
     LongSupplier claimedOid,

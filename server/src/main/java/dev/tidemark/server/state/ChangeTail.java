@@ -1,6 +1,7 @@
 package dev.tidemark.server.state;
 
 import dev.tidemark.protocol.Message.Invalidations;
+import dev.tidemark.protocol.wire.Frames;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +56,8 @@ public final class ChangeTail {
 
   /**
    * Returns about {@code maxBytes} of the records after {@code afterTid}, which is below {@link
-   * #getLastTid}, or null if they are no longer in memory.
+   * #getLastTid}, or null if they are no longer in memory. A batch above {@link
+   * Frames#LARGE_FRAME_BYTES} is one record, if {@code maxBytes} is below that.
    */
   public synchronized @Nullable Invalidations read(long afterTid, int maxBytes) {
     Invalidations batch = lastBatch;
@@ -68,6 +70,9 @@ public final class ChangeTail {
     int found = Arrays.binarySearch(tids, 0, lastIndex + 1, afterTid);
     int first = found >= 0 ? found : -found - 2;
     int last = findFirstEndingAtOrAfter(ends[first] + maxBytes);
+    if (ends[last] - ends[first] > Frames.LARGE_FRAME_BYTES && last > first + 1) {
+      last--;
+    }
     batch =
         new Invalidations(
             afterTid, tids[last], Arrays.copyOfRange(records, ends[first], ends[last]));
