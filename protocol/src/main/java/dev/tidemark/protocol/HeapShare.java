@@ -17,10 +17,10 @@ public enum HeapShare {
   RECENT_KEYS(10, Long.MAX_VALUE),
 
   /** The handshakes, buffers and queued requests of accepted connections. */
-  CONNECTIONS(9, 4L << 30),
+  CONNECTIONS(8, 4L << 30),
 
   /** Replies above 1 MiB, from before they are read until they are sent. */
-  LARGE_REPLIES(4, 256L << 20),
+  LARGE_REPLIES(3, 256L << 20),
 
   /** Smaller replies that are read from disk, other than those with objects of up to 64 KiB. */
   SMALL_REPLIES(2, 256L << 20),
@@ -29,10 +29,19 @@ public enum HeapShare {
   COMMAND_REPLIES(1, 64L << 20),
 
   /** Change summaries and exact records for clients that are behind. Half of it is a cache. */
-  CATCH_UP(4, 256L << 20),
+  CATCH_UP(3, 256L << 20),
 
   /** The newest entries of the replicated log, for the state machine and for lagging followers. */
   LOG_TAIL(2, 64L << 20),
+
+  /** The newest invalidation records, with their index. */
+  CHANGE_TAIL(1, 3L << 30),
+
+  /** The primary's memory of recently added references. */
+  RECENT_REFERENCES(1, 1L << 30),
+
+  /** The table that predicts loads. */
+  SUCCESSORS(1, 32L << 20),
 
   /** Intact copies of damaged superseded versions. */
   REPAIRED_HISTORY(1, 128L << 20),

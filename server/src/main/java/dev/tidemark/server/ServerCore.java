@@ -19,6 +19,7 @@ import dev.tidemark.server.session.SessionBudgets;
 import dev.tidemark.server.session.SessionContext;
 import dev.tidemark.server.session.SessionGroup;
 import dev.tidemark.server.session.SuccessorTable;
+import dev.tidemark.server.state.ChangeTail;
 import dev.tidemark.server.state.Command;
 import dev.tidemark.server.state.Entry;
 import dev.tidemark.server.state.MapEvaluator;
@@ -84,7 +85,7 @@ public final class ServerCore {
             environment.store(),
             environment.changeLog(),
             evaluator,
-            settings.changeTailBytes(),
+            ChangeTail.computeCapacity(settings.changeTailBytes(), settings.heapBytes()),
             counters,
             this::onEntryApplied);
     Supplier<ReplicatedState> state = stateMachine::getState;
@@ -132,7 +133,7 @@ public final class ServerCore {
             () -> draining,
             new SessionBudgets(settings.heapBytes()),
             new LargeRecords(),
-            new SuccessorTable(),
+            new SuccessorTable(settings.heapBytes()),
             clock.getClientClocks(),
             claimedOid::get,
             new AtomicInteger(),

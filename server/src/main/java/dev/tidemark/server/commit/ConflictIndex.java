@@ -52,7 +52,10 @@ final class ConflictIndex {
     this.store = context.environment().store();
     this.memberGuard = new MemberGuard(store);
     // Both hold the end of the change log, so one setting sizes them.
-    this.recentCommits = new RecentCommits(context.settings().changeTailBytes());
+    long maxReferenceBytes =
+        Long.highestOneBit(HeapShare.RECENT_REFERENCES.getBytes(context.settings().heapBytes()));
+    this.recentCommits =
+        new RecentCommits((int) Math.min(context.settings().changeTailBytes(), maxReferenceBytes));
     long maxKeyBytes = HeapShare.RECENT_KEYS.getBytes(context.settings().heapBytes());
     long keyBytes = (long) KEY_MEMORY_RATIO * context.settings().changeTailBytes();
     this.recentKeys = new RecentKeys(Math.min(keyBytes, maxKeyBytes / 2), maxKeyBytes);

@@ -1,5 +1,6 @@
 package dev.tidemark.server.session;
 
+import dev.tidemark.protocol.HeapShare;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * <p>It is indexed by the low bits of the dense OIDs, and its pages are allocated on first use.
  *
  * <pre>
- * entry: high bits of the OID:18  confidence:2  successor:40
+ * entry: high bits of the OID:22  confidence:2  successor:40
  * </pre>
  */
 public final class SuccessorTable {
@@ -25,19 +26,26 @@ public final class SuccessorTable {
 
   private static final int TAG_SHIFT = OID_BITS + 2;
 
-  /** 32 MiB in all. */
-  private static final int INDEX_BITS = 22;
-
   private static final int PAGE_BITS = 10;
 
-  private final AtomicReferenceArray<@Nullable AtomicLongArray> pages =
-      new AtomicReferenceArray<>(1 << (INDEX_BITS - PAGE_BITS));
+  /** An entry has room for the remaining bits of an OID. */
+  private static final int MIN_INDEX_BITS = OID_BITS - (Long.SIZE - TAG_SHIFT);
+
+  private final int indexBits;
+  private final AtomicReferenceArray<@Nullable AtomicLongArray> pages;
+
+  public SuccessorTable(long heapBytes) {
+    long entryCount =
+        Math.max(1L << MIN_INDEX_BITS, HeapShare.SUCCESSORS.getBytes(heapBytes) / Long.BYTES);
+    indexBits = Long.numberOfTrailingZeros(Long.highestOneBit(entryCount));
+    pages = new AtomicReferenceArray<>(1 << (indexBits - PAGE_BITS));
+  }
 
   /** Returns the object that will probably be loaded after {@code oid}, or {@link #NONE}. */
   long findSuccessor(long oid) {
     AtomicLongArray page = pages.get(getPageIndex(oid));
     long entry = page == null ? 0 : page.getOpaque(getSlot(oid));
-    return getConfidence(entry) == MAX_CONFIDENCE && entry >>> TAG_SHIFT == oid >>> INDEX_BITS
+    return getConfidence(entry) == MAX_CONFIDENCE && entry >>> TAG_SHIFT == oid >>> indexBits
         ? entry & OID_MASK
         : NONE;
   }
@@ -50,7 +58,7 @@ public final class SuccessorTable {
     }
     long entry = page.getOpaque(getSlot(oid));
     int confidence = getConfidence(entry);
-    long pair = (oid >>> INDEX_BITS) << TAG_SHIFT | successorOid;
+    long pair = (oid >>> indexBits) << TAG_SHIFT | successorOid;
     long storedPair = entry & ~((long) MAX_CONFIDENCE << OID_BITS);
     if (storedPair == pair) {
       confidence = Math.min(confidence + 1, MAX_CONFIDENCE);
@@ -68,8 +76,8 @@ public final class SuccessorTable {
     return (int) (entry >>> OID_BITS) & MAX_CONFIDENCE;
   }
 
-  private static int getPageIndex(long oid) {
-    return (int) (oid & ((1 << INDEX_BITS) - 1)) >>> PAGE_BITS;
+  private int getPageIndex(long oid) {
+    return (int) (oid & ((1 << indexBits) - 1)) >>> PAGE_BITS;
   }
 
   private static int getSlot(long oid) {

@@ -1,5 +1,6 @@
 package dev.tidemark.server.state;
 
+import dev.tidemark.protocol.HeapShare;
 import dev.tidemark.protocol.Message.Invalidations;
 import dev.tidemark.protocol.wire.Frames;
 import java.util.Arrays;
@@ -33,6 +34,13 @@ public final class ChangeTail {
     this.ends = new int[tids.length];
     this.tids[0] = lastTid;
     this.lastTid = lastTid;
+  }
+
+  /** Returns the capacity, up to {@code requestedBytes}, that fits a heap of {@code heapBytes}. */
+  public static int computeCapacity(int requestedBytes, long heapBytes) {
+    long recordCount =
+        HeapShare.CHANGE_TAIL.getBytes(heapBytes) / (MIN_RECORD_BYTES + Long.BYTES + Integer.BYTES);
+    return (int) Math.min(requestedBytes, recordCount * MIN_RECORD_BYTES);
   }
 
   public long getLastTid() {

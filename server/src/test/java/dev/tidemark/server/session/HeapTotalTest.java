@@ -1,0 +1,74 @@
+package dev.tidemark.server.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import dev.tidemark.protocol.HeapShare;
+import dev.tidemark.server.ServerSettings;
+import dev.tidemark.server.state.ChangeTail;
+import dev.tidemark.testing.ExpectedFailure;
+import java.lang.management.ManagementFactory;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+
+/** Each structure must fit the minimum heap while all other budgets are full. */
+class HeapTotalTest {
+  private static final long HEAP_BYTES = 256 << 20;
+
+  @Test
+  void defaultChangeTailFits() {
+    int capacityBytes =
+        ChangeTail.computeCapacity(ServerSettings.DEFAULTS.changeTailBytes(), HEAP_BYTES);
+
+    assertFits(
+        HeapShare.CHANGE_TAIL, measureAllocatedBytes(() -> new ChangeTail(0, capacityBytes)));
+  }
+
+  @Test
+  void fullSuccessorTableFitsAndDistinguishesTheHighestOid() {
+    SuccessorTable table = new SuccessorTable(HEAP_BYTES);
+    long tableBytes =
+        measureAllocatedBytes(
+            () -> {
+              for (long oid = 0; oid < 1 << 23; oid += 256) {
+                table.recordSuccessor(oid, 1);
+              }
+            });
+    long highestOid = (1L << 40) - 1;
+    for (int count = 0; count < 3; count++) {
+      table.recordSuccessor(highestOid, 7);
+    }
+
+    assertFits(HeapShare.SUCCESSORS, tableBytes);
+    assertThat(table.findSuccessor(highestOid)).isEqualTo(7);
+    assertThat(table.findSuccessor(highestOid >> 1)).isEqualTo(SuccessorTable.NONE);
+  }
+
+  @Test
+  @ExpectedFailure(bug = 172, message = "bytes of LARGE_REPLIES and the other budgets")
+  void replyAboveItsBudgetFits() {
+    long replyBytes = 30 << 20;
+    MemoryBudget budget = new SessionBudgets(HEAP_BYTES).largeReplies;
+    boolean granted = budget.reserveMemory(replyBytes, () -> {}).isGranted();
+
+    assertFits(HeapShare.LARGE_REPLIES, granted ? replyBytes : 0);
+  }
+
+  private static void assertFits(HeapShare share, long usedBytes) {
+    long otherBytes =
+        Arrays.stream(HeapShare.values())
+            .filter(other -> other != share)
+            .mapToLong(other -> other.getBytes(HEAP_BYTES))
+            .sum();
+    assertThat(usedBytes + otherBytes)
+        .as("bytes of %s and the other budgets", share)
+        .isLessThanOrEqualTo(HEAP_BYTES);
+  }
+
+  private static long measureAllocatedBytes(Runnable task) {
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long initialBytes = threads.getCurrentThreadAllocatedBytes();
+    task.run();
+    return threads.getCurrentThreadAllocatedBytes() - initialBytes;
+  }
+}
