@@ -10,5 +10,5 @@
 - **Measured:** All 400 clients served 24 s after the writer's start, and 850 MB were sent (one run).
 - **Cost:** Clients that receive slowly delay the others' large records. A client does not leave a slow link during such a frame.
   Clients have no lease until their record has arrived.
-- **Tests:** `LargeInvalidationTest`, `BufferBudgetTest.largeFrameWaitsOnlyWhileAnotherMakesProgress` and
-  `LeaseTest.clientStaysWhileALargeFrameArrivesButNotAfterItStalls`.
+- **Superseded:** The server's part caused [bug 182](bug-182-slow-clients-delay-large-records.md), whose fix replaces it.
+- **Tests:** Those of bug 182, and `LeaseTest.clientStaysWhileALargeFrameArrivesButNotAfterItStalls`.

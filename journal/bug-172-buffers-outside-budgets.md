@@ -1,10 +1,16 @@
-# Bug 172: buffers outside the budgets can overcommit a small heap (open)
+# Bug 172: buffers outside the budgets can overcommit a small heap (narrowed)
 
 - **Found by** a model's review of fixed sizes for [bug 171](bug-171-slow-standby-exhausts-heap.md). It is computed; no run has shown it.
-- **Cause.** The budgets add up to 99% of a heap of up to 3 GiB. `ChangeTail` takes 2.2 times `changes.tail_size` beside them, which is 7% of 256 MiB.
-  Also uncharged are the primary's recent references, a follower's unwritten entries (a window of 8 MiB), the pools of small commits, and a
-  vote between its last chunk and its admission. A standby that forwards a vote still holds both it and the copy from the log.
-- **Attempt.** The log tail and the repaired versions took 3 of the 4 unassigned percent. No share for the change tail fits the rest: 1% would
-  reduce it from the documented 8 MiB to 1.2 MiB at `-Xmx256m`. So fixed shares cannot hold all documented sizes. A fix needs budgets that
-  borrow from one total, which was not tried.
-- **Test.** `ChangeTailMemoryTest`, an expected failure.
+- **Cause.** The budgets add up to 99% of a heap of up to 3 GiB. Beside them, `SuccessorTable` took up to 32 MiB, `ChangeTail` 17.6 MiB and the
+  primary's recent references up to 8 MiB: 22% of 256 MiB.
+- **Fix.** Each of the three has a share of 1%. They are caches, so nothing is refused. Connections, large replies and catch-up each give up 1%.
+- **Cost.** Those budgets are 8%, 3% and 3% instead of 9%, 4% and 4%. The default tail is below 8 MiB under 1.8 GiB of heap, and 1.2 MiB at
+  `-Xmx256m`, so lagging clients read the disk sooner. There, loads are predicted for 262,144 objects instead of 4 million, which need
+  3.2 GiB. Throughput was not measured.
+- **What remains.** A reply above its budget is read alone, and can take a seventh of the heap. Also uncharged are the pools of small commits,
+  a vote between its last chunk and its admission, and a standby's second copy of a vote that it forwards. A follower's 8 MiB of unwritten
+  entries fit the shares that only a primary uses.
+- **Why.** The documented limits of commits, uploads, reservations and recent keys take 72%. With such a reply (14%), connections (8%) and
+  the node cache (4%), 2% would remain for all others. So fixed shares can neither cover it nor return to a total of 96% without
+  starving a budget. A fix needs budgets that borrow from one total, which was not tried.
+- **Tests.** `HeapTotalTest`; its `replyAboveItsBudgetFits` is an expected failure.
