@@ -43,7 +43,10 @@ final class Link {
   private final Connection connection;
   private long lastRequestId;
   private long receivedChunkCount;
-  private boolean bulkReplySinceTick;
+
+  /** The lowest ID among the requests that got a bulk reply since {@link #countReadWait}. */
+  private long minAnsweredRequestId = TransferWait.NO_REPLY;
+
   private boolean flushNeeded;
   private boolean clockQueryReceived;
   private long lastCommitReadingMicros;
@@ -161,8 +164,10 @@ final class Link {
         && reply instanceof Message.OidBlock unclaimed) {
       session.oidPool.discardOidsBelow(unclaimed.firstOid());
     }
-    bulkReplySinceTick |= reply instanceof Message.Bulk;
     ReplyHandler handler = requests.get(requestId);
+    if (handler != null && reply instanceof Message.Bulk) {
+      minAnsweredRequestId = Math.min(minAnsweredRequestId, requestId);
+    }
     if (handler != null && handler.onReply(reply)) {
       requests.remove(requestId);
     }
@@ -180,12 +185,21 @@ final class Link {
       bulkReads.countWait(tickNanos);
     }
     receivedChunkCount = connection.getReceivedChunkCount();
-    bulkReplySinceTick = false;
+    minAnsweredRequestId = TransferWait.NO_REPLY;
   }
 
-  /** Returns whether chunks, but no complete bulk reply, arrived since {@link #countReadWait}. */
-  boolean isReceivingChunkedReply() {
-    return receivedChunkCount != connection.getReceivedChunkCount() && !bulkReplySinceTick;
+  /** Returns whether a part of a message arrived since {@link #countReadWait}. */
+  boolean hasReceivedPartialReply() {
+    return receivedChunkCount != connection.getReceivedChunkCount()
+        || session.heartbeat.isReceivingPartialMessage();
+  }
+
+  long getMinAnsweredRequestId() {
+    return minAnsweredRequestId;
+  }
+
+  long getLastRequestId() {
+    return lastRequestId;
   }
 
   long getNanos() {

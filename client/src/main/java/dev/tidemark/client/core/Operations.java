@@ -95,9 +95,23 @@ final class Operations {
         .toList();
   }
 
-  /** Excludes {@code transferNanos}, in which one message used the link, from reads' timeouts. */
-  void postponeReadDeadlines(long transferNanos) {
-    listReads().forEach(read -> read.deadlineNanos += transferNanos);
+  /** Excludes {@code tickNanos} from the timeouts of the reads that waited for a transfer. */
+  void postponeReadDeadlines(Link link, long tickNanos) {
+    for (Operation<?> read : listReads()) {
+      read.deadlineNanos +=
+          read.transferWait.recordTick(
+              tickNanos,
+              link.hasReceivedPartialReply(),
+              link.getMinAnsweredRequestId(),
+              link.getLastRequestId());
+    }
+  }
+
+  /** Counts the transfer that ends with {@code link}, so that no read repeats it indefinitely. */
+  void countDiscardedTransfer(Link link) {
+    for (Operation<?> read : listReads()) {
+      read.deadlineNanos -= read.transferWait.recordLinkLoss(link.getMinAnsweredRequestId());
+    }
   }
 
   void expire(long nowNanos) {

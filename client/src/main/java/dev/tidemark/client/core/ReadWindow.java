@@ -142,6 +142,7 @@ final class ReadWindow {
 
   /** Gives a read that has made progress another {@code unavailableTimeout}. */
   static void renewDeadline(Operation<?> read) {
+    read.transferWait.restartWait();
     read.deadlineNanos =
         read.session.getNanos() + read.session.options.unavailableTimeout().toNanos();
   }

@@ -427,6 +427,7 @@ final class Session {
     lastFailure = link.address + ": " + reason;
     oidPool.clear();
     rebalancer.cancelAttempt();
+    operations.countDiscardedTransfer(link);
     link.close();
     schedule(servers.computeDelayNanos(), this::connect);
   }
@@ -581,10 +582,8 @@ final class Session {
       }
     }
     if (state instanceof Serving(Link link)) {
-      if ((link.isReceivingChunkedReply() || heartbeat.isReceivingPartialMessage())
-          && findLeasedGeneration() != null) {
-        operations.postponeReadDeadlines(heartbeat.getTickNanos());
-      }
+      operations.postponeReadDeadlines(
+          link, findLeasedGeneration() == null ? 0 : heartbeat.getTickNanos());
       link.extendReadDeadlines();
       link.countReadWait(heartbeat.isReceivingPartialMessage() ? 0 : heartbeat.getTickNanos());
     }

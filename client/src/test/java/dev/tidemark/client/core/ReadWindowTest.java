@@ -135,6 +135,55 @@ class ReadWindowTest extends ScriptedSession {
     assertThat(getFailure(load)).isInstanceOf(UnavailableException.class);
   }
 
+  @Test
+  void largeLoadSurvivesOneDiscardedTransferAndTimesOutAfterTheSecond() {
+    CompletableFuture<Version[]> load = begin().load(X);
+    for (int transferIndex = 0; transferIndex < 2; transferIndex++) {
+      server.expect(Load.class);
+      receiveChunks(UNAVAILABLE_TIMEOUT.multipliedBy(2), 1);
+      assertThat(load).isNotDone();
+      reconnect();
+    }
+    scheduler.advance(TICK_INTERVAL);
+
+    assertThat(getFailure(load)).isInstanceOf(UnavailableException.class);
+  }
+
+  @Test
+  void completedTransfersDoNotCountAfterReconnections() {
+    List<CompletableFuture<Version[]>> loads =
+        Arrays.stream(OIDS, 0, 4).mapToObj(oid -> begin().load(oid)).toList();
+    for (int index = 0; index < loads.size(); index++) {
+      Request<Load> firstRequest = takeRequests().getFirst();
+      receiveChunks(UNAVAILABLE_TIMEOUT.multipliedBy(2), 1);
+      answerRequest(firstRequest);
+      reconnect();
+    }
+
+    assertThat(loads).allSatisfy(load -> assertThat(load).isCompleted());
+  }
+
+  /** The requests are answered in turn, one object per tick. Each round takes two timeouts. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void concurrentLoadsDoNotTimeOutWhilePrecedingRepliesArrive(int oidsPerLoad) {
+    List<CompletableFuture<Version[]>> loads = new ArrayList<>();
+    for (int index = 0; index < 2 * UNAVAILABLE_TIMEOUT.dividedBy(TICK_INTERVAL); index++) {
+      int startIndex = index * oidsPerLoad;
+      loads.add(begin().load(Arrays.copyOfRange(OIDS, startIndex, startIndex + oidsPerLoad)));
+    }
+    List<Request<Load>> requests = takeRequests();
+
+    for (int oidIndex = 0; oidIndex < oidsPerLoad; oidIndex++) {
+      for (Request<Load> request : requests) {
+        replyOpen(request, request.message().oids()[oidIndex], 5);
+        receiveChunks(TICK_INTERVAL, 1);
+      }
+    }
+
+    assertThat(loads).allMatch(load -> load.isDone() && !load.isCompletedExceptionally());
+  }
+
   /** Models a saturated link: replies arrive continuously, and delay each pong by 4 s. */
   @Test
   @ExpectedFailure(bug = 32, message = "connection closed while replies arrive")
