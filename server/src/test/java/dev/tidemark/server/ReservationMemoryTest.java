@@ -180,6 +180,24 @@ class ReservationMemoryTest {
     assertThat(client.getReply(requestId)).isInstanceOf(Reserved.class);
   }
 
+  /** The first {@code rootCount} checked OIDs are roots. Map 1 is not checked. */
+  @ParameterizedTest
+  @CsvSource({"1, 1", "1, 5000", "100, 100", "640, 640", "2000, 2000"})
+  void reservedRootCheckDelaysOnlyTheWritersOfItsMap(int rootCount, int checkedOidCount) {
+    createMaps(rootCount + 1);
+    long[] checkedOids = LongStream.range(2, 2 + checkedOidCount).toArray();
+    client.call(new Reserve(1, 0, NO_OIDS, checkedOids, NO_OIDS, List.of(), 0, false));
+    server.scheduler.runFor(Duration.ofMillis(1));
+
+    assertThat(isDelayed(createPuts(2, 0, 1))).isTrue();
+    assertThat(isDelayed(createPuts(rootCount + 1, 0, 1))).isTrue();
+    assertThat(isDelayed(createPuts(1, 0, 1))).isFalse();
+    assertThat(isDelayed(createKeyCheck(2))).isFalse();
+    assertThat(client.call(client.createVote(true, 1, new long[] {2}, createPuts(2, 1, 2))))
+        .isInstanceOf(Saved.class);
+    assertThat(isDelayed(createPuts(2, 0, 1))).isFalse();
+  }
+
   @Test
   void mapsWhoseRangesDoNotFitAreReservedWhole() {
     createMaps(2_001);

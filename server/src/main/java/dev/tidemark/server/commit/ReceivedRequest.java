@@ -86,7 +86,7 @@ final class ReceivedRequest {
     }
     prepared = true;
     if (message instanceof Reserve reserve) {
-      refusal = prepareReservation(reserve, memory);
+      refusal = prepareReservation(reserve, context, memory);
       return refusal;
     }
     String error = RequestChecks.findError(message, maps);
@@ -102,13 +102,14 @@ final class ReceivedRequest {
     return refusal;
   }
 
-  private @Nullable Refused prepareReservation(Reserve reserve, CommitMemory memory) {
+  private @Nullable Refused prepareReservation(
+      Reserve reserve, CommitContext context, CommitMemory memory) {
     ReservedLocks.Builder builder = new ReservedLocks.Builder(reserve, costBytes, memory);
     String error = RequestChecks.findReserveError(reserve, builder::addMap);
     if (error != null) {
       return new Refused(ErrorCode.INVALID_REQUEST, error);
     }
-    reservedLocks = builder.build();
+    reservedLocks = builder.build(context.environment().store()::getCurrentKind);
     return null;
   }
 

@@ -1,10 +1,13 @@
 package dev.tidemark.server.commit;
 
 import dev.tidemark.protocol.Message.Reserve;
+import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.VoteCost;
 import dev.tidemark.protocol.Write;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 
 /** The locks of a reservation, and the heap that they take while it is granted. */
 record ReservedLocks(LockSet lockSet, long heapBytes) {
@@ -85,14 +88,26 @@ record ReservedLocks(LockSet lockSet, long heapBytes) {
       }
     }
 
-    ReservedLocks build() {
+    /** A checked root excludes the writers of its map, as in {@link LockSet#withNodeLocks}. */
+    ReservedLocks build(LongFunction<ObjectKind> currentKinds) {
+      long[] checkedRootOids =
+          LongStream.of(request.checkedOids())
+              .filter(oid -> currentKinds.apply(oid).isRoot())
+              .toArray();
       long heapBytes = ReceivedRequest.OVERHEAD_BYTES + indexedBytes;
       if (!large) {
         long objectCostBytes = VoteCost.computeBytes(List.of(), request.getOidCount());
-        return new ReservedLocks(
-            LockSet.createFromReserve(request, indexedMaps),
-            heapBytes + CommitCost.computeRequestHeapBytes(objectCostBytes, List.of()));
+        LockSet lockSet =
+            LockSet.createFromReserve(request, indexedMaps)
+                .withNodeLocks(checkedRootOids, currentKinds);
+        List<MapFootprint> addedMaps =
+            lockSet.maps().subList(indexedMaps.size(), lockSet.maps().size());
+        long addedBytes =
+            CommitCost.computeReservationHeapBytes(objectCostBytes, addedMaps.size(), addedMaps);
+        ReservedLocks locks = new ReservedLocks(lockSet, heapBytes + addedBytes);
+        return addedBytes > maxIndexedBytes ? locks.createCompactCopy() : locks;
       }
+      sortedLocks.addLockedRoots(checkedRootOids);
       sortedLocks.addLockIds(LockSet.createFromReserve(request, List.of()));
       return createFromSortedLocks(sortedLocks.build(), indexedMaps, heapBytes);
     }

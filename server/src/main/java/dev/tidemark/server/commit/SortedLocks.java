@@ -134,6 +134,10 @@ final class SortedLocks {
       }
     }
 
+    void addLockedRoots(long[] rootOids) {
+      lockedRootOids.addElements(lockedRootOids.size(), rootOids);
+    }
+
     void addKeys(MapFootprint map) {
       for (int index = 0; index < map.keyIds().length; index++) {
         (map.isAddition(index) ? sharedIds : exclusiveIds).add(map.keyIds()[index]);
