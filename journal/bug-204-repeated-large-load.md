@@ -6,6 +6,7 @@
   excluded every discarded transfer.
 - **Fix.** `TransferWait` decides which time a read's timeout excludes, here and for [bug 205](bug-205-loads-behind-own-replies.md).
   From a read's second discarded transfer on, the time counts when the link is lost.
+- **Failed attempt.** Leaving the expiry to the next tick. The client reconnected first, and a third transfer held the budget for 60 s.
 - **Rejected without a trial.** Counting the first one too. Any failover would then fail a load that had run for `unavailableTimeout`.
 - **Cost.** Such a load still delays others' large loads for twice 60 s, and then throws `UnavailableException`.
 - **Tests.** In `ReadWindowTest`: `largeLoadSurvivesOneDiscardedTransferAndTimesOutAfterTheSecond` and

@@ -110,7 +110,12 @@ final class Operations {
   /** Counts the transfer that ends with {@code link}, so that no read repeats it indefinitely. */
   void countDiscardedTransfer(Link link) {
     for (Operation<?> read : listReads()) {
-      read.deadlineNanos -= read.transferWait.recordLinkLoss(link.getMinAnsweredRequestId());
+      long countedNanos = read.transferWait.recordLinkLoss(link.getMinAnsweredRequestId());
+      read.deadlineNanos -= countedNanos;
+      if (countedNanos > 0 && link.getNanos() - read.deadlineNanos >= 0) {
+        // A reconnection before the next tick would start the transfer again.
+        read.onDeadline();
+      }
     }
   }
 

@@ -427,8 +427,8 @@ final class Session {
     lastFailure = link.address + ": " + reason;
     oidPool.clear();
     rebalancer.cancelAttempt();
-    operations.countDiscardedTransfer(link);
     link.close();
+    operations.countDiscardedTransfer(link);
     schedule(servers.computeDelayNanos(), this::connect);
   }
 

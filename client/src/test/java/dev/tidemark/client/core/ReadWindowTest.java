@@ -144,8 +144,8 @@ class ReadWindowTest extends ScriptedSession {
       assertThat(load).isNotDone();
       reconnect();
     }
-    scheduler.advance(TICK_INTERVAL);
 
+    assertThat(takeRequests()).isEmpty();
     assertThat(getFailure(load)).isInstanceOf(UnavailableException.class);
   }
 
