@@ -9,5 +9,24 @@
 - **Rejected without a trial.** A reservation that waits for the budget stays in `RequestAdmission`, where it makes unrelated large votes fail. After `OVERLOADED` a client repeats the upload until its timeout, although its commit might not conflict. After a permanent refusal, `client.reserve` throws, and `run` never reserves again.
 - **Result.** The case saves all 50 commits in 27 s, with one server (one run).
 - **Cost.** The node cache has 4% of a heap of up to 5 GiB, instead of 8%.
-- **Open.** While other reservations hold 400,000 to a million locks per 256 MiB (computed from the charges), a contended large job can conflict until its `retryTimeout`. A fair queue needs a permit before the upload of a `Reserve`, which was not tried. Expected failure: `ReservationMemoryTest.reservationGetsTheBudgetWhenItsHolderCommits`.
+- **Open.** While other reservations hold 400,000 to a million locks per 256 MiB (computed from the charges), a contended large job can conflict until its `retryTimeout`. Expected failure: `ReservationMemoryTest.reservationGetsTheBudgetWhenItsHolderCommits`.
 - **Test.** `ReservationMemoryTest.reservationsAboveTheBudgetExpireAndTheirVotesCommit`. Without the fix, all 20 reservations are held.
+
+## Tried and left out: a permit before the upload of a `Reserve`
+
+In a prototype, a large reservation first announced its lock count, and waited in arrival order for the budget. With `-Xmx256m`, 30 jobs each put 130,000 keys
+into a map of their own. Each cell is one run on a busy host.
+
+| An editor writes one of the keys | Attempt | Expiry at the grant | Waiting for the budget |
+|---|---|---|---|
+| During every attempt | 3 s | All saved in 13 s | All saved in 16 s |
+| During every attempt | 7 s | All saved in 21 s | All saved in 36 s |
+| During every attempt | 15 s | All saved in 37 s | 14 failed with `UnavailableException` |
+| During the first attempt | 15 s | All saved in 23 s | All saved in 32 s |
+
+Waiting uses up `retryTimeout`. After an expiry and one more conflict, `run` reserves the conflicting map whole, which takes almost no budget. So the
+starvation that remains needs a job with many objects or maps, or with many keys in maps that do not conflict; no such job was measured.
+
+An ordinary upload permit for each `Reserve` of 2 MiB or more was tried too, in case concurrent uploads exhaust the heap. Without it, no server with 256 MiB
+ran out of memory in 10 runs with 30 to 300 jobs and 0.6 to 11 MB of keys each, though refused reservations are uploaded repeatedly. With it, none of four
+cases was faster or sent fewer bytes, and in one, 4 of 60 commits timed out.

@@ -10,5 +10,6 @@
   whenever one server is down.
 - **Cost.** A silent peer occupies a catch-up thread for up to 6 s, and is then skipped for three times that duration. A server of 0.2 counts as unavailable. While a
   server is down, an unexpired TID that precedes every log gives `UnavailableException` instead of `SnapshotTooOldException`. No format changed.
+- **Later.** [Bug 193](bug-193-contains-tid-without-records.md) removed that limit, and [bug 203](bug-203-backoff-skips-healthy-peer.md) replaced the backoff.
 - **Tests.** In `DamagedChangeLogTest`: `changesSinceReturnsCommitsThatOnlyPeersRetain`, `changesExpireOnlyOnceEveryPeerHasAnsweredWithoutThem` and
   `containsTidUsesTheRecordsOfPeers`.

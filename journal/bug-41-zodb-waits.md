@@ -33,7 +33,17 @@ released its earlier votes after 1 s, and `tpc_finish` released nothing. That fi
 of the change found a worse case: the repeated vote queues behind every waiting voter, and each of them deadlocks for its own second.
 With 40 writers, 7 of 8 server restarts ended in `FinishFailedError` without any conflict, against 0 of 4 before.
 
-Not tried: that design together with a priority for repeated votes in the lock table, which needs a change of the protocol.
+**Tried and left out: that design with a priority for repeated votes.** In a prototype, a label marked such a vote, and the lock table put it
+before every waiter. The expected failure passed, and none of 4 restarts with 40 writers ended in `FinishFailedError`. Two other cases became worse
+(two runs each, on a busy host):
+
+| Case | Now | Prototype |
+|---|---|---|
+| The competitor does not release its first vote, like the storage of 0.2 | Both are saved | `FinishFailedError` without any conflict |
+| No fault: for 30 s, 4 writers of both databases beside one that holds each vote in the second for 1.2 s | 26 and 27 commits, the longest 6.7 s | 16 and 18 commits, the longest 18.1 s |
+
+A priority does not displace a holder, so the first case is a new partial commit. Repeating the vote after its timeout might avoid it, and was not
+tried. The second follows from the design: a voter cannot tell a deadlock from a queue. The priority would also change the client and agent protocols.
 
 **Tests.** `test_lock_order.py`, and the tests of `finishIfHeld` in `HeldVoteTest`.
 Expected failure: `test_slow_repeated_vote_keeps_the_later_vote`.

@@ -10,7 +10,8 @@ import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.ForwardingChangeLog;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -25,12 +26,6 @@ public final class PeerBackedChangeLog extends ForwardingChangeLog {
   /** Takes a {@link BatchRequest}, and returns a {@link BatchReply}. */
   public static final String BATCH_COMMAND = "history.batch";
 
-  /**
-   * An unavailable peer is skipped for this multiple of the failed request's duration, which limits
-   * its share of the catch-up threads' time.
-   */
-  private static final int BACKOFF_FACTOR = 3;
-
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerBackedChangeLog.class);
 
   /** Only a peer that has applied {@code lastTid} may answer, since it might miss the commit. */
@@ -42,7 +37,8 @@ public final class PeerBackedChangeLog extends ForwardingChangeLog {
   /** {@code batch} is null if the peer has discarded the records too. */
   public record BatchReply(@Nullable Invalidations batch) {}
 
-  private final Map<Integer, Long> retryNanosByMemberId = new ConcurrentHashMap<>();
+  private final Set<Integer> failedMemberIds = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> probedMemberIds = ConcurrentHashMap.newKeySet();
   private final PeerConnections connections;
   private final Supplier<List<Member>> peers;
 
@@ -81,26 +77,47 @@ public final class PeerBackedChangeLog extends ForwardingChangeLog {
     return null;
   }
 
+  /** After a failure, only probes wait for {@code peer}, so that it blocks no catch-up thread. */
   private @Nullable Invalidations fetchBatch(Member peer, BatchRequest request) {
-    long startNanos = System.nanoTime();
-    if (startNanos - retryNanosByMemberId.getOrDefault(peer.id(), startNanos) >= 0) {
-      try {
-        byte[] reply = connections.runCommand(peer, BATCH_COMMAND, Json.encode(request));
-        return Json.decode(reply, BatchReply.class).batch();
-      } catch (ControlException failure) {
-        LOGGER.warn(
-            "Server {} cannot supply the changes after TID {}: {}",
-            peer.id(),
-            request.afterTid(),
-            failure.getMessage());
-        long endNanos = System.nanoTime();
-        retryNanosByMemberId.put(peer.id(), endNanos + BACKOFF_FACTOR * (endNanos - startNanos));
+    if (failedMemberIds.contains(peer.id())) {
+      startProbe(peer, request);
+    } else {
+      BatchReply reply = tryRequestBatch(peer, request);
+      if (reply != null) {
+        return reply.batch();
       }
     }
     throw new ControlException(
         ErrorCode.UNAVAILABLE,
         "This server lacks the changes after TID %s, and server %s, which may have them, is unavailable"
             .formatted(request.afterTid(), peer.id()));
+  }
+
+  /** Sends {@code request} on another thread, unless a probe of {@code peer} is in flight. */
+  private void startProbe(Member peer, BatchRequest request) {
+    if (probedMemberIds.add(peer.id())) {
+      var _ =
+          CompletableFuture.supplyAsync(
+                  () -> tryRequestBatch(peer, request), Thread::startVirtualThread)
+              .whenComplete((_, _) -> probedMemberIds.remove(peer.id()));
+    }
+  }
+
+  /** Returns null after a failure, and records the outcome in {@link #failedMemberIds}. */
+  private @Nullable BatchReply tryRequestBatch(Member peer, BatchRequest request) {
+    try {
+      byte[] reply = connections.runCommand(peer, BATCH_COMMAND, Json.encode(request));
+      failedMemberIds.remove(peer.id());
+      return Json.decode(reply, BatchReply.class);
+    } catch (ControlException failure) {
+      LOGGER.warn(
+          "Server {} cannot supply the changes after TID {}: {}",
+          peer.id(),
+          request.afterTid(),
+          failure.getMessage());
+      failedMemberIds.add(peer.id());
+      return null;
+    }
   }
 
   private long askPeer(Member peer, Request request) {

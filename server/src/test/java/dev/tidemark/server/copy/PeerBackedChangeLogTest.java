@@ -1,0 +1,90 @@
+package dev.tidemark.server.copy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.Message.AdminReply;
+import dev.tidemark.protocol.Message.AdminRequest;
+import dev.tidemark.protocol.Message.Invalidations;
+import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.transport.Connection;
+import dev.tidemark.protocol.transport.ConnectionHandler;
+import dev.tidemark.protocol.transport.ControlClient;
+import dev.tidemark.protocol.transport.ControlException;
+import dev.tidemark.protocol.transport.ServerTransport;
+import dev.tidemark.protocol.transport.SocketListener;
+import dev.tidemark.replication.Member;
+import dev.tidemark.server.command.Json;
+import dev.tidemark.server.copy.PeerBackedChangeLog.BatchReply;
+import dev.tidemark.storage.ChangeLog;
+import dev.tidemark.storage.MemoryChangeLog;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+class PeerBackedChangeLogTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  private final AtomicInteger requestCount = new AtomicInteger();
+  private volatile CompletableFuture<Message> nextReply = new CompletableFuture<>();
+
+  @Test
+  void failedPeerBlocksNoCallerAndIsUsedOnceItAnswers() {
+    try (ServerTransport transport = new ServerTransport("peer", 1, () -> 0, _ -> {});
+        SocketListener listener = transport.listen("127.0.0.1:0", null, 100, this::createHandler);
+        PeerConnections connections =
+            new PeerConnections(address -> ControlClient.connect(address, TIMEOUT))) {
+      Member peer = new Member(1, "127.0.0.1:" + listener.getPort(), "peer", true);
+      ChangeLog log =
+          new PeerBackedChangeLog(new MemoryChangeLog(16), connections, () -> List.of(peer));
+      var _ =
+          nextReply.completeOnTimeout(
+              new Refused(ErrorCode.OVERLOADED, "slow"), 1, TimeUnit.SECONDS);
+      assertReadFails(log);
+
+      nextReply = new CompletableFuture<>();
+      assertReadFails(log);
+      await().atMost(TIMEOUT).until(() -> requestCount.get() == 2);
+      assertReadFails(log);
+      assertThat(requestCount).hasValue(2);
+
+      nextReply.complete(
+          new AdminReply(Json.encode(new BatchReply(new Invalidations(8, 16, new byte[0])))));
+      await()
+          .atMost(TIMEOUT)
+          .ignoreException(ControlException.class)
+          .until(() -> log.readFromPeers(8, 16, 1).lastTid() == 16);
+    }
+  }
+
+  private static void assertReadFails(ChangeLog log) {
+    assertThatThrownBy(() -> log.readFromPeers(8, 16, 1)).isInstanceOf(ControlException.class);
+  }
+
+  private ConnectionHandler createHandler(Connection connection) {
+    return new ConnectionHandler() {
+      @Override
+      public void onMessage(long requestId, Message message) {
+        if (message instanceof AdminRequest) {
+          requestCount.incrementAndGet();
+          var _ =
+              nextReply.thenAcceptAsync(
+                  reply -> {
+                    connection.send(requestId, reply);
+                    connection.flush();
+                  },
+                  connection.getScheduler());
+        }
+      }
+
+      @Override
+      public void onClosed(String reason) {}
+    };
+  }
+}
