@@ -10,9 +10,12 @@ import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.ForwardingChangeLog;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,6 +28,12 @@ public final class PeerBackedChangeLog extends ForwardingChangeLog {
 
   /** Takes a {@link BatchRequest}, and returns a {@link BatchReply}. */
   public static final String BATCH_COMMAND = "history.batch";
+
+  /**
+   * A caller holds a catch-up thread and reply memory that loads need. So it waits for a batch only
+   * this long, plus twice the duration of the peer's last reply.
+   */
+  private static final long MIN_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerBackedChangeLog.class);
 
@@ -39,6 +48,7 @@ public final class PeerBackedChangeLog extends ForwardingChangeLog {
 
   private final Set<Integer> failedMemberIds = ConcurrentHashMap.newKeySet();
   private final Set<Integer> probedMemberIds = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, Long> replyNanosByMemberId = new ConcurrentHashMap<>();
   private final PeerConnections connections;
   private final Supplier<List<Member>> peers;
 
@@ -82,10 +92,15 @@ public final class PeerBackedChangeLog extends ForwardingChangeLog {
     if (failedMemberIds.contains(peer.id())) {
       startProbe(peer, request);
     } else {
-      BatchReply reply = tryRequestBatch(peer, request);
-      if (reply != null) {
-        return reply.batch();
+      long timeoutNanos = MIN_WAIT_NANOS + 2 * replyNanosByMemberId.getOrDefault(peer.id(), 0L);
+      Optional<BatchReply> reply =
+          startRequest(peer, request)
+              .completeOnTimeout(Optional.empty(), timeoutNanos, TimeUnit.NANOSECONDS)
+              .join();
+      if (reply.isPresent()) {
+        return reply.get().batch();
       }
+      failedMemberIds.add(peer.id());
     }
     throw new ControlException(
         ErrorCode.UNAVAILABLE,
@@ -93,30 +108,34 @@ public final class PeerBackedChangeLog extends ForwardingChangeLog {
             .formatted(request.afterTid(), peer.id()));
   }
 
-  /** Sends {@code request} on another thread, unless a probe of {@code peer} is in flight. */
+  /** Sends {@code request} without waiting, unless a probe of {@code peer} is in flight. */
   private void startProbe(Member peer, BatchRequest request) {
     if (probedMemberIds.add(peer.id())) {
-      var _ =
-          CompletableFuture.supplyAsync(
-                  () -> tryRequestBatch(peer, request), Thread::startVirtualThread)
-              .whenComplete((_, _) -> probedMemberIds.remove(peer.id()));
+      var _ = startRequest(peer, request).whenComplete((_, _) -> probedMemberIds.remove(peer.id()));
     }
   }
 
-  /** Returns null after a failure, and records the outcome in {@link #failedMemberIds}. */
-  private @Nullable BatchReply tryRequestBatch(Member peer, BatchRequest request) {
+  private CompletableFuture<Optional<BatchReply>> startRequest(Member peer, BatchRequest request) {
+    return CompletableFuture.supplyAsync(
+        () -> tryRequestBatch(peer, request), Thread::startVirtualThread);
+  }
+
+  private Optional<BatchReply> tryRequestBatch(Member peer, BatchRequest request) {
+    long startNanos = System.nanoTime();
     try {
-      byte[] reply = connections.runCommand(peer, BATCH_COMMAND, Json.encode(request));
+      BatchReply reply =
+          Json.decode(
+              connections.runCommand(peer, BATCH_COMMAND, Json.encode(request)), BatchReply.class);
+      replyNanosByMemberId.put(peer.id(), System.nanoTime() - startNanos);
       failedMemberIds.remove(peer.id());
-      return Json.decode(reply, BatchReply.class);
+      return Optional.of(reply);
     } catch (ControlException failure) {
       LOGGER.warn(
           "Server {} cannot supply the changes after TID {}: {}",
           peer.id(),
           request.afterTid(),
           failure.getMessage());
-      failedMemberIds.add(peer.id());
-      return null;
+      return Optional.empty();
     }
   }
 

@@ -24,43 +24,77 @@ import dev.tidemark.storage.MemoryChangeLog;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class PeerBackedChangeLogTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final Message BATCH =
+      new AdminReply(Json.encode(new BatchReply(new Invalidations(8, 16, new byte[0]))));
 
   private final AtomicInteger requestCount = new AtomicInteger();
   private volatile CompletableFuture<Message> nextReply = new CompletableFuture<>();
 
+  private volatile Duration replyDelay = Duration.ZERO;
+
   @Test
-  void failedPeerBlocksNoCallerAndIsUsedOnceItAnswers() {
+  void silentPeerBlocksNoCallerAndIsUsedOnceItAnswers() {
+    runWithPeer(
+        log -> {
+          assertThat(
+                  CompletableFuture.runAsync(
+                      () -> assertReadFails(log), Thread::startVirtualThread))
+              .succeedsWithin(TIMEOUT.dividedBy(2));
+          nextReply.complete(BATCH);
+          waitForBatch(log);
+        });
+  }
+
+  @Test
+  void slowPeerSuppliesItsBatch() {
+    replyDelay = Duration.ofMillis(600);
+    nextReply.complete(BATCH);
+    runWithPeer(PeerBackedChangeLogTest::waitForBatch);
+  }
+
+  @Test
+  void failedPeerGetsOneProbeAndIsUsedOnceItAnswers() {
+    runWithPeer(
+        log -> {
+          replyDelay = Duration.ofSeconds(1);
+          nextReply.complete(new Refused(ErrorCode.OVERLOADED, "slow"));
+          assertReadFails(log);
+          await().atMost(TIMEOUT).until(() -> requestCount.get() == 1);
+
+          replyDelay = Duration.ZERO;
+          nextReply = new CompletableFuture<>();
+          assertReadFails(log);
+          await().atMost(TIMEOUT).until(() -> requestCount.get() == 2);
+          assertReadFails(log);
+          assertThat(requestCount).hasValue(2);
+
+          nextReply.complete(BATCH);
+          waitForBatch(log);
+        });
+  }
+
+  private void runWithPeer(Consumer<ChangeLog> action) {
     try (ServerTransport transport = new ServerTransport("peer", 1, () -> 0, _ -> {});
         SocketListener listener = transport.listen("127.0.0.1:0", null, 100, this::createHandler);
         PeerConnections connections =
             new PeerConnections(address -> ControlClient.connect(address, TIMEOUT))) {
       Member peer = new Member(1, "127.0.0.1:" + listener.getPort(), "peer", true);
-      ChangeLog log =
-          new PeerBackedChangeLog(new MemoryChangeLog(16), connections, () -> List.of(peer));
-      var _ =
-          nextReply.completeOnTimeout(
-              new Refused(ErrorCode.OVERLOADED, "slow"), 1, TimeUnit.SECONDS);
-      assertReadFails(log);
-
-      nextReply = new CompletableFuture<>();
-      assertReadFails(log);
-      await().atMost(TIMEOUT).until(() -> requestCount.get() == 2);
-      assertReadFails(log);
-      assertThat(requestCount).hasValue(2);
-
-      nextReply.complete(
-          new AdminReply(Json.encode(new BatchReply(new Invalidations(8, 16, new byte[0])))));
-      await()
-          .atMost(TIMEOUT)
-          .ignoreException(ControlException.class)
-          .until(() -> log.readFromPeers(8, 16, 1).lastTid() == 16);
+      action.accept(
+          new PeerBackedChangeLog(new MemoryChangeLog(16), connections, () -> List.of(peer)));
     }
+  }
+
+  private static void waitForBatch(ChangeLog log) {
+    await()
+        .atMost(TIMEOUT)
+        .ignoreException(ControlException.class)
+        .until(() -> log.readFromPeers(8, 16, 1).lastTid() == 16);
   }
 
   private static void assertReadFails(ChangeLog log) {
@@ -72,14 +106,19 @@ class PeerBackedChangeLogTest {
       @Override
       public void onMessage(long requestId, Message message) {
         if (message instanceof AdminRequest) {
-          requestCount.incrementAndGet();
           var _ =
               nextReply.thenAcceptAsync(
                   reply -> {
                     connection.send(requestId, reply);
                     connection.flush();
                   },
-                  connection.getScheduler());
+                  task ->
+                      connection
+                          .getScheduler()
+                          .execute(
+                              () ->
+                                  connection.getScheduler().schedule(replyDelay.toNanos(), task)));
+          requestCount.incrementAndGet();
         }
       }
 
