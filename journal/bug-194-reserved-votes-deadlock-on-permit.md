@@ -12,3 +12,5 @@
 - **Cost.** Such a deadlock lasts up to 1 s. The primary cannot tell whose upload waits, so it also refuses a vote that is only delayed for that long.
   The repeated vote has no reservation, and may conflict.
 - **Tests.** In `ReservationMemoryTest`: `reservedVoteThatWaitsForLocksYieldsItsUploadPermit` and `reservedVoteKeepsAnUploadPermitThatNoOtherUploadNeeds`.
+- **Also found by** an independent model-written test of the fix for bug 173: a job that lost its reservation in a pause or a change of primary
+  deadlocked with the next holder in the same way. Its cases pass now, with commits of 9 MiB and 5 MiB.
