@@ -22,6 +22,7 @@ import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.MapWrite;
 import dev.tidemark.tree.TreeEntry;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -67,17 +68,48 @@ class ReservationMemoryTest {
 
   @ParameterizedTest
   @ValueSource(ints = {350, 1_000})
-  void compactedReservationLocksItsCheckedMapsWhole(int keyCount) {
+  void compactedReservationLocksOnlyWithinItsKeyBounds(int keyCount) {
     createMaps(3);
     reserveObjects(2, LARGE_OID_COUNT);
-    reserveMaps(createPuts(1, 0, keyCount), createKeyCheck(2));
+    reserveMaps(createPuts(1, 0, keyCount), createPutAndCheck(2, toKey(10), toKey(20)));
 
     assertThat(isDelayed(createPuts(1, keyCount - 1, keyCount))).isTrue();
     assertThat(isDelayed(createPuts(1, keyCount, keyCount + 1))).isFalse();
     assertThat(isDelayed(createKeyCheck(1))).isTrue();
-    assertThat(isDelayed(createPuts(2, 1, 2))).isTrue();
-    assertThat(isDelayed(createKeyCheck(2))).isFalse();
+    assertThat(isDelayed(createKeyCheck(1, keyCount - 1))).isTrue();
+    assertThat(isDelayed(createKeyCheck(1, keyCount))).isFalse();
+    assertThat(IntStream.range(0, 30).filter(key -> isDelayed(createPuts(2, key, key + 1))))
+        .containsExactlyElementsOf(IntStream.rangeClosed(10, 20).boxed().toList());
+    assertThat(isDelayed(createWrite(2, 4096, map -> map.reset(MapWrite.Action.CLEAR)))).isTrue();
     assertThat(isDelayed(createPuts(3, 0, 1))).isFalse();
+  }
+
+  @Test
+  void compactedReservationDelaysOnlyTheWritersOfACheckedKey() {
+    createMaps(2);
+    reserveObjects(2, LARGE_OID_COUNT);
+    reserveMaps(createPuts(1, 0, 1_000), createKeyCheck(2));
+
+    assertThat(isDelayed(createPuts(2, 0, 1))).isTrue();
+    assertThat(isDelayed(createKeyCheck(2))).isFalse();
+  }
+
+  @Test
+  void compactedReservationsOfDisjointRangesAreHeldTogether() {
+    createMaps(2);
+    reserveObjects(2, LARGE_OID_COUNT);
+    for (int id = 3; id <= 5; id++) {
+      byte[] longKey = Arrays.copyOf(toKey(id), 100);
+      List<Write> writes =
+          List.of(
+              createPuts(1, id * 1_000, id * 1_000 + 1_000),
+              createPutAndCheck(2, longKey, longKey));
+      client.call(new Reserve(id, 0, NO_OIDS, NO_OIDS, NO_OIDS, writes, 0, false));
+      assertThat(isDelayed(createPutAndCheck(2, toKey(0), longKey))).isTrue();
+    }
+    server.scheduler.runFor(Duration.ofMillis(1));
+
+    assertThat(LongStream.rangeClosed(3, 5)).allMatch(this::isHeld);
   }
 
   @Test
@@ -369,6 +401,16 @@ class ReservationMemoryTest {
 
   private static Write createKeyCheck(long rootOid, int key) {
     return createWrite(rootOid, 4096, map -> map.checkCurrent(KeyInterval.ofKey(toKey(key))));
+  }
+
+  private static Write createPutAndCheck(long rootOid, byte[] writtenKey, byte[] checkedKey) {
+    return createWrite(
+        rootOid,
+        4096,
+        map -> {
+          map.put(TreeEntry.ofKey(writtenKey));
+          map.checkCurrent(KeyInterval.ofKey(checkedKey));
+        });
   }
 
   private static byte[] toKey(int key) {

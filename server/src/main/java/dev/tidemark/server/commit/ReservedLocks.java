@@ -13,7 +13,7 @@ import java.util.stream.LongStream;
 record ReservedLocks(LockSet lockSet, long heapBytes) {
   private static final long[] NO_IDS = {};
 
-  /** Returns the smallest form, in which each map with checked ranges is locked whole. */
+  /** Returns the smallest form, in which {@link KeyBounds} replace the checked ranges. */
   ReservedLocks createCompactCopy() {
     SortedLocks sorted = SortedLocks.createFromLockSet(lockSet).createUnindexedCopy();
     return createFromSortedLocks(sorted, List.of(), ReceivedRequest.OVERHEAD_BYTES);

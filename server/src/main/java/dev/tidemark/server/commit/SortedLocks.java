@@ -2,6 +2,7 @@ package dev.tidemark.server.commit;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.function.LongPredicate;
 
 /**
  * Locks as sorted arrays, which take 8 bytes for each object, key or map. A large reservation has
@@ -24,7 +25,11 @@ final class SortedLocks {
   /** The maps whose checked ranges {@link RangeLocks} has. */
   private final long[] checkedRootOids;
 
-  private SortedLocks(Builder builder) {
+  /** Limits the locks on roots, so that requests in disjoint parts of a map are compatible. */
+  private final KeyBounds keyBounds;
+
+  private SortedLocks(Builder builder, KeyBounds keyBounds) {
+    this.keyBounds = keyBounds;
     exclusiveIds = toSortedArray(builder.exclusiveIds);
     sharedIds = toSortedArray(builder.sharedIds);
     writtenRootOids = toSortedArray(builder.writtenRootOids);
@@ -58,7 +63,7 @@ final class SortedLocks {
     builder.unindexedRootOids.addElements(0, writtenRootOids);
     builder.lockedRootOids.addElements(0, lockedRootOids);
     builder.lockedRootOids.addElements(0, checkedRootOids);
-    return builder.build();
+    return new SortedLocks(builder, keyBounds);
   }
 
   long countLocks() {
@@ -76,16 +81,21 @@ final class SortedLocks {
 
   /** Returns whether it writes an object, key or map that {@code other} locks in any mode. */
   boolean writesLockOf(SortedLocks other) {
+    LongPredicate boundsOverlap = rootOid -> keyBounds.overlapsInMap(other.keyBounds, rootOid);
     return sharesExclusiveLock(other)
         || haveCommonId(exclusiveIds, other.sharedIds)
-        || haveCommonId(writtenRootOids, other.lockedRootOids)
-        || haveCommonId(unindexedRootOids, other.lockedRootOids)
-        || haveCommonId(unindexedRootOids, other.checkedRootOids);
+        || haveCommonId(writtenRootOids, other.lockedRootOids, boundsOverlap)
+        || haveCommonId(unindexedRootOids, other.lockedRootOids, boundsOverlap)
+        || haveCommonId(unindexedRootOids, other.checkedRootOids, boundsOverlap);
   }
 
   private static boolean haveCommonId(long[] firstIds, long[] secondIds) {
+    return haveCommonId(firstIds, secondIds, _ -> true);
+  }
+
+  private static boolean haveCommonId(long[] firstIds, long[] secondIds, LongPredicate filter) {
     if (firstIds.length > secondIds.length) {
-      return haveCommonId(secondIds, firstIds);
+      return haveCommonId(secondIds, firstIds, filter);
     }
     int startIndex = 0;
     for (long id : firstIds) {
@@ -94,10 +104,10 @@ final class SortedLocks {
       }
       if (id >= secondIds[startIndex]) {
         int index = Arrays.binarySearch(secondIds, startIndex, secondIds.length, id);
-        if (index >= 0) {
+        if (index >= 0 && filter.test(id)) {
           return true;
         }
-        startIndex = -index - 1;
+        startIndex = index >= 0 ? index : -index - 1;
       }
     }
     return false;
@@ -117,6 +127,7 @@ final class SortedLocks {
     private final LongArrayList lockedRootOids = new LongArrayList();
     private final LongArrayList unindexedRootOids = new LongArrayList();
     private final LongArrayList checkedRootOids = new LongArrayList();
+    private final KeyBounds keyBounds = new KeyBounds();
 
     void addLockIds(LockSet locks) {
       exclusiveIds.addElements(exclusiveIds.size(), locks.exclusiveIds());
@@ -124,6 +135,11 @@ final class SortedLocks {
     }
 
     void addRoot(MapFootprint map, boolean locksWholeMap, boolean isIndexed) {
+      if (isIndexed && !locksWholeMap) {
+        keyBounds.addMap(map);
+      } else {
+        keyBounds.addWholeMap(map.rootOid());
+      }
       if (!map.write().isReadOnly()) {
         (isIndexed ? writtenRootOids : unindexedRootOids).add(map.rootOid());
       }
@@ -136,6 +152,7 @@ final class SortedLocks {
 
     void addLockedRoots(long[] rootOids) {
       lockedRootOids.addElements(lockedRootOids.size(), rootOids);
+      Arrays.stream(rootOids).forEach(keyBounds::addWholeMap);
     }
 
     void addKeys(MapFootprint map) {
@@ -145,7 +162,7 @@ final class SortedLocks {
     }
 
     SortedLocks build() {
-      return new SortedLocks(this);
+      return new SortedLocks(this, keyBounds);
     }
   }
 }
