@@ -49,6 +49,21 @@ class SmallHeapTest {
     }
   }
 
+  /** As an array, each list takes 31 MiB. */
+  @Test
+  void exportRetainsOneReferenceListAtATime() throws Exception {
+    long[] references = new long[4_000_000];
+    try (EmbeddedServer server = EmbeddedServer.start();
+        TidemarkClient client = server.createClientBuilder().connect()) {
+      Arrays.fill(references, client.<Long>run(transaction -> transaction.create(new byte[1])));
+      for (int count = 0; count < 10; count++) {
+        client.run(transaction -> transaction.create(new byte[1], References.of(references)));
+      }
+
+      assertThat(runCommand("export", server)).contains("Exported 11 objects");
+    }
+  }
+
   /** As an array, the list would take 229 MiB. */
   @Test
   void backupAndRestoreTransferALongReferenceList() throws Exception {

@@ -101,7 +101,8 @@ public final class ReferenceList {
     @Override
     public void serialize(
         ReferenceList list, JsonGenerator generator, SerializationContext context) {
-      generator.writeStartArray(list, list.count);
+      // The generator would retain the value until its next array.
+      generator.writeStartArray(null, list.count);
       list.streamOids().forEachOrdered(generator::writeNumber);
       generator.writeEndArray();
     }

@@ -214,7 +214,8 @@ final class Exporter {
 
   private long transferSingly(ReadTransaction scan, long oid, Consumer<ArchivedObject> output) {
     synchronized (largeObjectLock) {
-      return writeObject(scan.loadVersion(oid), output);
+      // loadVersion would retain a copy of the references for read-ahead.
+      return writeObject(scan.loadVersions(oid).getFirst(), output);
     }
   }
 

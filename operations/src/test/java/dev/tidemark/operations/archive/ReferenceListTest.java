@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
+import java.io.OutputStream;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.util.JsonGeneratorDelegate;
 import tools.jackson.dataformat.cbor.CBORMapper;
 
 class ReferenceListTest {
@@ -45,6 +49,24 @@ class ReferenceListTest {
     assertThat(
             measureAllocatedBytes(() -> ReferenceList.encodeOids(() -> LongStream.of(oids)), oids))
         .isLessThan(6L * oids.length);
+  }
+
+  /** A generator reuses the context of an array, which would retain its value. */
+  @Test
+  void generatorContextDoesNotReferToTheList() {
+    List<Object> contextValues = new ArrayList<>();
+    try (JsonGenerator generator =
+        new JsonGeneratorDelegate(CBOR.createGenerator(OutputStream.nullOutputStream())) {
+          @Override
+          public JsonGenerator writeEndArray() {
+            contextValues.add(currentValue());
+            return super.writeEndArray();
+          }
+        }) {
+      CBOR.writeValue(generator, ReferenceList.wrapOids(new long[1]));
+    }
+
+    assertThat(contextValues).singleElement().isNull();
   }
 
   @Test
