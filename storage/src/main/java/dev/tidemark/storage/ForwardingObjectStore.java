@@ -106,6 +106,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   }
 
   @Override
+  public int getNodeCopyCount() {
+    return store.getNodeCopyCount();
+  }
+
+  @Override
   public long getSizeBytes() {
     return store.getSizeBytes();
   }

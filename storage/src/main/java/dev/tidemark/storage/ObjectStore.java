@@ -121,6 +121,11 @@ public interface ObjectStore extends AutoCloseable {
    */
   void exportTo(Path directory);
 
+  /** Returns how many times {@link #apply} writes each node of a map to the disk. */
+  default int getNodeCopyCount() {
+    return 1;
+  }
+
   /** Returns the disk space in use. */
   long getSizeBytes();
 

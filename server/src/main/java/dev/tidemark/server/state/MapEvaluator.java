@@ -297,7 +297,10 @@ public final class MapEvaluator implements CommitEvaluator {
       for (Patch patch : patches.subList(firstPatchIndex, patches.size())) {
         patchBytes += patch.getOperationBytes();
       }
-      store.recordWrittenNodes(patches.size() - firstPatchIndex + deletedOids.size(), patchBytes);
+      // Whole versions are counted whenever a store encodes them, so once for each copy too.
+      int copyCount = store.getNodeCopyCount();
+      int recordCount = patches.size() - firstPatchIndex + deletedOids.size();
+      store.recordWrittenNodes(copyCount * recordCount, copyCount * patchBytes);
     }
 
     /** Returns the patch that may be stored instead of {@code changed}, or null. */

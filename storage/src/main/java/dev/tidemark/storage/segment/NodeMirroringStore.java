@@ -68,6 +68,11 @@ public final class NodeMirroringStore extends ForwardingObjectStore {
         + (mirrorStore == null || mirrorFailed ? 0 : mirrorStore.getHistoryBytes());
   }
 
+  @Override
+  public int getNodeCopyCount() {
+    return mirrorStore == null || mirrorFailed ? 1 : 2;
+  }
+
   /** The mirror goes first, so that it has every version that a concurrent load can find. */
   @Override
   public void apply(long tid, List<Write> writes, List<Patch> patches) {
