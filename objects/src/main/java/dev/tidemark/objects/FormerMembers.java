@@ -4,39 +4,61 @@ import dev.tidemark.client.FetchHint;
 import dev.tidemark.client.MapHandle;
 import dev.tidemark.client.MapWriter;
 import dev.tidemark.client.ObjectVersion;
-import dev.tidemark.objects.StoredCollection.State;
 import dev.tidemark.objects.StoredCollection.StoredIndex;
+import dev.tidemark.protocol.TypedObjects;
 import dev.tidemark.tree.EntryCursor;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.TreeEntry;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
 /**
  * The objects in a collection's map of members that a byte-level write deleted, or replaced with
- * data that has no membership. Servers of version 0.2 saved such writes, and the indexes kept the
- * entries. Thread-safe after the last call of {@link #addIfFormerMember}.
+ * data that has no membership in it. Servers of version 0.2 saved such writes, and the indexes kept
+ * the entries. Thread-safe after the last call of {@link #addIfFormerMember}.
  */
 final class FormerMembers {
-  static final FormerMembers NONE = new FormerMembers();
+  static final FormerMembers NONE = new FormerMembers(TypedObjects.NO_COLLECTION);
   static final int BATCH_ENTRIES = 4096;
 
   private final LongSet deletedOids = new LongOpenHashSet(0);
   private final LongSet replacedOids = new LongOpenHashSet(0);
 
-  /** Ignores a {@code member} that never existed: a copy of the collection may still create it. */
+  /** An import of version 0.2 omitted these as deleted, or a running copy may still create them. */
+  private final LongSet uncreatedOids = new LongOpenHashSet(0);
+
+  private final long collectionOid;
+
+  FormerMembers(long collectionOid) {
+    this.collectionOid = collectionOid;
+  }
+
+  /** Returns false for an object that never existed. */
+  static boolean isFormerMember(ObjectVersion member, long collectionOid) {
+    return member.startTid() != 0 && !hasMembership(member, collectionOid);
+  }
+
   void addIfFormerMember(ObjectVersion member) {
-    if (member.startTid() != 0 && !hasMembership(member)) {
+    if (isFormerMember(member, collectionOid)) {
       (member.exists() ? replacedOids : deletedOids).add(member.oid());
+    } else if (!member.exists()) {
+      uncreatedOids.add(member.oid());
     }
   }
 
   boolean isEmpty() {
-    return deletedOids.isEmpty() && replacedOids.isEmpty();
+    return deletedOids.isEmpty() && replacedOids.isEmpty() && !hasUncreatedMembers();
+  }
+
+  boolean hasUncreatedMembers() {
+    return !uncreatedOids.isEmpty();
   }
 
   /** Returns whether {@code entry} of {@code index} belongs to a former member. */
@@ -47,7 +69,8 @@ final class FormerMembers {
     long oid = MemberEntries.readMemberOid(index, entry);
     // A deletion is permanent, but add can make a replaced object a member again.
     return deletedOids.contains(oid)
-        || (replacedOids.contains(oid) && !hasMembership(snapshot.unwrap().loadVersion(oid)));
+        || ((replacedOids.contains(oid) || uncreatedOids.contains(oid))
+            && !hasMembership(snapshot.unwrap().loadVersion(oid), collectionOid));
   }
 
   /**
@@ -58,40 +81,68 @@ final class FormerMembers {
   void removeEntries(
       ObjectDatabase database, Ref<StoredCollection> definitions, Declarations<?> declarations) {
     for (StoredIndex listed : database.read(snapshot -> snapshot.get(definitions)).indexes()) {
-      runBatches(
+      removeStaleEntries(
           database,
-          (transaction, interval) -> {
-            StoredIndex stored = transaction.get(definitions).findIndex(listed.name());
-            if (stored == null || stored.id() != listed.id() || stored.state() == State.DROPPING) {
-              return Optional.empty();
-            }
-            transaction.checkCurrent(definitions);
-            Index<?, ?, ?> index = declarations.getDeclaration(stored);
-            return removeBatch(
-                transaction,
-                stored.getHandle(),
-                interval,
-                entry -> containsEntry(transaction, index, entry));
-          });
+          definitions,
+          listed,
+          (transaction, entry) ->
+              containsEntry(transaction, declarations.getDeclaration(listed), entry));
     }
+    long[] absentOids =
+        LongStream.concat(deletedOids.longStream(), uncreatedOids.longStream()).sorted().toArray();
+    for (int start = 0; start < absentOids.length; start += BATCH_ENTRIES) {
+      long[] oids =
+          Arrays.copyOfRange(absentOids, start, Math.min(absentOids.length, start + BATCH_ENTRIES));
+      database.execute(
+          transaction -> removeMemberKeys(transaction, transaction.get(definitions), oids));
+    }
+  }
+
+  /** Removes {@code oids} by key, because another leaf of the map of members may be damaged. */
+  private void removeMemberKeys(
+      ObjectTransaction transaction, StoredCollection collection, long[] oids) {
+    MapWriter members = transaction.openMap(collection.getMembersHandle());
+    for (long oid : oids) {
+      if (deletedOids.contains(oid) || !transaction.unwrap().loadVersion(oid).exists()) {
+        members.remove(TypedObjects.encodeMemberKey(oid));
+      }
+    }
+  }
+
+  /** Removes the stale entries of {@code index} in short transactions, unless it is dropped. */
+  static void removeStaleEntries(
+      ObjectDatabase database,
+      Ref<StoredCollection> definitions,
+      StoredIndex index,
+      BiPredicate<ObjectTransaction, TreeEntry> isStale) {
     runBatches(
         database,
-        (transaction, interval) ->
-            removeBatch(
-                transaction,
-                transaction.get(definitions).getMembersHandle(),
-                interval,
-                entry -> deletedOids.contains(entry.referencedOids()[0])));
+        (transaction, interval) -> {
+          if (!transaction.get(definitions).maintainsIndex(index)) {
+            return Optional.empty();
+          }
+          transaction.checkCurrent(definitions);
+          return removeBatch(
+              transaction, index.getHandle(), interval, entry -> isStale.test(transaction, entry));
+        });
   }
 
   @Override
   public String toString() {
-    return "%s deleted and %s replaced members".formatted(deletedOids.size(), replacedOids.size());
+    return "%s deleted and %s replaced members"
+        .formatted(deletedOids.size() + uncreatedOids.size(), replacedOids.size());
   }
 
-  private static boolean hasMembership(ObjectVersion version) {
+  private static boolean hasMembership(ObjectVersion version, long collectionOid) {
     byte[] data = version.data();
-    return data != null && ObjectHeader.isMember(data);
+    return data != null
+        && ObjectHeader.isMember(data)
+        && ObjectCodec.testHeader(
+            version.oid(),
+            data,
+            header ->
+                header.membership() != null
+                    && header.membership().collectionOid() == collectionOid);
   }
 
   /** Runs {@code batch} on all keys, and then on the interval that it returns. */

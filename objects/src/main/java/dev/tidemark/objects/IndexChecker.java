@@ -22,15 +22,18 @@ final class IndexChecker<T> {
 
   private final ObjectSnapshot snapshot;
   private final StoredCollection collection;
+  private final long collectionOid;
   private final Declarations<T> declarations;
   private final List<StoredIndex> indexes;
   private final List<String> violations = new ArrayList<>();
   private long memberCount;
   private long entryCount;
 
-  IndexChecker(ObjectSnapshot snapshot, StoredCollection collection, Declarations<T> declarations) {
+  IndexChecker(
+      ObjectSnapshot snapshot, Ref<StoredCollection> definitions, Declarations<T> declarations) {
     this.snapshot = snapshot;
-    this.collection = collection;
+    collection = snapshot.get(definitions);
+    collectionOid = definitions.oid();
     this.declarations = declarations;
     indexes =
         collection.indexes().stream().filter(index -> index.state() != State.DROPPING).toList();
@@ -89,7 +92,9 @@ final class IndexChecker<T> {
     for (int position = 0; position < oids.length; position++) {
       long oid = oids[position];
       Decoded member = members[position];
-      if (member == null || member.membership() == null) {
+      if (member == null
+          || member.membership() == null
+          || member.membership().collectionOid() != collectionOid) {
         addViolation("object %s is absent, or was written without its membership".formatted(oid));
         continue;
       }
@@ -133,7 +138,7 @@ final class IndexChecker<T> {
     return new IndexReport(memberCount, entryCount, List.copyOf(violations));
   }
 
-  private static long hashEntry(TreeEntry entry) {
+  static long hashEntry(TreeEntry entry) {
     long hash = addBytes(addBytes(1, entry.key()), entry.value());
     for (long oid : entry.referencedOids()) {
       hash = HashCommon.murmurHash3(hash + oid);

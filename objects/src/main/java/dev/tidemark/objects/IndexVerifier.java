@@ -4,12 +4,7 @@ import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.RefusedException;
 import dev.tidemark.objects.StoredCollection.State;
 import dev.tidemark.objects.StoredCollection.StoredIndex;
-import dev.tidemark.protocol.ErrorCode;
-import dev.tidemark.protocol.TypedObjects;
 import dev.tidemark.tree.KeyInterval;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -32,6 +27,8 @@ final class IndexVerifier {
 
   private static final long END_OF_SCAN = -1;
   private static final long NO_OID = -1;
+  private static final Scan NO_SCAN =
+      new Scan(0, 0, END_OF_SCAN, Map.of(), Map.of(), FormerMembers.NONE);
 
   /**
    * What the members below {@code nextOid} show, for the snapshots from {@code snapshotTid} on.
@@ -70,10 +67,21 @@ final class IndexVerifier {
   private final ObjectDatabase database;
   private final long collectionOid;
   private final Declarations<?> declarations;
-  private volatile Scan lastScan =
-      new Scan(0, 0, END_OF_SCAN, Map.of(), Map.of(), FormerMembers.NONE);
 
-  IndexVerifier(ObjectDatabase database, long collectionOid, Declarations<?> declarations) {
+  /**
+   * Servers of version 0.2 saved no write after this TID, so no later scan finds more former
+   * members.
+   */
+  private final long openingTid;
+
+  private volatile Scan lastScan = NO_SCAN;
+
+  /** The last scan of a snapshot before {@link #openingTid}. It is valid only for that snapshot. */
+  private volatile Scan lastHistoricalScan = NO_SCAN;
+
+  IndexVerifier(
+      ObjectDatabase database, long collectionOid, Declarations<?> declarations, long openingTid) {
+    this.openingTid = openingTid;
     this.database = database;
     this.collectionOid = collectionOid;
     this.declarations = declarations;
@@ -121,9 +129,17 @@ final class IndexVerifier {
     return new ScanResult(isCompleteById, scan.formerMembers());
   }
 
+  private Scan getCachedScan(ObjectSnapshot snapshot) {
+    if (snapshot.getSnapshotTid() >= openingTid) {
+      return lastScan;
+    }
+    Scan scan = lastHistoricalScan;
+    return scan.snapshotTid() == snapshot.getSnapshotTid() ? scan : NO_SCAN;
+  }
+
   private Scan getOrRunScan(
       ObjectSnapshot snapshot, StoredCollection collection, StoredIndex index) {
-    Scan scan = lastScan;
+    Scan scan = getCachedScan(snapshot);
     return scan.findResult(snapshot, index) == null
         ? scanSnapshot(snapshot, collection, index)
         : scan;
@@ -132,7 +148,7 @@ final class IndexVerifier {
   /** Synchronized, so that concurrent queries share one scan. */
   private synchronized Scan scanSnapshot(
       ObjectSnapshot snapshot, StoredCollection collection, StoredIndex index) {
-    Scan scan = lastScan;
+    Scan scan = getCachedScan(snapshot);
     if (scan.findResult(snapshot, index) == null) {
       // A snapshot of its own keeps these reads out of a serializable transaction's checks.
       try (ObjectSnapshot separate = snapshot.beginSeparateSnapshot()) {
@@ -141,53 +157,35 @@ final class IndexVerifier {
           scan = scanBatch(separate, collection, scan);
         }
       }
-      lastScan = scan;
+      if (snapshot.getSnapshotTid() >= openingTid) {
+        lastScan = scan;
+      } else {
+        lastHistoricalScan = scan;
+      }
     }
     return scan;
   }
 
-  private static Scan startScan(StoredCollection collection) {
+  private Scan startScan(StoredCollection collection) {
     Map<Integer, Boolean> isCompleteById = new HashMap<>();
     collection.indexes().stream()
         .filter(collection::needsVerification)
         .forEach(index -> isCompleteById.put(index.id(), true));
-    return new Scan(0, 0, 0, isCompleteById, Map.of(), new FormerMembers());
+    return new Scan(0, 0, 0, isCompleteById, Map.of(), new FormerMembers(collectionOid));
   }
 
   private Scan scanBatch(ObjectSnapshot snapshot, StoredCollection collection, Scan scan) {
     MemberBatch batch = MemberBatch.listBatch(snapshot, collection, scan.nextOid(), BATCH_MEMBERS);
-    long[] oids = batch.oids();
     Map<Integer, Boolean> isCompleteById = new HashMap<>(scan.isCompleteById());
-    Class<?> memberType = declarations.memberType;
-    BatchLoader<?> loader =
-        new BatchLoader<>(snapshot, memberType, database.codec.createFilter(memberType));
-    List<Long> damagedOids = new ArrayList<>();
-    int refusedEnd = 0; // The members of a refused request are loaded one at a time.
-    for (int position = 0; position < oids.length; ) {
-      int end =
-          Math.min(oids.length, position + (position < refusedEnd ? 1 : loader.getBatchSize()));
-      try {
-        for (ObjectVersion member : loader.loadPrefix(Arrays.copyOfRange(oids, position, end))) {
-          if (batch.hasOnlyMembers() || hasMembership(member)) {
-            isCompleteById.replaceAll((id, isComplete) -> isComplete && !isOmitted(member, id));
-            scan.formerMembers().addIfFormerMember(member);
-          }
-          position++;
-        }
-      } catch (RefusedException refusal) {
-        if (refusal.getCode() != ErrorCode.DAMAGED_RECORD) {
-          throw refusal;
-        }
-        if (end - position == 1) {
-          damagedOids.add(oids[position++]);
-        } else {
-          refusedEnd = end;
-        }
-      }
-    }
-    if (!batch.hasOnlyMembers()) {
-      damagedOids.clear(); // They may include the damaged node, which no commit can replace.
-    }
+    List<Long> damagedOids =
+        batch.visitMembers(
+            snapshot,
+            collectionOid,
+            declarations.memberType,
+            member -> {
+              isCompleteById.replaceAll((id, isComplete) -> isComplete && !isOmitted(member, id));
+              scan.formerMembers().addIfFormerMember(member);
+            });
     boolean isLastBatch = batch.isLast();
     Map<Integer, Set<Long>> damagedOidsById = new HashMap<>();
     for (StoredIndex index : collection.indexes()) {
@@ -207,7 +205,7 @@ final class IndexVerifier {
     return new Scan(
         snapshot.unwrap().getCacheGeneration(),
         snapshot.getSnapshotTid(),
-        isLastBatch ? END_OF_SCAN : oids[oids.length - 1] + 1,
+        isLastBatch ? END_OF_SCAN : batch.getNextOid(),
         isCompleteById,
         damagedOidsById,
         scan.formerMembers());
@@ -225,24 +223,21 @@ final class IndexVerifier {
         .collect(Collectors.toSet());
   }
 
-  private boolean hasMembership(ObjectVersion version) {
-    byte[] data = version.data();
-    return data != null && TypedObjects.findCollectionOid(ByteBuffer.wrap(data)) == collectionOid;
-  }
-
-  private static boolean isOmittedInSnapshot(ObjectSnapshot snapshot, long oid, int indexId) {
+  private boolean isOmittedInSnapshot(ObjectSnapshot snapshot, long oid, int indexId) {
     try (ObjectSnapshot separate = snapshot.beginSeparateSnapshot()) {
       return isOmitted(separate.unwrap().loadVersions(oid).getFirst(), indexId);
     }
   }
 
-  private static boolean isOmitted(ObjectVersion member, int indexId) {
+  private boolean isOmitted(ObjectVersion member, int indexId) {
     byte[] data = member.data();
     return data != null
         && ObjectCodec.testHeader(
             member.oid(),
             data,
             header ->
-                header.membership() != null && header.membership().findChecksum(indexId).isEmpty());
+                header.membership() != null
+                    && header.membership().collectionOid() == collectionOid
+                    && header.membership().findChecksum(indexId).isEmpty());
   }
 }

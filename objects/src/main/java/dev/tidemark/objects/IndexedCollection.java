@@ -3,7 +3,9 @@ package dev.tidemark.objects;
 import dev.tidemark.objects.StoredCollection.State;
 import dev.tidemark.objects.StoredCollection.StoredIndex;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -30,11 +32,14 @@ public final class IndexedCollection<T> {
   private final IndexVerifier verifier;
 
   private IndexedCollection(
-      ObjectDatabase database, Ref<StoredCollection> definitions, Declarations<T> declarations) {
+      ObjectDatabase database,
+      Ref<StoredCollection> definitions,
+      Declarations<T> declarations,
+      long openingTid) {
     this.database = database;
     this.definitions = definitions;
     this.declarations = declarations;
-    verifier = new IndexVerifier(database, definitions.oid(), declarations);
+    verifier = new IndexVerifier(database, definitions.oid(), declarations, openingTid);
     writer = new MemberWriter<>(definitions, declarations, verifier);
     lifecycle = new IndexLifecycle(definitions);
   }
@@ -47,16 +52,18 @@ public final class IndexedCollection<T> {
             transaction ->
                 transaction.getOrCreateRoot(
                     name, StoredCollection.class, () -> createStored(transaction, name, indexes)));
-    database.read(
-        snapshot -> {
-          StoredCollection collection = snapshot.get(definitions);
-          for (StoredIndex stored : collection.indexes()) {
-            if (stored.state() != State.DROPPING && declarations.declaresName(stored.name())) {
-              var _ = declarations.getSampledDeclaration(snapshot, collection, stored, false);
-            }
-          }
-        });
-    return new IndexedCollection<>(database, definitions, declarations);
+    long openingTid =
+        database.read(
+            snapshot -> {
+              StoredCollection collection = snapshot.get(definitions);
+              for (StoredIndex stored : collection.indexes()) {
+                if (stored.state() != State.DROPPING && declarations.declaresName(stored.name())) {
+                  var _ = declarations.getSampledDeclaration(snapshot, collection, stored, false);
+                }
+              }
+              return snapshot.getSnapshotTid();
+            });
+    return new IndexedCollection<>(database, definitions, declarations, openingTid);
   }
 
   /**
@@ -158,7 +165,10 @@ public final class IndexedCollection<T> {
     finishBuild(started);
     StoredCollection collection = database.read(snapshot -> snapshot.get(definitions));
     if (!collection.isVerified(started)) {
-      var _ = verifyIndexes(collection, true);
+      IndexVerifier.ScanResult result = verifier.scanMembers(collection);
+      // A complete index needs no write of a member, and so no other declaration.
+      boolean needsBuild = !result.isCompleteById().getOrDefault(started.id(), true);
+      var _ = verifyIndexes(collection, result, needsBuild || declaresAllIndexes(collection));
       finishBuild(started);
       // Throws if a damaged member has left the index unverified.
       boolean _ = database.read(snapshot -> isComplete(snapshot, index));
@@ -203,15 +213,24 @@ public final class IndexedCollection<T> {
                 collection.needsVerification(index) && declarations.declaresName(index.name()))) {
       return;
     }
-    boolean canBuild =
-        collection.indexes().stream()
-            .allMatch(
-                index ->
-                    index.state() == State.DROPPING || declarations.declaresName(index.name()));
     runOrLogFailure(
-        () ->
-            verifyIndexes(collection, canBuild)
-                .forEach(index -> runOrLogFailure(() -> finishBuild(index))));
+        () -> {
+          IndexVerifier.ScanResult result = verifier.scanMembers(collection);
+          boolean hasUncreatedMembers = result.formerMembers().hasUncreatedMembers();
+          if (hasUncreatedMembers) {
+            LOG.warn(
+                "The collection {} lists members that never existed, and queries skip them. Unless a copy is still creating them, call buildIndex to remove their entries",
+                declarations.collectionName);
+          }
+          verifyIndexes(collection, result, declaresAllIndexes(collection) && !hasUncreatedMembers)
+              .forEach(index -> runOrLogFailure(() -> finishBuild(index)));
+        });
+  }
+
+  private boolean declaresAllIndexes(StoredCollection collection) {
+    return collection.indexes().stream()
+        .allMatch(
+            index -> index.state() == State.DROPPING || declarations.declaresName(index.name()));
   }
 
   private void runOrLogFailure(Runnable repairStep) {
@@ -226,16 +245,21 @@ public final class IndexedCollection<T> {
   }
 
   /** Returns the indexes that lack members, and whose builds it has therefore started again. */
-  private List<StoredIndex> verifyIndexes(StoredCollection collection, boolean canBuild) {
-    IndexVerifier.ScanResult result = verifier.scanMembers(collection);
+  private List<StoredIndex> verifyIndexes(
+      StoredCollection collection, IndexVerifier.ScanResult result, boolean canBuild) {
     if (canBuild) {
       removeEntries(result.formerMembers());
     } else if (!result.formerMembers().isEmpty()) {
       return List.of(); // Queries skip their entries only in an unverified index.
     }
+    new EntryRepair(database, definitions, declarations).repairEntries();
+    // An undeclared index stays unverified for a process that can compare its entries.
+    Map<Integer, Boolean> isCompleteById = new HashMap<>(result.isCompleteById());
+    collection.indexes().stream()
+        .filter(index -> !declarations.declaresName(index.name()))
+        .forEach(index -> isCompleteById.remove(index.id()));
     return database.run(
-        transaction ->
-            lifecycle.recordVerification(transaction, result.isCompleteById(), canBuild));
+        transaction -> lifecycle.recordVerification(transaction, isCompleteById, canBuild));
   }
 
   private void removeEntries(FormerMembers formerMembers) {
@@ -254,7 +278,7 @@ public final class IndexedCollection<T> {
 
   private IndexChecker<T> createChecker(ObjectSnapshot snapshot) {
     checkDatabase(snapshot);
-    return new IndexChecker<>(snapshot, snapshot.get(definitions), declarations);
+    return new IndexChecker<>(snapshot, definitions, declarations);
   }
 
   private void checkDatabase(ObjectSnapshot snapshot) {

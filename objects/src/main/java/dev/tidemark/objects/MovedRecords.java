@@ -76,7 +76,7 @@ final class MovedRecords {
     List<Object> unpaired = new ArrayList<>(elements);
     List<Object> unpairedPrevious = new ArrayList<>(previousElements);
     pairElements(unpaired, unpairedPrevious, isOrdered, element -> element);
-    pairElements(unpaired, unpairedPrevious, isOrdered, MovedRecords::getOriginal);
+    pairCopies(unpaired, unpairedPrevious, isOrdered);
     pairElements(unpaired, unpairedPrevious, isOrdered, MovedRecords::listScalars);
     // After an insertion or a removal, the order does not identify an element.
     if (unpaired.size() == unpairedPrevious.size()) {
@@ -94,6 +94,25 @@ final class MovedRecords {
     }
     unpaired.forEach(element -> compareChildren(element, null));
     unpairedPrevious.forEach(previous -> compareChildren(null, previous));
+  }
+
+  /** Pairs each copy with its original, unless there are more copies than equal originals. */
+  private void pairCopies(List<Object> elements, List<Object> previousElements, boolean isOrdered) {
+    if (elements.isEmpty() || previousElements.isEmpty()) {
+      return;
+    }
+    Map<Object, Integer> surplusByOriginal = new HashMap<>();
+    elements.forEach(element -> surplusByOriginal.merge(getOriginal(element), 1, Integer::sum));
+    previousElements.forEach(
+        element -> surplusByOriginal.merge(getOriginal(element), -1, Integer::sum));
+    pairElements(
+        elements,
+        previousElements,
+        isOrdered,
+        element -> {
+          Object original = getOriginal(element);
+          return surplusByOriginal.getOrDefault(original, 0) > 0 ? new Object() : original;
+        });
   }
 
   /**

@@ -127,6 +127,12 @@ record StoredCollection(
     return index.state() == State.COMPLETE && !isVerified(index);
   }
 
+  /** Returns whether {@code index}, from an earlier snapshot, has not been dropped since. */
+  boolean maintainsIndex(StoredIndex index) {
+    StoredIndex current = findIndex(index.name());
+    return current != null && current.id() == index.id() && current.state() != State.DROPPING;
+  }
+
   StoredCollection markVerified(int indexId) {
     Set<Integer> ids = new TreeSet<>(verifiedIndexIds);
     ids.add(indexId);

@@ -170,9 +170,13 @@ class DamagedMemberTest {
   @Test
   @ExpectedFailure(bug = 160, message = "the entries after an unchecked delete")
   void entryThatAnUncheckedDeleteLeftIsNotCounted() {
-    // A commit that writes the definitions is unchecked, as every commit of version 0.2 was.
+    // An import that writes the definitions is unchecked, as every commit of version 0.2 was.
     long definitionsOid = posts.definitions.oid();
-    client.run(tx -> tx.store(definitionsOid, tx.load(definitionsOid)).delete(member.oid()));
+    client.run(
+        tx ->
+            tx.allowDanglingReferences()
+                .store(definitionsOid, tx.load(definitionsOid))
+                .delete(member.oid()));
     try (ObjectSnapshot snapshot = database.beginLatest()) {
       assertThat(posts.select(snapshot, BY_SLUG).countEntries())
           .as("the entries after an unchecked delete")

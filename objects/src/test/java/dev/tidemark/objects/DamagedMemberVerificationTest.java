@@ -143,6 +143,44 @@ class DamagedMemberVerificationTest {
     Ref<Post> member =
         isMemberOmitted ? insertOmittedMember(post) : database.run(tx -> posts.insert(tx, post));
     insertPosts(1000, 2000);
+    reopenWithDamagedLeaf(member);
+
+    if (isMemberOmitted) {
+      assertThatThrownBy(() -> countEntries(BY_SLUG)).isInstanceOf(IncompleteIndexException.class);
+    } else {
+      assertThat(listUnverifiedIndexes()).isEmpty();
+      database.run(tx -> posts.insert(tx, new Post("gale", "new")));
+      assertThat(countEntries(BY_SLUG)).isEqualTo(2002);
+    }
+  }
+
+  @Test
+  void entriesOfDeletedMembersAreRemovedDespiteADamagedLeaf() throws IOException {
+    openDatabase();
+    int memberCount = IndexVerifier.BATCH_MEMBERS + 3000;
+    insertPosts(0, memberCount);
+    List<Ref<Post>> members =
+        database.read(
+            tx ->
+                Stream.of(1000, 2000, memberCount - 1)
+                    .map(index -> posts.find(tx, BY_SLUG, "s" + index).orElseThrow().reference())
+                    .toList());
+    long definitionsOid = posts.definitions.oid();
+    // The primary does not check an import that writes the definitions.
+    client.run(
+        tx ->
+            tx.allowDanglingReferences()
+                .store(definitionsOid, tx.load(definitionsOid))
+                .delete(members.get(1).oid())
+                .delete(members.get(2).oid()));
+    reopenWithDamagedLeaf(members.getFirst());
+
+    assertThat(listUnverifiedIndexes()).isEmpty();
+    assertThat(countEntries(BY_SLUG)).isEqualTo(memberCount - 2);
+  }
+
+  /** Damages the leaf of the map of members that lists {@code member}. */
+  private void reopenWithDamagedLeaf(Ref<Post> member) throws IOException {
     // The entry's value is otherwise unused, and makes its leaf contain the marker.
     TreeEntry entry =
         new TreeEntry(
@@ -154,14 +192,6 @@ class DamagedMemberVerificationTest {
         path -> path.toString().contains("/state/") && path.toString().endsWith(".segment"));
     assertDamagedRecord(
         () -> database.read(tx -> tx.get(posts.definitions).listMemberOids(tx, member.oid(), 1)));
-
-    if (isMemberOmitted) {
-      assertThatThrownBy(() -> countEntries(BY_SLUG)).isInstanceOf(IncompleteIndexException.class);
-    } else {
-      assertThat(listUnverifiedIndexes()).isEmpty();
-      database.run(tx -> posts.insert(tx, new Post("gale", "new")));
-      assertThat(countEntries(BY_SLUG)).isEqualTo(2002);
-    }
   }
 
   /** Stores a member without entries, as if the builds of version 0.2 had omitted it. */

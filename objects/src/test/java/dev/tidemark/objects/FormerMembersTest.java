@@ -1,7 +1,9 @@
 package dev.tidemark.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.testing.ExpectedFailure;
@@ -121,21 +123,170 @@ class FormerMembersTest {
   }
 
   @Test
-  @ExpectedFailure(bug = 160, message = "the entries after a byte-level write of a member's data")
   void openingReplacesTheEntriesOfARevertedMember() {
     Ref<Post> member = insertPosts(openPosts(), 1).getFirst();
     byte[] firstData = client.read(tx -> tx.load(member.oid()));
     database.run(tx -> tx.set(member, new Post("edited")));
     commitAsVersion02(tx -> tx.store(member.oid(), firstData));
 
+    database.openCollection("posts", Post.class, BY_TAG); // It must leave BY_SLUG unverified.
     assertThat(listSlugs(openPosts()))
         .as("the entries after a byte-level write of a member's data")
         .containsExactly("s0");
   }
 
+  @Test
+  void openingRepairsSwappedUniqueKeysAndIncludedValues() {
+    Index<Post, Integer, String> byLength =
+        Index.declareMultiValued(
+                "byLength", Post.class, Integer.class, post -> List.of(0, post.slug().length()))
+            .including(String.class, Post::slug);
+    List<Ref<Post>> members =
+        insertPosts(database.openCollection("posts", Post.class, BY_SLUG, byLength), 11);
+    Ref<Post> first = members.getFirst();
+    Ref<Post> last = members.getLast();
+    byte[] firstData = client.read(tx -> tx.load(first.oid()));
+    byte[] lastData = client.read(tx -> tx.load(last.oid()));
+    database.run(
+        tx ->
+            tx.set(first, new Post("temporary"))
+                .set(last, new Post("s0"))
+                .set(first, new Post("s10")));
+    commitAsVersion02(tx -> tx.store(first.oid(), firstData).store(last.oid(), lastData));
+
+    IndexedCollection<Post> posts = database.openCollection("posts", Post.class, BY_SLUG, byLength);
+    assertThat(checkIndexes(posts)).isEqualTo(new IndexReport(11, 33, List.of()));
+  }
+
+  @Test
+  void openingRemovesTheEntryOfAMemberThatWasRevertedAndThenDeleted() {
+    Ref<Post> member = insertPosts(openPosts(), 2).getFirst();
+    byte[] firstData = client.read(tx -> tx.load(member.oid()));
+    database.run(tx -> tx.set(member, new Post("edited")));
+    commitAsVersion02(tx -> tx.store(member.oid(), firstData));
+    database.run(tx -> tx.delete(member));
+
+    assertThat(checkIndexes(openPosts())).isEqualTo(new IndexReport(1, 3, List.of()));
+  }
+
+  @Test
+  void openingWithADifferentFunctionChangesNoEntry() {
+    insertPosts(openPosts(), 20);
+    commitAsVersion02(_ -> {});
+    Index<Post, String, Void> changedIndex =
+        Index.declareMultiValued(
+            "byTag",
+            Post.class,
+            String.class,
+            post -> post.slug().equals("s19") ? List.of("z") : List.of("x", "y"));
+
+    database.openCollection("posts", Post.class, BY_SLUG, changedIndex);
+    assertThat(checkIndexes(openPosts())).isEqualTo(new IndexReport(20, 60, List.of()));
+  }
+
+  @Test
+  @ExpectedFailure(bug = 160, message = "the entries in a snapshot before the repair")
+  void queryListsARevertedMemberInASnapshotBeforeTheRepair() {
+    Ref<Post> member = insertPosts(openPosts(), 1).getFirst();
+    byte[] firstData = client.read(tx -> tx.load(member.oid()));
+    database.run(tx -> tx.set(member, new Post("edited")));
+    long tid = commitAsVersion02(tx -> tx.store(member.oid(), firstData));
+
+    IndexedCollection<Post> posts = openPosts();
+    try (ObjectSnapshot snapshot = database.beginAt(tid)) {
+      assertThat(posts.select(snapshot, BY_SLUG).listIncluded())
+          .as("the entries in a snapshot before the repair")
+          .containsExactly("s0");
+    }
+  }
+
+  @Test
+  void queryOfAnEarlierSnapshotDoesNotChangeLaterResults() {
+    Ref<Post> member = insertPosts(openPosts(), 2).getFirst();
+    long earlierTid = commitAsVersion02(_ -> {});
+    long deletionTid = commitAsVersion02(tx -> tx.delete(member.oid()));
+    long latestTid = commitAsVersion02(_ -> {});
+
+    IndexedCollection<Post> reader = database.openCollection("posts", Post.class, BY_SLUG);
+    for (long tid : List.of(earlierTid, deletionTid, earlierTid, latestTid)) {
+      try (ObjectSnapshot snapshot = database.beginAt(tid)) {
+        assertThat(reader.select(snapshot, BY_SLUG).countEntries())
+            .isEqualTo(tid == earlierTid ? 2 : 1);
+      }
+    }
+  }
+
+  @Test
+  void buildOfACompleteIndexNeedsNoOtherDeclaration() {
+    Ref<Post> member = insertPosts(openPosts(), 2).getFirst();
+    commitAsVersion02(tx -> tx.delete(member.oid()));
+
+    IndexedCollection<Post> reader = database.openCollection("posts", Post.class, BY_SLUG);
+    reader.buildIndex(BY_SLUG);
+    assertThat(listSlugs(reader)).containsExactly("s1");
+  }
+
+  @Test
+  void memberOfAnotherCollectionIsAFormerMember() {
+    Ref<Post> member = insertPosts(openPosts(), 2).getFirst();
+    byte[] data = createNonMemberData();
+    commitAsVersion02(tx -> tx.store(member.oid(), data));
+    IndexedCollection<Post> archive =
+        database.openCollection("archive", Post.class, BY_SLUG, BY_TAG);
+    database.run(tx -> archive.add(tx, member));
+
+    IndexedCollection<Post> posts = openPosts();
+    assertThat(listSlugs(posts)).containsExactly("s1");
+    assertThat(checkIndexes(posts).violations())
+        .singleElement()
+        .asString()
+        .startsWith("object " + member.oid());
+    assertThat(checkIndexes(archive)).isEqualTo(new IndexReport(1, 3, List.of()));
+  }
+
+  @Test
+  void entriesOfAnUncreatedMemberAreSkippedUntilBuildIndexRemovesThem() {
+    IndexedCollection<Post> original = openPosts();
+    insertPosts(original, 1);
+    database.execute(
+        tx -> {
+          long oid = tx.unwrap().allowDanglingReferences().allocateOids(1);
+          original.writer.writeMember(tx, oid, null, new Post("absent"), _ -> {});
+        });
+    commitAsVersion02(_ -> {});
+
+    IndexedCollection<Post> posts = openPosts();
+    assertThat(listSlugs(posts)).containsExactly("s0");
+    assertThat(checkIndexes(posts).entryCount()).isEqualTo(6);
+    posts.buildIndex(BY_SLUG);
+    assertThat(checkIndexes(posts)).isEqualTo(new IndexReport(1, 3, List.of()));
+  }
+
+  @Test
+  void commitThatRewritesTheDefinitionsCannotLeaveAFormerMember() {
+    IndexedCollection<Post> posts = openPosts();
+    long memberOid = insertPosts(posts, 1).getFirst().oid();
+    long definitionsOid = posts.definitions.oid();
+    for (Consumer<Transaction> write :
+        List.<Consumer<Transaction>>of(
+            tx -> tx.delete(memberOid), tx -> tx.store(memberOid, new byte[1]))) {
+      try (Transaction transaction = client.begin()) {
+        write.accept(transaction.store(definitionsOid, transaction.load(definitionsOid)));
+        assertThatThrownBy(transaction::commit)
+            .isInstanceOf(RefusedException.class)
+            .hasMessageContaining("indexed collection " + definitionsOid);
+      }
+    }
+    client.run(
+        tx ->
+            tx.store(definitionsOid, tx.load(definitionsOid)).store(memberOid, tx.load(memberOid)));
+    assertThat(checkIndexes(posts)).isEqualTo(new IndexReport(1, 3, List.of()));
+    client.run(tx -> tx.delete(definitionsOid).delete(memberOid));
+  }
+
   /**
    * Saves a byte-level {@code write} with unverified definitions, and returns the TID. The primary
-   * does not check a commit that writes the definitions.
+   * does not check an import that writes the definitions.
    */
   private long commitAsVersion02(Consumer<Transaction> write) {
     Ref<StoredCollection> definitions =
@@ -148,6 +299,7 @@ class FormerMembersTest {
                     new StoredCollection(
                         old.name(), old.members(), old.nextIndexId(), old.indexes(), Set.of())));
     try (Transaction transaction = client.begin()) {
+      transaction.allowDanglingReferences();
       write.accept(transaction.store(definitions.oid(), transaction.load(definitions.oid())));
       return transaction.commit();
     }

@@ -83,6 +83,39 @@ class MovedRecordsTest {
         .containsExactlyInAnyOrder(FOG, FOG, TIDE);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void moveToASecondCopyOfTheParentBesideANewInstanceIsRefused(boolean isReversed) {
+    for (String name : List.of("live", "renamed")) {
+      assertThatThrownBy(
+              () ->
+                  replaceSection(
+                      isReversed,
+                      live ->
+                          List.of(
+                              copyFields(live, new Section("archive", live.drafts())),
+                              copyFields(live, createSection(name)))))
+          .isInstanceOf(SchemaException.class)
+          .hasMessageContaining("license");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void secondCopyOfTheParentMovesNoRecord(boolean isReversed) {
+    assertThat(
+            replaceSection(
+                isReversed,
+                live ->
+                    List.of(
+                        copyFields(live, createSection("news")),
+                        copyFields(
+                            live,
+                            new Section(
+                                "live", List.of(new Draft("Fog"), live.drafts().getFirst()))))))
+        .containsExactlyInAnyOrder(FOG, FOG, TIDE);
+  }
+
   private static Section createSection(String name) {
     return new Section(name, List.of(new Draft("Fog")));
   }

@@ -59,6 +59,7 @@ final class MemberGuard {
     LongSet writtenOids = new LongOpenHashSet();
     footprint.objectWrites().forEach(write -> writtenOids.add(write.oid()));
     Map<Long, List<MapFootprint>> memberMapsByCollection = new HashMap<>();
+    Map<Long, Boolean> isReplacedByCollection = new HashMap<>();
     for (Write write : footprint.objectWrites()) {
       long oid = write.oid();
       long collectionOid = findCollectionOid(write.envelope());
@@ -72,12 +73,15 @@ final class MemberGuard {
       long previousOid = findStoredCollectionOid(versions, oid, publishedTid, writtenOids);
       // A deleted collection has no indexes to maintain, and its OID cannot be written again.
       if (previousOid == TypedObjects.NO_COLLECTION
-          || writtenOids.contains(previousOid)
+          || (writtenOids.contains(previousOid)
+              && isReplacedByCollection.computeIfAbsent(
+                  previousOid,
+                  _ -> mayReplaceCollection(footprint, versions, previousOid, publishedTid)))
           || store.getCurrentTid(previousOid) < 0) {
         continue;
       }
       // A typed write keeps the membership, and a typed delete removes the member's key.
-      if (!checkedOids.contains(previousOid)
+      if (!(checkedOids.contains(previousOid) || writtenOids.contains(previousOid))
           || !(write.envelope() == null
               ? writesMemberKey(
                   memberMapsByCollection.computeIfAbsent(
@@ -94,13 +98,40 @@ final class MemberGuard {
   }
 
   /**
+   * Returns whether a vote that writes the definitions {@code collectionOid} may remove or replace
+   * the whole collection. It does not if they keep their map of members, except in an import.
+   */
+  private boolean mayReplaceCollection(
+      Footprint footprint, ReplacedVersions versions, long collectionOid, long tid) {
+    if (footprint.vote().danglingAllowed()) {
+      return true;
+    }
+    ByteBuffer data =
+        viewData(
+            footprint.objectWrites().stream()
+                .filter(write -> write.oid() == collectionOid)
+                .findFirst()
+                .orElseThrow()
+                .envelope());
+    Version previous =
+        TypedObjects.isCollection(data.duplicate())
+            ? findIntactVersion(versions, collectionOid, tid)
+            : null;
+    return previous == null
+        || !findMemberMapOid(data).equals(findMemberMapOid(viewData(previous.envelope())));
+  }
+
+  private static OptionalLong findMemberMapOid(ByteBuffer definitionsData) {
+    return TypedObjects.streamReferences(definitionsData).findFirst();
+  }
+
+  /**
    * Returns the vote's write of the map of members, which is the first reference in the data of a
    * collection's {@code definitions}. If they have none, the collection is gone, and every map
    * counts.
    */
   private static List<MapFootprint> selectMemberMaps(Footprint footprint, Version definitions) {
-    OptionalLong rootOid =
-        TypedObjects.streamReferences(viewData(definitions.envelope())).findFirst();
+    OptionalLong rootOid = findMemberMapOid(viewData(definitions.envelope()));
     return footprint.maps().stream()
         .filter(map -> rootOid.isEmpty() || map.rootOid() == rootOid.getAsLong())
         .toList();
