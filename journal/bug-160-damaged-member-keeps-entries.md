@@ -23,10 +23,17 @@ an untyped database. No format changed.
 those that are deleted or have no membership (`FormerMembers`). Queries of an unverified index skip their entries, and `openCollection` or `buildIndex` removes the entries before it stores the verification.
 Only such a collection has its indexes read. Three processes that opened 20,000 members with 10,000 former ones took about 6 s, on three servers and a busy host (one run).
 
+**A member's data that version 0.2 stored**, such as an earlier version, agrees with its header, and only the index differs. Before a verification is stored, `EntryRepair` sums the hashes of the expected and the
+stored entries in 65,536 buckets of OIDs, in one snapshot. It corrects the members of differing buckets in place, in short transactions that read-check each member. It skips a member that is unreadable or whose checksum
+the functions do not reproduce, and an index with a damaged node. Code no longer stores the verification of an index that it does not declare.
+The first opening of 20,000 members with 50 words each took 2.1 instead of 1.0 s (one run each, on a busy host).
+
+**Commits that write the definitions** were unchecked. If the definitions keep their map of members, the primary now applies its usual rule: a delete must remove the member's key, and a replacement must keep the membership.
+
 **Open.** Three cases remain, each with an expected failure. Queries that load the member refuse its entry ([bug 55](bug-55-index-bypassed.md)), and `checkIndexes` reports it.
 - The primary does not find a collection whose name `removeRoot` has removed.
-- A write under 0.2 stored a member's data, such as an earlier version. The header then agrees with the value, and only the index differs.
-- The primary does not check a commit that writes the definitions, which is how a tool copies or restores a whole collection. It has no index functions, so it cannot tell whether the entries that such a commit leaves are right.
+- Snapshots before the repair keep the wrong entries. The repair also cannot give one unique key to two members, or distinguish another member's data from a changed function.
+- A commit that writes the definitions can still store a member's data, and with `allowDanglingReferences` make any write, which is how a tool copies or restores a whole collection. The primary has no index functions, so it cannot tell whether the entries that such a commit leaves are right.
 
 The patches of the two attempts are in `experiments/stale-index-entries`, and apply to the commit that added `FormerMembers`. Each made its expected failure pass.
 
@@ -36,6 +43,6 @@ a refusal of `removeRoot` breaks programs of 0.2.
 
 **Failed attempt: compare all entries in the verification** (`compare-entries.patch`). It ran `checkIndexes`, and rebuilt each index with a violation. One damaged member again prevented the verification (bug 177), and `buildIndex`
 failed because its index was dropped: six tests failed. The first opening of 20,000 intact members with 500 words each took 14.1 instead of 2.6 s (one run each, on a busy host).
-A repair in place that skips unreadable members might pass those tests, and was not built. It would still make every upgraded collection read all entries in one snapshot, in each process that starts meanwhile.
+`EntryRepair` replaced it.
 
 **Tests.** `DamagedMemberTest` and `FormerMembersTest`.

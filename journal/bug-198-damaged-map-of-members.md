@@ -9,7 +9,7 @@
 **Fix.** `MemberBatch` approaches the damaged node with shorter batches. Then it lists all objects, until the map is readable again, and the verifier identifies the members by their headers.
 So it still detects an omitted member in that range.
 
-**Limit.** Nothing identifies a member in that range whose own record is damaged, or that a byte-level write deleted or replaced, so the verifier ignores those. As in 0.2, a build and `checkIndexes` stop at the damaged node.
+**Limit.** Nothing identifies a member in that range whose own record is damaged, so the verifier ignores it. For former members, see [bug 214](bug-214-former-member-removal-fails-build.md). As in 0.2, a build and `checkIndexes` stop at the damaged node.
 
 **Cost.** The verification reads every object in the node's OID range; for the last leaf, that is the rest of the database. No format changed.
 
