@@ -8,9 +8,9 @@ package dev.tidemark.protocol;
  * @param alternativeMicros equal to {@code micros}, unless the primary's wall clock disagreed and
  *     no other clock decided between the two; then it is the wall clock's reading. On a standalone
  *     server it can also be a client's reading
- * @param disputedByClient whether a client's clock disputed {@code micros} with a later time, or
- *     with an earlier one that the server's wall clock did not confirm. A client's time is only a
- *     lower bound
+ * @param disputedByClient whether a client's clock disputed the earlier of the two times, or
+ *     supplied it without confirmation by the server's wall clock. A client's time is only a lower
+ *     bound
  */
 public record CommitTime(long micros, long alternativeMicros, boolean disputedByClient) {
   public static final CommitTime UNKNOWN = createExact(0);

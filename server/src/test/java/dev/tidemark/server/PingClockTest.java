@@ -69,6 +69,58 @@ class PingClockTest {
     }
   }
 
+  @Test
+  void pauseDisputesAWallClockThatWasSetBack() {
+    server.wallTime = server.wallTime.minus(Duration.ofDays(3));
+    for (int commitIndex = 0; commitIndex < 3; commitIndex++) {
+      advanceClocks(PING_INTERVAL);
+      assertThat(commitAndGetTime().disputedByClient()).isFalse();
+    }
+
+    clientNanos += PAUSE.toNanos();
+
+    assertThat(commitAndGetTime().disputedByClient()).isTrue();
+  }
+
+  @Test
+  void pauseIsRecordedUntilSlewingHasCorrectedBothClocks() {
+    clientNanos += PAUSE.toNanos();
+    Duration slewPerPing = Duration.ofMillis(40);
+    for (Duration lag = PAUSE; lag.isPositive(); lag = lag.minus(slewPerPing)) {
+      long lagMillis = commitAndGetLagMillis();
+      if (lag.toMillis() > 1000) {
+        assertThat(lagMillis).isGreaterThanOrEqualTo(lag.minus(PING_INTERVAL).toMillis());
+      }
+      advanceClocks(PING_INTERVAL);
+      clientNanos -= slewPerPing.toNanos();
+    }
+
+    assertThat(commitAndGetLagMillis()).isZero();
+  }
+
+  @Test
+  void delayedPingDoesNotEndADispute() {
+    clientNanos += PAUSE.toNanos();
+    long lagMillis = commitAndGetLagMillis();
+    long sendNanos = clientNanos;
+    advanceClocks(PAUSE);
+    sendPing(sendNanos);
+
+    assertThat(commitAndGetLagMillis()).isPositive().isEqualTo(lagMillis);
+  }
+
+  @Test
+  void tidFollowsTheClusterTimeWhileTheCommitTimeIsUnknown() {
+    clientNanos += PAUSE.toNanos();
+    long clusterMicros = commitAndGetTime().micros();
+    server.wallTime = server.wallTime.minus(Duration.ofDays(3));
+    advanceClocks(Duration.ofSeconds(2));
+
+    assertThat(commitAndGetTime()).isEqualTo(CommitTime.UNKNOWN);
+    assertThat(client.commit(ScriptedServer.write(0, Write.BLIND)) - clusterMicros)
+        .isBetween(2_000_000L, 2_100_000L);
+  }
+
   private void advanceClocks(Duration duration) {
     clientNanos += duration.toNanos();
     for (long stepCount = duration.dividedBy(PING_INTERVAL); stepCount > 0; stepCount--) {
@@ -82,11 +134,15 @@ class PingClockTest {
   }
 
   private long commitAndGetLagMillis() {
+    CommitTime time = commitAndGetTime();
+    return (time.alternativeMicros() - time.micros()) / 1000;
+  }
+
+  private CommitTime commitAndGetTime() {
     sendPing(clientNanos);
     long tid = client.commit(ScriptedServer.write(0, Write.BLIND));
     List<ChangeLog.Commit> commits = new ArrayList<>();
     server.changeLog.visitCommits(tid - 1, tid, commits::add);
-    CommitTime time = commits.getFirst().record().getTime();
-    return (time.alternativeMicros() - time.micros()) / 1000;
+    return commits.getFirst().record().getTime();
   }
 }

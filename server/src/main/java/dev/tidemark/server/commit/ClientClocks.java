@@ -119,14 +119,40 @@ public final class ClientClocks {
       long clientNanos,
       PingClocks.@Nullable Baseline newBaseline,
       PingClocks.ServerTime now) {
+    String address = "client " + clientId;
     OptionalLong minMicros = pingClocks.findMinMicros(clientId, clientNanos, now);
     if (minMicros.isPresent()) {
-      long queryNanos = now.nanos() - UNBOUNDED_ROUND_TRIP_NANOS;
-      recordReading(
-          "client " + clientId,
-          new Reading(minMicros.getAsLong(), clientNanos, queryNanos, now.nanos()));
-    } else {
+      recordPingReading(address, minMicros.getAsLong(), clientNanos, now.nanos());
+    } else if (newBaseline != null) {
       pingClocks.recordBaseline(clientId, newBaseline);
+      clampPingReading(address, newBaseline);
+    }
+  }
+
+  private void recordPingReading(
+      String address, long minMicros, long clientNanos, long serverNanos) {
+    recordReading(
+        address,
+        new Reading(minMicros, clientNanos, serverNanos - UNBOUNDED_ROUND_TRIP_NANOS, serverNanos));
+  }
+
+  /**
+   * Lowers the reading of {@code address} to the upper bound that a later {@code baseline} gives,
+   * which ends its dispute once the server's clocks have been slewed. A ping's delay does not lower
+   * that bound.
+   */
+  private void clampPingReading(String address, PingClocks.Baseline baseline) {
+    Readings readings = readingsByAddress.get(address);
+    if (readings == null) {
+      return;
+    }
+    Reading reading = readings.last();
+    long serverNanos = baseline.time().nanos();
+    long maxMicros =
+        reading.wallMicros() + (baseline.clientNanos() - reading.monotonicNanos()) / 1000;
+    if (serverNanos - reading.replyNanos() >= 0
+        && maxMicros < reading.computeMinMicros(serverNanos)) {
+      recordPingReading(address, maxMicros, baseline.clientNanos(), serverNanos);
     }
   }
 
@@ -165,17 +191,21 @@ public final class ClientClocks {
   }
 
   /**
-   * Returns whether a client's time is after {@code firstMicros} and before {@code lastMicros}, by
-   * more than the tolerance.
+   * Returns whether a client's time is after {@code wallMicros} by more than the tolerance. A
+   * reading of this machine's clock that has reached {@code clusterMicros} does not count, because
+   * it predates the step to {@code wallMicros}.
    */
-  synchronized boolean hasReadingBetween(long firstMicros, long lastMicros, long nowNanos) {
-    return readingsByAddress.values().stream()
-        .map(Readings::last)
-        .anyMatch(
-            reading ->
-                !reading.isExpired(nowNanos)
-                    && reading.computeMinMicros(nowNanos) > firstMicros + TOLERANCE_MICROS
-                    && reading.computeMaxMicros(nowNanos) < lastMicros - TOLERANCE_MICROS);
+  synchronized boolean hasReadingAfter(long wallMicros, long clusterMicros, long nowNanos) {
+    for (Readings readings : readingsByAddress.values()) {
+      Reading reading = readings.last();
+      long minMicros = reading.computeMinMicros(nowNanos);
+      if (!reading.isExpired(nowNanos)
+          && minMicros > wallMicros + TOLERANCE_MICROS
+          && (minMicros < clusterMicros - TOLERANCE_MICROS || !reading.sharesServerClock())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

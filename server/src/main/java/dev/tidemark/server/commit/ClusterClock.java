@@ -112,20 +112,24 @@ public final class ClusterClock {
   }
 
   /**
-   * The alternative is {@code wallMicros} or a client's time, whichever is farther from {@code
-   * micros}. If they lie on different sides of it, the later one keeps the commit out of restores
-   * to earlier times.
+   * Returns two times that bound {@code micros}, {@code wallMicros} and a disputing client's time.
+   * The first is always {@code micros}, so the time is unknown if that lies between the other two.
+   * A restore may discard the later time only if the earlier one is this server's and no client
+   * disputes it.
    */
   private CommitTime createCommitTime(long micros, long wallMicros) {
-    long clientMicros = clientClocks.findAlternativeMicros(micros, monotonicNanos.getAsLong());
+    long nowNanos = monotonicNanos.getAsLong();
+    long clientMicros = clientClocks.findAlternativeMicros(micros, nowNanos);
+    long earliestMicros = Math.min(wallMicros, clientMicros);
     long latestMicros = Math.max(wallMicros, clientMicros);
-    long alternativeMicros =
-        latestMicros > micros ? latestMicros : Math.min(wallMicros, clientMicros);
+    if (earliestMicros < micros && micros < latestMicros) {
+      return CommitTime.UNKNOWN;
+    }
+    long alternativeMicros = latestMicros > micros ? latestMicros : earliestMicros;
     boolean disputedByClient =
         clientMicros > micros
             || alternativeMicros < wallMicros - TOLERANCE_MICROS
-            || (wallMicros < micros
-                && clientClocks.hasReadingBetween(wallMicros, micros, monotonicNanos.getAsLong()));
+            || (wallMicros < micros && clientClocks.hasReadingAfter(wallMicros, micros, nowNanos));
     return new CommitTime(micros, alternativeMicros, disputedByClient);
   }
 

@@ -5,7 +5,6 @@ import static dev.tidemark.server.commit.ClusterClock.TOLERANCE_MICROS;
 import java.util.LinkedHashMap;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Detects a pause of this machine by the monotonic clocks in the pings of release 0.2, which sends
@@ -25,12 +24,10 @@ public final class PingClocks {
 
   private final SequencedMap<Long, Baseline> baselinesByClientId = new LinkedHashMap<>();
 
-  void recordBaseline(long clientId, @Nullable Baseline baseline) {
-    if (baseline != null) {
-      baselinesByClientId.putLast(clientId, baseline);
-      if (baselinesByClientId.size() > MAX_CLIENT_COUNT) {
-        baselinesByClientId.pollFirstEntry();
-      }
+  void recordBaseline(long clientId, Baseline baseline) {
+    baselinesByClientId.putLast(clientId, baseline);
+    if (baselinesByClientId.size() > MAX_CLIENT_COUNT) {
+      baselinesByClientId.pollFirstEntry();
     }
   }
 

@@ -154,7 +154,8 @@ final class Proposer {
   }
 
   private long assignTid() {
-    lastAssignedTid = residue.alignTid(Math.max(lastAssignedTid + 1, entryTime.micros()));
+    long clusterMicros = entryTime.isKnown() ? entryTime.micros() : clock.getClusterMicros();
+    lastAssignedTid = residue.alignTid(Math.max(lastAssignedTid + 1, clusterMicros));
     return lastAssignedTid;
   }
 
