@@ -8,7 +8,9 @@
   contain its promotion. The rules of elections and commits are unchanged; the voter takes the existing step to unverified.
 - **Check:** With the check turned into an error, 10 of 1,209 simulated runs raised it. Without the fault that returns a server to its
   former machine and disk, none of 8,000 did.
-- **Not covered:** A process that started after `trust-disk` checks no append, since the cluster may need it to commit. A former read replica escapes
+- **Failed attempt:** The first fix exempted a process that started after `trust-disk` for its lifetime, and a second test lost commits that way.
+  The exemption now ends with the next committed term, like the others.
+- **Not covered:** A former read replica escapes
   if it passes the unanimous index by a store copy, or by the append that also holds a later membership.
 - **Cost:** One comparison for each append. No format changes.
-- **Tests:** `DiskFenceTest.leaderFencesRestoredMachineBeforeItCatchesUp` and `leaderFencesMachineThatIsRestoredToBeforeItsPromotion`.
+- **Tests:** `DiskFenceTest.leaderFencesRestoredMachineBeforeItCatchesUp`, `leaderFencesTrustedProcessAfterItsOverrideHasEnded` and `leaderFencesMachineThatIsRestoredToBeforeItsPromotion`.

@@ -87,14 +87,13 @@ final class DiskFence {
 
   /**
    * Checks a leader's {@code unanimousIndex} against the {@code lastIndex} that the log had before
-   * that append, which may refill it. A trusted disk is exempt, since it may be needed to commit.
+   * that append, which may refill it.
    */
   void checkAppend(long unanimousIndex, long lastIndex) {
     Consensus consensus = context.getConsensus();
     if (lastIndex < unanimousIndex
         && consensus.getMembersIndex() <= unanimousIndex
-        && consensus.isVoter(selfId)
-        && !log.isTrustedAtStart()) {
+        && consensus.isVoter(selfId)) {
       checkAcknowledgedIndex(unanimousIndex, lastIndex);
     }
   }

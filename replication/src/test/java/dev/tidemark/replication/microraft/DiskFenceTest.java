@@ -176,6 +176,29 @@ class DiskFenceTest {
     assertLeaderFencesOldDisk();
   }
 
+  /** A process that is cut off while its acknowledgment is recorded stands for a restored one. */
+  @Test
+  void leaderFencesTrustedProcessAfterItsOverrideHasEnded() throws IOException {
+    startCluster(5);
+    cluster.stop(moved);
+    MicroRaftLog.trustDisk(cluster.getSettings(moved));
+    cluster.setElectionTimeout(moved, Duration.ofHours(1));
+    moved.start(false);
+    cluster.commit();
+    cluster.waitUntilCaughtUp();
+    waitUntilUnanimous(commitAndGetIndex());
+    long previousNonce = getCommittedNonce();
+
+    cluster.partition(List.of(moved));
+    long acknowledgedIndex = commitAndGetIndex();
+    for (Node node : nodes.subList(0, 4)) {
+      ((MicroRaftLog) node.getLog()).getDurableLog().recordUnanimousIndex(acknowledgedIndex);
+    }
+    cluster.partition(List.of());
+
+    waitUntil("the process has rejoined", () -> getCommittedNonce() != previousNonce);
+  }
+
   /** A fenced member rejoins with a new nonce. */
   private void assertLeaderFencesOldDisk() throws IOException {
     long previousNonce = getCommittedNonce();
