@@ -156,7 +156,8 @@ public final class DurableLog implements AutoCloseable {
       throw new IOException(
           ("The log in %s is rolled back, missing or damaged after index %s (the checkpoint is at"
                   + " index %s), and a standalone server has no peer to repair it. Restore a backup, or run"
-                  + " 'tidemark member recover' to continue without the later commits")
+                  + " 'tidemark member recover' to continue without the later commits. If you moved an intact"
+                  + " directory to the path of a deleted copy, use another path")
               .formatted(settings.directory(), getLastIntactIndex(checkpoint), checkpoint.index()));
     }
   }

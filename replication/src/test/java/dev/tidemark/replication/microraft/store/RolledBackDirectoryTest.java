@@ -9,6 +9,7 @@ import dev.tidemark.protocol.io.MemoryDisk;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
+import dev.tidemark.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -104,6 +105,42 @@ class RolledBackDirectoryTest {
 
     FileTrees.deleteTree(renamed);
     assertRefused(Files.move(snapshot, renamed));
+  }
+
+  @Test
+  @ExpectedFailure(bug = 200, message = "Expecting code to raise a throwable")
+  void refusesCopyWithMoreWritesThatIsMovedOverOriginal() throws IOException {
+    for (int commandCount = 0; commandCount < 3; commandCount++) {
+      appendCommand(olderCopy);
+    }
+
+    FileTrees.deleteTree(original);
+    assertRefused(Files.move(olderCopy, original));
+  }
+
+  @Test
+  @ExpectedFailure(bug = 200, message = "is rolled back")
+  void startsOriginalThatIsMovedOverCopyWithMoreWrites() throws IOException {
+    appendCommand(moveOriginalOverCopyWithMoreWrites());
+  }
+
+  @Test
+  void startsRefusedOriginalAtAnotherPath() throws IOException {
+    Path moved = moveOriginalOverCopyWithMoreWrites();
+    assertRefused(moved);
+
+    assertThat(appendCommand(Files.move(moved, parent.resolve("unused"))))
+        .isGreaterThan(copiedIndex);
+  }
+
+  private Path moveOriginalOverCopyWithMoreWrites() throws IOException {
+    Path copy = copyLog(original, "copy");
+    for (int commandCount = 0; commandCount < 3; commandCount++) {
+      appendCommand(copy);
+    }
+    appendCommand(original);
+    FileTrees.deleteTree(copy);
+    return Files.move(original, copy);
   }
 
   @Test
