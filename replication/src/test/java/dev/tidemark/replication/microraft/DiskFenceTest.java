@@ -194,6 +194,8 @@ class DiskFenceTest {
     for (Node node : nodes.subList(0, 4)) {
       ((MicroRaftLog) node.getLog()).getDurableLog().recordUnanimousIndex(acknowledgedIndex);
     }
+    // The partition only delays the earlier appends, which would refill the log.
+    cluster.closeConnectionsTo(moved);
     cluster.partition(List.of());
 
     waitUntil("the process has rejoined", () -> getCommittedNonce() != previousNonce);
