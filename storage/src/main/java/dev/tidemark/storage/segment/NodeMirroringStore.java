@@ -128,7 +128,7 @@ public final class NodeMirroringStore extends ForwardingObjectStore {
       if (version == null) {
         throw damage;
       }
-      if (version.startTid() == store.getCurrentTid(oid)) {
+      if (version.startTid() == Math.abs(store.getCurrentTid(oid))) {
         store.repair(version);
         onRepair.run();
         LOGGER.warn(
@@ -145,7 +145,12 @@ public final class NodeMirroringStore extends ForwardingObjectStore {
     if (mirrorStore == null || mirrorFailed) {
       return null;
     }
-    long currentTid = Math.abs(store.getCurrentTid(oid));
+    long signedTid = store.getCurrentTid(oid);
+    long currentTid = Math.abs(signedTid);
+    // The mirror's tombstone alone could also stand for a plain object that replaced the node.
+    if (signedTid < 0 && currentTid <= snapshotTid && mirrorStore.getCurrentTid(oid) == signedTid) {
+      return new Version(oid, currentTid, Version.OPEN, null);
+    }
     Version version = findIntactVersion(mirrorStore, oid, Math.min(snapshotTid, currentTid));
     if (version == null || version.startTid() == currentTid) {
       return version;

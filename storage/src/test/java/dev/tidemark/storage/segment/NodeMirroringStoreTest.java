@@ -155,6 +155,33 @@ final class NodeMirroringStoreTest {
   }
 
   @Test
+  void damagedTombstoneOfANodeIsRepaired() throws IOException {
+    replaceLeafAndDamageSuccessor(null);
+
+    mirroringStore.repairNodes();
+
+    assertThat(store.load(LEAF_OID, 2).startTid()).isEqualTo(2);
+    assertThat(store.load(LEAF_OID, 2).envelope()).isNull();
+    assertThat(mirroringStore.load(LEAF_OID, 1).envelope()).isEqualTo(encodeLeaf(1));
+  }
+
+  @Test
+  void damagedPlainSuccessorOfANodeIsNotReadAsDeleted() throws IOException {
+    replaceLeafAndDamageSuccessor(Envelope.encode(new byte[1], new long[0]));
+
+    assertThatThrownBy(() -> mirroringStore.load(LEAF_OID, 2))
+        .isInstanceOf(DamagedRecordException.class);
+  }
+
+  private void replaceLeafAndDamageSuccessor(byte[] envelope) throws IOException {
+    reopenStores(1);
+    mirroringStore.apply(2, List.of(new Write(LEAF_OID, Write.BLIND, envelope)));
+    mirroringStore.sync();
+    reopenStores(2);
+    TestFiles.flipByte(storeDirectory.resolve(Segment.formatName(2)), 1);
+  }
+
+  @Test
   void scrubRepairsTheMirrorFromTheStore() throws IOException {
     reopenStores(1);
     damageLeaf(mirrorDirectory);
