@@ -20,13 +20,28 @@ class LauncherTest {
       mkdir -p parent/$'donn\\xc3\\xa9es'
       cd parent/*
       unset LANG LC_ALL LC_CTYPE
-      env $3 ../../bin/tidemark init --directory cluster
+      env $3 ../../bin/tidemark init --directory cluster >../../standard-output
       ls cluster/server-0/tidemark.toml
       """;
 
   @ParameterizedTest
   @ValueSource(strings = {"", "LANG=C.UTF-8 LC_TIME=xx_XX.UTF-8"})
   void relativePathsNeedNoLocale(String variables, @TempDir Path directory) throws Exception {
+    runLauncher(variables, directory);
+  }
+
+  @Test
+  void jvmWarningsGoToStandardError(@TempDir Path directory) throws Exception {
+    Files.writeString(
+        directory.resolve("options"), "-XX:+UseSerialGC -XX:NewSize=64m -XX:MaxNewSize=32m");
+
+    assertThat(runLauncher("TIDEMARK_JAVA_OPTIONS=@../../options", directory))
+        .contains("[warning][gc");
+    assertThat(directory.resolve("standard-output")).content().doesNotContain("[warning]");
+  }
+
+  /** Returns the script's output, without the launcher's standard output. */
+  private static String runLauncher(String variables, Path directory) throws Exception {
     ProcessBuilder builder =
         new ProcessBuilder(
                 "bash",
@@ -42,5 +57,6 @@ class LauncherTest {
     Process process = builder.start();
     String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     assertThat(process.waitFor()).as(output).isZero();
+    return output;
   }
 }
