@@ -35,7 +35,7 @@ class LauncherTest {
   @Test
   void jvmWarningsGoToStandardError(@TempDir Path directory) throws Exception {
     Files.writeString(
-        directory.resolve("options"), "-XX:+UseSerialGC -XX:NewSize=64m -XX:MaxNewSize=32m");
+        directory.resolve("options"), "-XX:+UseG1GC -XX:NewSize=64m -XX:MaxNewSize=32m");
 
     assertThat(runLauncher("TIDEMARK_JAVA_OPTIONS=@../../options", directory))
         .contains("[warning][gc");
