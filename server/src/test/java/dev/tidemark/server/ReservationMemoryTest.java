@@ -11,18 +11,22 @@ import dev.tidemark.protocol.Message.AllocateOids;
 import dev.tidemark.protocol.Message.Done;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.RenewReservation;
+import dev.tidemark.protocol.Message.RenewVote;
 import dev.tidemark.protocol.Message.Reserve;
 import dev.tidemark.protocol.Message.Reserved;
 import dev.tidemark.protocol.Message.Saved;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Message.Voted;
+import dev.tidemark.protocol.VoteCost;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.MapWrite;
 import dev.tidemark.tree.TreeEntry;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -84,11 +88,12 @@ class ReservationMemoryTest {
     assertThat(isDelayed(createPuts(3, 0, 1))).isFalse();
   }
 
-  @Test
-  void compactedReservationDelaysOnlyTheWritersOfACheckedKey() {
+  @ParameterizedTest
+  @ValueSource(ints = {350, 1_000})
+  void compactedReservationDelaysOnlyTheWritersOfACheckedKey(int keyCount) {
     createMaps(2);
     reserveObjects(2, LARGE_OID_COUNT);
-    reserveMaps(createPuts(1, 0, 1_000), createKeyCheck(2));
+    reserveMaps(createPuts(1, 0, keyCount), createKeyCheck(2));
 
     assertThat(isDelayed(createPuts(2, 0, 1))).isTrue();
     assertThat(isDelayed(createKeyCheck(2))).isFalse();
@@ -342,15 +347,137 @@ class ReservationMemoryTest {
     assertThat(client.getReply(voteRequestId)).isInstanceOf(Saved.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reservedVoteKeepsItsUploadPermitBehindAGrantedVote(boolean locksRange) {
+    createMaps(1);
+    Write objectWrite = createObject(getFirstOid(2), 1);
+    Write rangeCheck =
+        createWrite(1, 4096, map -> map.checkCurrent(new KeyInterval(toKey(0), null)));
+    Vote blocker = grantVote(locksRange ? rangeCheck : objectWrite);
+    reserveObjects(1, 1);
+    long voteRequestId =
+        client.submit(prepareReservedVote(locksRange ? createPuts(1, 0, 1) : objectWrite));
+    assertThat(client.call(Reserve.createUpload(4, 2 * MIB, true))).isNull();
+    renewReservationsFor(Duration.ofMillis(1_500), 3);
+
+    client.call(new Abort(blocker.commitId()));
+
+    assertThat(client.getReply(voteRequestId)).isInstanceOf(Saved.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reservedVoteBehindAWaitingVoteYieldsOnlyToAReservation(boolean holderIsReservation) {
+    Write heldWrite = createObject(getFirstOid(2), 1);
+    Write sharedWrite = createObject(getFirstOid(6), 1);
+    reserveObjects(5, 1);
+    reserveObjects(1, 1);
+    if (holderIsReservation) {
+      reserveObjects(2, 1);
+    } else {
+      grantVote(heldWrite);
+    }
+    assertThat(client.call(client.createVote(true, 5, NO_OIDS, heldWrite, sharedWrite))).isNull();
+    long voteRequestId = client.submit(prepareReservedVote(sharedWrite));
+    assertThat(client.call(Reserve.createUpload(4, 2 * MIB, true))).isNull();
+
+    renewReservationsFor(
+        Duration.ofMillis(1_500), holderIsReservation ? new long[] {2, 3} : new long[] {3});
+
+    if (holderIsReservation) {
+      assertOverloaded(voteRequestId);
+    } else {
+      assertThat(client.getReply(voteRequestId)).isNull();
+    }
+  }
+
+  @Test
+  void reservedVoteYieldsToAReservationAfterAGrantedVoteEnds() {
+    Write grantedWrite = createObject(getFirstOid(2) - 1, 1);
+    Vote blocker = grantVote(grantedWrite);
+    reserveObjects(1, 1);
+    reserveObjects(2, 1);
+    Vote vote = prepareReservedVote(grantedWrite, createObject(getFirstOid(2), 1));
+    long voteRequestId = client.submit(vote);
+    assertThat(client.call(Reserve.createUpload(4, 2 * MIB, true))).isNull();
+    renewReservationsFor(Duration.ofMillis(1_500), 2, 3);
+    assertThat(client.getReply(voteRequestId)).isNull();
+
+    client.call(new Abort(blocker.commitId()));
+    client.call(new RenewVote(vote.commitId()));
+    renewReservationsFor(Duration.ofMillis(600), 2, 3);
+
+    assertOverloaded(voteRequestId);
+  }
+
+  @Test
+  @ExpectedFailure(bug = 220, message = "vote behind a reservation that needs no upload permit")
+  void reservedVoteKeepsItsUploadPermitBehindASmallReservedCommit() {
+    long voteRequestId = submitBlockedReservedVote(true);
+    reserveObjects(5, 1);
+    assertThat(client.call(Reserve.createUpload(4, 2 * MIB, true))).isNull();
+    renewReservationsFor(Duration.ofMillis(1_500), 2, 3, 5);
+
+    client.call(Reserve.createRelease(2));
+
+    assertThat(client.getReply(voteRequestId))
+        .as("vote behind a reservation that needs no upload permit")
+        .isInstanceOf(Saved.class);
+  }
+
+  @Test
+  @ExpectedFailure(bug = 221, message = "vote of the reservation's holder")
+  void reservedVoteIsAdmittedBesideAWaitingVoteOfManyMaps() {
+    int poolBytes = MIB / 2;
+    createMaps(500);
+    List<Write> writes = new ArrayList<>();
+    LongStream.rangeClosed(1, 500).forEach(rootOid -> writes.add(createPuts(rootOid, 0, 1)));
+    int objectBytes = poolBytes - (int) VoteCost.computeLimitedBytes(writes, 0) - 4096;
+    writes.add(createObject(getFirstOid(2), objectBytes));
+    long uploadBytes = VoteCost.computeLimitedBytes(writes, 0);
+    assertThat((long) poolBytes).isStrictlyBetween(uploadBytes, VoteCost.computeBytes(writes, 0));
+    reserveObjects(2, 1);
+    client.call(Reserve.createUpload(3, uploadBytes, true));
+    assertThat(client.call(client.createVote(true, 1, NO_OIDS, writes.toArray(Write[]::new))))
+        .isNull();
+    assertThat(client.call(Reserve.createUpload(4, 2 * MIB, true))).isInstanceOf(Reserved.class);
+    renewReservationsFor(Duration.ofMillis(1_500), 2, 3, 4);
+
+    assertThat(
+            client.call(client.createVote(true, 2, NO_OIDS, createObject(getFirstOid(2), 2 * MIB))))
+        .as("vote of the reservation's holder")
+        .isInstanceOf(Saved.class);
+  }
+
+  private Vote grantVote(Write write) {
+    Vote vote = client.createVote(false, 0, NO_OIDS, write);
+    assertThat(client.call(vote)).isInstanceOf(Voted.class);
+    return vote;
+  }
+
+  private void assertOverloaded(long requestId) {
+    assertThat(client.getReply(requestId))
+        .isInstanceOfSatisfying(
+            Refused.class, refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.OVERLOADED));
+  }
+
   /** The vote names reservation 1, holds upload permit 3, and waits for reservation 2. */
   private long submitBlockedReservedVote(boolean reservationIsHeld) {
     if (reservationIsHeld) {
       reserveObjects(1, 1);
     }
     reserveObjects(2, 1);
+    return client.submit(prepareReservedVote(createObject(getFirstOid(2), 1)));
+  }
+
+  /** The vote names reservation 1 and holds upload permit 3. */
+  private Vote prepareReservedVote(Write... unreservedWrites) {
     client.call(Reserve.createUpload(3, 2 * MIB, true));
-    Write[] writes = {createObject(getFirstOid(1), 2 * MIB), createObject(getFirstOid(2), 1)};
-    return client.submit(client.createVote(true, 1, NO_OIDS, writes));
+    List<Write> writes = new ArrayList<>(List.of(unreservedWrites));
+    writes.add(createObject(getFirstOid(1), 2 * MIB));
+    writes.sort(Comparator.comparingLong(Write::oid));
+    return client.createVote(true, 1, NO_OIDS, writes.toArray(Write[]::new));
   }
 
   private void renewReservationsFor(Duration duration, long... reservationIds) {

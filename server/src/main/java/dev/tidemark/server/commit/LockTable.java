@@ -32,6 +32,7 @@ final class LockTable {
   /** A request for the locks of one vote or reservation. */
   static final class Request {
     private final LockSet locks;
+    private final boolean isReservation;
     private final Runnable onGranted;
     private final Runnable onBlocked;
 
@@ -65,6 +66,7 @@ final class LockTable {
      */
     Request(LockSet locks, boolean reserving, Runnable onGranted, Runnable onBlocked) {
       this.locks = locks;
+      this.isReservation = reserving;
       this.reserving = reserving;
       this.onGranted = onGranted;
       this.onBlocked = onBlocked;
@@ -149,6 +151,21 @@ final class LockTable {
     dequeue(reservation);
     enqueue(vote);
     grantCandidates();
+  }
+
+  /**
+   * Returns whether the blocked {@code request} has the priority of a reservation, and its chain of
+   * current blockers ends at a granted vote. It may get another blocker when that vote ends.
+   */
+  boolean isReservingBehindGrantedVote(Request request) {
+    Request blocker = request;
+    while (blocker != null && blocker.state == State.BLOCKED) {
+      blocker =
+          blocker.rangeBlocker != null
+              ? blocker.rangeBlocker
+              : findClaimBlocker(blocker, blocker.blockedIndex);
+    }
+    return request.reserving && blocker != null && !blocker.isReservation;
   }
 
   private void enqueue(Request request) {
@@ -266,17 +283,24 @@ final class LockTable {
     int count = request.queuedClaims.size();
     for (int step = 0; step < count; step++) {
       int index = (request.blockedIndex + step) % count;
-      Claim own = request.queuedClaims.get(index);
-      for (Claim claim = queues.get(own.lockId);
-          claim != null && (own.exclusive || claim.exclusive);
-          claim = claim.next) {
-        if (claim.request.precedes(request, own.exclusive)) {
-          request.blockedIndex = index;
-          return false;
-        }
+      if (findClaimBlocker(request, index) != null) {
+        request.blockedIndex = index;
+        return false;
       }
     }
     return true;
+  }
+
+  private @Nullable Request findClaimBlocker(Request request, int claimIndex) {
+    Claim own = request.queuedClaims.get(claimIndex);
+    for (Claim claim = queues.get(own.lockId);
+        claim != null && (own.exclusive || claim.exclusive);
+        claim = claim.next) {
+      if (claim.request.precedes(request, own.exclusive)) {
+        return claim.request;
+      }
+    }
+    return null;
   }
 
   private boolean areRangesGrantable(Request request) {

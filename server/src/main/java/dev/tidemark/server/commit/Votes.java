@@ -453,7 +453,9 @@ final class Votes {
     if (commit == null) {
       return;
     }
-    if (reservations.hasReservedUploadBehind(uploadBytes)) {
+    // A granted vote needs no upload permit, so waiting for one is not a deadlock.
+    if (reservations.hasReservedUploadBehind(uploadBytes)
+        && !lockTable.isReservingBehindGrantedVote(commit.locks)) {
       commit.end(createPermitRefusal());
     } else {
       schedulePermitYield(commitId, sequence, uploadBytes);
