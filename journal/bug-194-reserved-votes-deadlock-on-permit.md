@@ -10,7 +10,7 @@
 - **Result.** The second commit is saved after 0.5 s, and the first gets its conflict after 1.2 s (one run).
 - **Rejected without a trial.** An immediate refusal would end a vote's reservation whenever a small commit delays it for a millisecond.
 - **Cost.** Such a deadlock lasts up to 1 s. The primary cannot tell whose upload waits, so it also refuses a vote that is only delayed for that long.
-  The repeated vote has no reservation, and may conflict.
+  The repeated vote has no reservation, and may conflict. [Bug 220](bug-220-unrelated-upload-ends-reservation.md) narrows this.
 - **Tests.** In `ReservationMemoryTest`: `reservedVoteThatWaitsForLocksYieldsItsUploadPermit` and `reservedVoteKeepsAnUploadPermitThatNoOtherUploadNeeds`.
 - **Also found by** an independent model-written test of the fix for bug 173: a job that lost its reservation in a pause or a change of primary
   deadlocked with the next holder in the same way. Its cases pass now, with commits of 9 MiB and 5 MiB.
