@@ -98,6 +98,9 @@ public final class SocketConnection implements Connection {
   private boolean resumeScheduled;
   private long resumeScheduledNanos;
 
+  /** The bytes of unchunked bulk messages that were framed ahead of the next waiting chunk. */
+  private long bulkBytesSinceChunk;
+
   private long queuedRequestBytes;
   private long receivedBytes;
   private long sentBytes;
@@ -201,7 +204,11 @@ public final class SocketConnection implements Connection {
     if (closeReason != null) {
       return;
     }
-    writer.write(requestId, message);
+    if (writer.getChunkedBytes() > 0 && message instanceof Message.Bulk) {
+      writeBetweenChunks(requestId, message);
+    } else {
+      writer.write(requestId, message);
+    }
     if (writer.getBufferedBytes() >= MAX_UNFLUSHED_BYTES) {
       writeFrames();
       updateInterest();
@@ -219,7 +226,7 @@ public final class SocketConnection implements Connection {
       inline.recordRequest(this);
     }
     if (canWriteChunk()) {
-      writer.writeChunk();
+      writeChunk();
     }
     writeFrames();
     writableEventPending |= !isWritable();
@@ -430,6 +437,26 @@ public final class SocketConnection implements Connection {
             readInput();
           });
     }
+  }
+
+  /**
+   * Writes a bulk {@code message}, and one waiting chunk per {@link Frames#CHUNK_BYTES} of
+   * unchunked ones, which could otherwise keep {@link #canWriteChunk} false indefinitely. Only a
+   * writable connection adds the chunk, so the bound of the buffered frames is unchanged.
+   */
+  private void writeBetweenChunks(long requestId, Message message) {
+    boolean wasWritable = isWritable();
+    int previousBufferedBytes = writer.getBufferedBytes();
+    writer.write(requestId, message);
+    bulkBytesSinceChunk += writer.getBufferedBytes() - previousBufferedBytes;
+    if (wasWritable && bulkBytesSinceChunk >= Frames.CHUNK_BYTES) {
+      writeChunk();
+    }
+  }
+
+  private void writeChunk() {
+    writer.writeChunk();
+    bulkBytesSinceChunk = 0;
   }
 
   private boolean canWriteChunk() {

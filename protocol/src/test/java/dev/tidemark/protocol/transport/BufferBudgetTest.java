@@ -14,6 +14,7 @@ import dev.tidemark.protocol.wire.ReassemblyBudget;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
@@ -145,6 +146,37 @@ class BufferBudgetTest {
     }
   }
 
+  @Test
+  void unchunkedRepliesDoNotStarveAChunkedReply() {
+    Peer peer = new Peer();
+    peer.reply = ByteBuffer.allocate(3_000_000).limit(0);
+    peer.connection.send(1, new AdminReply(new byte[2_000_000]));
+    while (peer.reply.limit() < peer.reply.capacity()) {
+      while (peer.connection.isWritable()) {
+        peer.connection.send(2, new AdminReply(new byte[30_000]));
+      }
+      peer.connection.flush();
+      peer.transferBytes(0, 16_000);
+    }
+
+    assertThat(peer.readRequestIds()).containsOnlyOnce(1L).contains(2L);
+  }
+
+  @Test
+  void invalidationsPongsAndFewUnchunkedRepliesPrecedeWaitingChunks() {
+    Peer peer = new Peer();
+    peer.reply = ByteBuffer.allocate(1_000_000).limit(0);
+    peer.connection.send(1, new AdminReply(new byte[70_000]));
+    for (int index = 0; index < 20; index++) {
+      peer.connection.send(0, new Invalidations(1, 2, new byte[8_000]));
+      peer.connection.send(2, new AdminReply(new byte[100]));
+      peer.connection.send(3, new Message.Pong(1));
+    }
+    peer.transferBytes(0, Integer.MAX_VALUE);
+
+    assertThat(peer.readRequestIds()).hasSize(61).endsWith(1L);
+  }
+
   private Invalidations createLargeBatch() {
     byte[] records = new byte[300_000];
     random.nextBytes(records);
@@ -194,6 +226,19 @@ class BufferBudgetTest {
 
     boolean hasReceivedReply() {
       return reply.duplicate().flip().equals(expectedReply);
+    }
+
+    /** Returns the request IDs of the completely received messages, in order of completion. */
+    List<Long> readRequestIds() {
+      FrameReader reader =
+          new FrameReader(Frames.MAX_FRAME_BYTES_TO_CLIENT, new ReassemblyBudget(16 << 20));
+      ByteBuffer received = reply.duplicate().flip();
+      assertThat(FrameReader.readPreamble(received)).isTrue();
+      List<Long> requestIds = new ArrayList<>();
+      while (reader.read(received) != null) {
+        requestIds.add(reader.getRequestId());
+      }
+      return requestIds;
     }
 
     private static ByteBuffer encodeStream(Message... messages) {
