@@ -21,6 +21,7 @@ import dev.tidemark.server.command.Json;
 import dev.tidemark.server.copy.PeerBackedChangeLog.BatchReply;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.MemoryChangeLog;
+import dev.tidemark.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -77,6 +78,47 @@ class PeerBackedChangeLogTest {
           nextReply.complete(BATCH);
           waitForBatch(log);
         });
+  }
+
+  @Test
+  @ExpectedFailure(bug = 223, message = "requests sent to the slow peer", race = true)
+  void fastPeerIsPreferredToASlowPeer() {
+    replyDelay = Duration.ofMillis(200);
+    nextReply.complete(BATCH);
+    try (ServerTransport transport = new ServerTransport("peers", 1, () -> 0, _ -> {});
+        SocketListener slowListener =
+            transport.listen("127.0.0.1:0", null, 100, this::createHandler);
+        SocketListener fastListener =
+            transport.listen(
+                "127.0.0.1:0", null, 100, PeerBackedChangeLogTest::createImmediateHandler);
+        PeerConnections connections =
+            new PeerConnections(address -> ControlClient.connect(address, TIMEOUT))) {
+      List<Member> peers =
+          List.of(
+              new Member(1, "127.0.0.1:" + slowListener.getPort(), "slow", true),
+              new Member(2, "127.0.0.1:" + fastListener.getPort(), "fast", true));
+      ChangeLog log = new PeerBackedChangeLog(new MemoryChangeLog(16), connections, () -> peers);
+      for (int index = 0; index < 8; index++) {
+        waitForBatch(log);
+      }
+
+      assertThat(requestCount.get()).as("requests sent to the slow peer").isLessThan(3);
+    }
+  }
+
+  private static ConnectionHandler createImmediateHandler(Connection connection) {
+    return new ConnectionHandler() {
+      @Override
+      public void onMessage(long requestId, Message message) {
+        if (message instanceof AdminRequest) {
+          connection.send(requestId, BATCH);
+          connection.flush();
+        }
+      }
+
+      @Override
+      public void onClosed(String reason) {}
+    };
   }
 
   private void runWithPeer(Consumer<ChangeLog> action) {
