@@ -22,7 +22,7 @@ import java.util.stream.LongStream;
 /**
  * The objects in a collection's map of members that a byte-level write deleted, or replaced with
  * data that has no membership in it. Servers of version 0.2 saved such writes, and the indexes kept
- * the entries. Thread-safe after the last call of {@link #addIfFormerMember}.
+ * the entries. Thread-safe after the last addition.
  */
 final class FormerMembers {
   static final FormerMembers NONE = new FormerMembers(TypedObjects.NO_COLLECTION);
@@ -34,6 +34,11 @@ final class FormerMembers {
   /** An import of version 0.2 omitted these as deleted, or a running copy may still create them. */
   private final LongSet uncreatedOids = new LongOpenHashSet(0);
 
+  /**
+   * The subset of {@link #deletedOids} whose keys may be in a damaged node of the map of members.
+   */
+  private final LongSet unlistedOids = new LongOpenHashSet(0);
+
   private final long collectionOid;
 
   FormerMembers(long collectionOid) {
@@ -41,7 +46,7 @@ final class FormerMembers {
   }
 
   /** Returns false for an object that never existed. */
-  static boolean isFormerMember(ObjectVersion member, long collectionOid) {
+  private static boolean isFormerMember(ObjectVersion member, long collectionOid) {
     return member.startTid() != 0 && !hasMembership(member, collectionOid);
   }
 
@@ -50,6 +55,20 @@ final class FormerMembers {
       (member.exists() ? replacedOids : deletedOids).add(member.oid());
     } else if (!member.exists()) {
       uncreatedOids.add(member.oid());
+    }
+  }
+
+  /**
+   * Adds a former member that an index references. Call it after the scan of the map of members.
+   */
+  void addIfUnlistedFormerMember(ObjectVersion member) {
+    if (!isFormerMember(member, collectionOid)) {
+      return;
+    }
+    if (member.exists()) {
+      replacedOids.add(member.oid());
+    } else if (deletedOids.add(member.oid())) {
+      unlistedOids.add(member.oid());
     }
   }
 
@@ -89,7 +108,10 @@ final class FormerMembers {
               containsEntry(transaction, declarations.getDeclaration(listed), entry));
     }
     long[] absentOids =
-        LongStream.concat(deletedOids.longStream(), uncreatedOids.longStream()).sorted().toArray();
+        LongStream.concat(deletedOids.longStream(), uncreatedOids.longStream())
+            .filter(oid -> !unlistedOids.contains(oid))
+            .sorted()
+            .toArray();
     for (int start = 0; start < absentOids.length; start += BATCH_ENTRIES) {
       long[] oids =
           Arrays.copyOfRange(absentOids, start, Math.min(absentOids.length, start + BATCH_ENTRIES));
@@ -110,7 +132,7 @@ final class FormerMembers {
   }
 
   /** Removes the stale entries of {@code index} in short transactions, unless it is dropped. */
-  static void removeStaleEntries(
+  private static void removeStaleEntries(
       ObjectDatabase database,
       Ref<StoredCollection> definitions,
       StoredIndex index,

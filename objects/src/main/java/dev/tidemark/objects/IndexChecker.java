@@ -138,7 +138,7 @@ final class IndexChecker<T> {
     return new IndexReport(memberCount, entryCount, List.copyOf(violations));
   }
 
-  static long hashEntry(TreeEntry entry) {
+  private static long hashEntry(TreeEntry entry) {
     long hash = addBytes(addBytes(1, entry.key()), entry.value());
     for (long oid : entry.referencedOids()) {
       hash = HashCommon.murmurHash3(hash + oid);

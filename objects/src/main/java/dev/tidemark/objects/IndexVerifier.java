@@ -4,13 +4,17 @@ import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.RefusedException;
 import dev.tidemark.objects.StoredCollection.State;
 import dev.tidemark.objects.StoredCollection.StoredIndex;
+import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.tree.KeyInterval;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,11 +32,12 @@ final class IndexVerifier {
   private static final long END_OF_SCAN = -1;
   private static final long NO_OID = -1;
   private static final Scan NO_SCAN =
-      new Scan(0, 0, END_OF_SCAN, Map.of(), Map.of(), FormerMembers.NONE);
+      new Scan(0, 0, END_OF_SCAN, NO_OID, Map.of(), Map.of(), FormerMembers.NONE);
 
   /**
    * What the members below {@code nextOid} show, for the snapshots from {@code snapshotTid} on.
    *
+   * @param firstUnlistedOid the first OID at which the map of members is damaged, or {@code NO_OID}
    * @param isCompleteById whether each scanned index holds all of those members that are readable
    * @param damagedOidsById the damaged members that each index is not known to hold
    * @param formerMembers shared by all batches of the scan
@@ -41,6 +46,7 @@ final class IndexVerifier {
       long generation,
       long snapshotTid,
       long nextOid,
+      long firstUnlistedOid,
       Map<Integer, Boolean> isCompleteById,
       Map<Integer, Set<Long>> damagedOidsById,
       FormerMembers formerMembers) {
@@ -171,7 +177,7 @@ final class IndexVerifier {
     collection.indexes().stream()
         .filter(collection::needsVerification)
         .forEach(index -> isCompleteById.put(index.id(), true));
-    return new Scan(0, 0, 0, isCompleteById, Map.of(), new FormerMembers(collectionOid));
+    return new Scan(0, 0, 0, NO_OID, isCompleteById, Map.of(), new FormerMembers(collectionOid));
   }
 
   private Scan scanBatch(ObjectSnapshot snapshot, StoredCollection collection, Scan scan) {
@@ -187,6 +193,22 @@ final class IndexVerifier {
               scan.formerMembers().addIfFormerMember(member);
             });
     boolean isLastBatch = batch.isLast();
+    long firstUnlistedOid =
+        (scan.firstUnlistedOid() == NO_OID && !batch.hasOnlyMembers())
+            ? scan.nextOid()
+            : scan.firstUnlistedOid();
+    if (isLastBatch && firstUnlistedOid != NO_OID) {
+      long[] oids =
+          snapshot.readWithoutCacheAdmission(
+              () -> listIndexedOids(snapshot, collection, firstUnlistedOid));
+      var _ =
+          new MemberBatch(oids, true, true)
+              .visitMembers(
+                  snapshot,
+                  collectionOid,
+                  declarations.memberType,
+                  scan.formerMembers()::addIfUnlistedFormerMember);
+    }
     Map<Integer, Set<Long>> damagedOidsById = new HashMap<>();
     for (StoredIndex index : collection.indexes()) {
       if (isCompleteById.getOrDefault(index.id(), false)) {
@@ -206,6 +228,7 @@ final class IndexVerifier {
         snapshot.unwrap().getCacheGeneration(),
         snapshot.getSnapshotTid(),
         isLastBatch ? END_OF_SCAN : batch.getNextOid(),
+        firstUnlistedOid,
         isCompleteById,
         damagedOidsById,
         scan.formerMembers());
@@ -213,14 +236,40 @@ final class IndexVerifier {
 
   /** Returns those of {@code oids} that have an entry in {@code stored}. */
   private Set<Long> findIndexedOids(ObjectSnapshot snapshot, StoredIndex stored, Set<Long> oids) {
-    Index<?, ?, ?> index = declarations.getDeclaration(stored);
-    return EntryStreams.streamCursor(
-            snapshot.openMap(stored.getHandle()).openCursor(KeyInterval.ALL, false))
-        .map(entry -> MemberEntries.readMemberOid(index, entry))
+    return streamIndexedOids(snapshot, stored)
+        .boxed()
         .filter(oids::contains)
         .distinct()
         .limit(oids.size())
         .collect(Collectors.toSet());
+  }
+
+  /**
+   * Returns the sorted OIDs from {@code firstOid} on that have an entry in a declared, unverified
+   * index. It reads each index up to its first damaged node.
+   */
+  private long[] listIndexedOids(
+      ObjectSnapshot snapshot, StoredCollection collection, long firstOid) {
+    LongSet oids = new LongOpenHashSet();
+    for (StoredIndex index : collection.indexes()) {
+      if (collection.needsVerification(index) && declarations.declaresName(index.name())) {
+        try {
+          streamIndexedOids(snapshot, index).filter(oid -> oid >= firstOid).forEach(oids::add);
+        } catch (RefusedException refusal) {
+          if (refusal.getCode() != ErrorCode.DAMAGED_RECORD) {
+            throw refusal;
+          }
+        }
+      }
+    }
+    return oids.longStream().sorted().toArray();
+  }
+
+  private LongStream streamIndexedOids(ObjectSnapshot snapshot, StoredIndex stored) {
+    Index<?, ?, ?> index = declarations.getDeclaration(stored);
+    return EntryStreams.streamCursor(
+            snapshot.openMap(stored.getHandle()).openCursor(KeyInterval.ALL, false))
+        .mapToLong(entry -> MemberEntries.readMemberOid(index, entry));
   }
 
   private boolean isOmittedInSnapshot(ObjectSnapshot snapshot, long oid, int indexId) {

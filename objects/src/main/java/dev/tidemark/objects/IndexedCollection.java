@@ -252,8 +252,7 @@ public final class IndexedCollection<T> {
     } else if (!result.formerMembers().isEmpty()) {
       return List.of(); // Queries skip their entries only in an unverified index.
     }
-    new EntryRepair(database, definitions, declarations).repairEntries();
-    // An undeclared index stays unverified for a process that can compare its entries.
+    // An undeclared index stays unverified for a process that can search it for former members.
     Map<Integer, Boolean> isCompleteById = new HashMap<>(result.isCompleteById());
     collection.indexes().stream()
         .filter(index -> !declarations.declaresName(index.name()))

@@ -85,7 +85,7 @@ record MemberBatch(long[] oids, boolean isLast, boolean hasOnlyMembers) {
     return damagedOids;
   }
 
-  static boolean hasMembership(ObjectVersion version, long collectionOid) {
+  private static boolean hasMembership(ObjectVersion version, long collectionOid) {
     byte[] data = version.data();
     return data != null && TypedObjects.findCollectionOid(ByteBuffer.wrap(data)) == collectionOid;
   }

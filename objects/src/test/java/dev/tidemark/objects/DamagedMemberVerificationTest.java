@@ -162,7 +162,7 @@ class DamagedMemberVerificationTest {
     List<Ref<Post>> members =
         database.read(
             tx ->
-                Stream.of(1000, 2000, memberCount - 1)
+                Stream.of(1000, 2000, memberCount - 1, 1001)
                     .map(index -> posts.find(tx, BY_SLUG, "s" + index).orElseThrow().reference())
                     .toList());
     long definitionsOid = posts.definitions.oid();
@@ -172,11 +172,12 @@ class DamagedMemberVerificationTest {
             tx.allowDanglingReferences()
                 .store(definitionsOid, tx.load(definitionsOid))
                 .delete(members.get(1).oid())
-                .delete(members.get(2).oid()));
+                .delete(members.get(2).oid())
+                .delete(members.get(3).oid()));
     reopenWithDamagedLeaf(members.getFirst());
 
     assertThat(listUnverifiedIndexes()).isEmpty();
-    assertThat(countEntries(BY_SLUG)).isEqualTo(memberCount - 2);
+    assertThat(countEntries(BY_SLUG)).isEqualTo(memberCount - 3);
   }
 
   /** Damages the leaf of the map of members that lists {@code member}. */

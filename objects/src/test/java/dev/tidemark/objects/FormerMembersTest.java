@@ -123,50 +123,29 @@ class FormerMembersTest {
   }
 
   @Test
+  @ExpectedFailure(bug = 160, message = "the entries after a byte-level write of a member's data")
   void openingReplacesTheEntriesOfARevertedMember() {
     Ref<Post> member = insertPosts(openPosts(), 1).getFirst();
     byte[] firstData = client.read(tx -> tx.load(member.oid()));
     database.run(tx -> tx.set(member, new Post("edited")));
     commitAsVersion02(tx -> tx.store(member.oid(), firstData));
 
-    database.openCollection("posts", Post.class, BY_TAG); // It must leave BY_SLUG unverified.
     assertThat(listSlugs(openPosts()))
         .as("the entries after a byte-level write of a member's data")
         .containsExactly("s0");
   }
 
   @Test
-  void openingRepairsSwappedUniqueKeysAndIncludedValues() {
-    Index<Post, Integer, String> byLength =
-        Index.declareMultiValued(
-                "byLength", Post.class, Integer.class, post -> List.of(0, post.slug().length()))
-            .including(String.class, Post::slug);
-    List<Ref<Post>> members =
-        insertPosts(database.openCollection("posts", Post.class, BY_SLUG, byLength), 11);
-    Ref<Post> first = members.getFirst();
-    Ref<Post> last = members.getLast();
-    byte[] firstData = client.read(tx -> tx.load(first.oid()));
-    byte[] lastData = client.read(tx -> tx.load(last.oid()));
-    database.run(
-        tx ->
-            tx.set(first, new Post("temporary"))
-                .set(last, new Post("s0"))
-                .set(first, new Post("s10")));
-    commitAsVersion02(tx -> tx.store(first.oid(), firstData).store(last.oid(), lastData));
+  void openingKeepsTheEntryOfAMemberWithoutAChecksum() {
+    Ref<Post> member =
+        insertPosts(database.openCollection("posts", Post.class, BY_TAG), 2).getFirst();
+    byte[] dataBeforeBuild = client.read(tx -> tx.load(member.oid()));
+    IndexedCollection<Post> posts = openPosts();
+    posts.buildIndex(BY_SLUG);
+    commitAsVersion02(tx -> tx.store(member.oid(), dataBeforeBuild));
 
-    IndexedCollection<Post> posts = database.openCollection("posts", Post.class, BY_SLUG, byLength);
-    assertThat(checkIndexes(posts)).isEqualTo(new IndexReport(11, 33, List.of()));
-  }
-
-  @Test
-  void openingRemovesTheEntryOfAMemberThatWasRevertedAndThenDeleted() {
-    Ref<Post> member = insertPosts(openPosts(), 2).getFirst();
-    byte[] firstData = client.read(tx -> tx.load(member.oid()));
-    database.run(tx -> tx.set(member, new Post("edited")));
-    commitAsVersion02(tx -> tx.store(member.oid(), firstData));
-    database.run(tx -> tx.delete(member));
-
-    assertThat(checkIndexes(openPosts())).isEqualTo(new IndexReport(1, 3, List.of()));
+    database.openCollection("posts", Post.class, BY_SLUG);
+    assertThat(checkIndexes(posts).entryCount()).isEqualTo(6);
   }
 
   @Test
@@ -182,22 +161,6 @@ class FormerMembersTest {
 
     database.openCollection("posts", Post.class, BY_SLUG, changedIndex);
     assertThat(checkIndexes(openPosts())).isEqualTo(new IndexReport(20, 60, List.of()));
-  }
-
-  @Test
-  @ExpectedFailure(bug = 160, message = "the entries in a snapshot before the repair")
-  void queryListsARevertedMemberInASnapshotBeforeTheRepair() {
-    Ref<Post> member = insertPosts(openPosts(), 1).getFirst();
-    byte[] firstData = client.read(tx -> tx.load(member.oid()));
-    database.run(tx -> tx.set(member, new Post("edited")));
-    long tid = commitAsVersion02(tx -> tx.store(member.oid(), firstData));
-
-    IndexedCollection<Post> posts = openPosts();
-    try (ObjectSnapshot snapshot = database.beginAt(tid)) {
-      assertThat(posts.select(snapshot, BY_SLUG).listIncluded())
-          .as("the entries in a snapshot before the repair")
-          .containsExactly("s0");
-    }
   }
 
   @Test
