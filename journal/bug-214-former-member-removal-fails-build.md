@@ -6,8 +6,8 @@
 
 **Cause.** The fix of bug 160 scanned the whole map of members, and needed every declaration. Near a damaged leaf, only headers identify members, and a former member has none.
 
-**Fix.** Deleted members are removed by key. Code that lacks an index leaves the removal to another process. `EntryRepair` finds the remaining entries from the index.
+**Fix.** Deleted members are removed by key. Code that lacks an index leaves the removal to another process. After a damaged leaf, `IndexVerifier` also takes OIDs from the declared indexes, and identifies former members by their tombstones and headers. It calls no index function. An undeclared index stays unverified.
 
-**Cost.** None beyond that of [bug 160](bug-160-damaged-member-keeps-entries.md).
+**Cost.** With a damaged leaf, the verification reads the declared indexes in one snapshot, and reads the members from that leaf on twice.
 
 **Tests.** `DamagedMemberVerificationTest.entriesOfDeletedMembersAreRemovedDespiteADamagedLeaf` and `FormerMembersTest.buildOfACompleteIndexNeedsNoOtherDeclaration`.
