@@ -4,5 +4,5 @@
 - **How it showed.** Two JVMs with the same PID shared `/tmp`, as containers can. `tidemark classpath` then began with a warning, which invalidated its first entry.
 - **Cause.** The JVM logs its warnings to standard output by default.
 - **Fix.** The launcher sends them to standard error.
-- **Cost.** JVM logging to standard output must be requested in `TIDEMARK_JAVA_OPTIONS`, because the launcher overrides `JAVA_TOOL_OPTIONS`.
+- **Cost.** JVM logging to standard output or error must be requested in `TIDEMARK_JAVA_OPTIONS`, because the launcher overrides `JAVA_TOOL_OPTIONS`.
 - **Test.** `LauncherTest.jvmWarningsGoToStandardError`.

@@ -6,7 +6,8 @@
 - **Cause.** `Votes.yieldPermitIfNeeded` refused the vote for any upload in its lane, and the refusal released the reserved locks.
 - **Fix.** The vote keeps its permit while its chain of blockers ends at a granted vote, which needs no permit. The check repeats every second,
   so the vote still yields if a reservation blocks it afterwards.
-- **Cost.** The other upload waits for that granted vote too, as it did before the fix of bug 194.
+- **Cost.** The other upload waits for that granted vote too, as it did before the fix of bug 194. Behind a vote that was held for 15 s,
+  a job with attempts of 11 s threw `UnavailableException` in two of two runs.
 - **Tests.** In `ReservationMemoryTest`: `reservedVoteKeepsItsUploadPermitBehindAGrantedVote`,
   `reservedVoteBehindAWaitingVoteYieldsOnlyToAReservation` and `reservedVoteYieldsToAReservationAfterAGrantedVoteEnds`.
 - **Open.** Behind a reservation, the vote still yields to an upload of a third transaction. A request for a permit states that its client holds a

@@ -442,7 +442,7 @@ public final class SocketConnection implements Connection {
   /**
    * Writes a bulk {@code message}, and one waiting chunk per {@link Frames#CHUNK_BYTES} of
    * unchunked ones, which could otherwise keep {@link #canWriteChunk} false indefinitely. Only a
-   * writable connection adds the chunk, so the bound of the buffered frames is unchanged.
+   * writable connection adds the chunk, so the buffered frames grow by at most one chunk.
    */
   private void writeBetweenChunks(long requestId, Message message) {
     boolean wasWritable = isWritable();
