@@ -1,0 +1,61 @@
+package dev.tidemark.replication.microraft.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.replication.LogPosition;
+import dev.tidemark.testing.ExpectedFailure;
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class SegmentReuseTest {
+  private static final int SEGMENT_COUNT = 20;
+
+  /** The current segment, its predecessor and two spare files, plus a margin of two. */
+  private static final int MAX_FILE_COUNT = 6;
+
+  private SimulatedLog member;
+
+  @BeforeEach
+  void createLog() throws IOException {
+    member = new SimulatedLog(1, 1, 64 << 10);
+  }
+
+  @Test
+  void reusesPurgedFilesWithoutRestarts() throws IOException {
+    for (int i = 0; i < SEGMENT_COUNT; i++) {
+      // A truncation begins a segment, as a restart does.
+      member.log.truncateFrom(commitAndPurgeEntry().index() + 1);
+    }
+    assertThat(countSegmentFiles()).isLessThanOrEqualTo(MAX_FILE_COUNT);
+  }
+
+  @Test
+  @ExpectedFailure(bug = 224, message = "segment files after repeated restarts")
+  void reusesPurgedFilesAcrossRestarts() throws IOException {
+    for (int i = 0; i < SEGMENT_COUNT; i++) {
+      member.recoverLog(commitAndPurgeEntry());
+    }
+    assertThat(countSegmentFiles())
+        .as("segment files after repeated restarts")
+        .isLessThanOrEqualTo(MAX_FILE_COUNT);
+  }
+
+  /**
+   * Commits one entry, purges through it with a {@code retainedBytes} of 0, and returns its
+   * position.
+   */
+  private LogPosition commitAndPurgeEntry() throws IOException {
+    member.commitCommand(100);
+    long checkpointIndex = member.log.getDurableIndex();
+    member.log.purgeThrough(checkpointIndex, 0);
+    member.log.maintainSpareFiles();
+    return new LogPosition(1, checkpointIndex);
+  }
+
+  private long countSegmentFiles() throws IOException {
+    return member.disk.listDirectory(SimulatedLog.DIRECTORY).stream()
+        .filter(path -> path.getFileName().toString().startsWith("segment-"))
+        .count();
+  }
+}
