@@ -11,6 +11,7 @@ import dev.tidemark.protocol.wire.FrameReader;
 import dev.tidemark.protocol.wire.FrameWriter;
 import dev.tidemark.protocol.wire.Frames;
 import dev.tidemark.protocol.wire.ReassemblyBudget;
+import dev.tidemark.testing.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -160,6 +161,28 @@ class BufferBudgetTest {
     }
 
     assertThat(peer.readRequestIds()).containsOnlyOnce(1L).contains(2L);
+  }
+
+  /** Like a client with 64 committing threads, the sender ignores {@code isWritable}. */
+  @Test
+  @ExpectedFailure(bug = 225, message = "chunked request among unchunked requests")
+  void unchunkedRequestsDoNotStarveAChunkedRequest() {
+    Message smallRequest = new AdminRequest("echo", new byte[30_000]);
+    Peer peer = new Peer();
+    peer.reply = ByteBuffer.allocate(12_000_000).limit(0);
+    for (int index = 0; index < 64; index++) {
+      peer.connection.send(2, smallRequest);
+    }
+    peer.connection.send(1, new AdminRequest("echo", new byte[500_000]));
+    while (peer.reply.limit() < peer.reply.capacity()) {
+      peer.transferBytes(0, 30_000);
+      peer.connection.send(2, smallRequest);
+      peer.connection.flush();
+    }
+
+    List<Long> requestIds = peer.readRequestIds();
+    assertThat(requestIds).as("received requests").hasSizeGreaterThan(300);
+    assertThat(requestIds).as("chunked request among unchunked requests").contains(1L);
   }
 
   @Test
