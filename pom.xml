@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.tidemark</groupId>
   <artifactId>tidemark-parent</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <name>Tidemark</name>
   <description>A networked object database with large, verified client caches.</description>
@@ -17,7 +17,9 @@
 
   <modules>
     <module>testing</module>
+    <module>base</module>
     <module>protocol</module>
+    <module>transport</module>
     <module>tree</module>
     <module>client</module>
     <module>objects</module>
@@ -45,7 +47,17 @@
     <dependencies>
       <dependency>
         <groupId>dev.tidemark</groupId>
+        <artifactId>tidemark-base</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tidemark</groupId>
         <artifactId>tidemark-protocol</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tidemark</groupId>
+        <artifactId>tidemark-transport</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

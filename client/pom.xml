@@ -5,7 +5,7 @@
   <parent>
     <groupId>dev.tidemark</groupId>
     <artifactId>tidemark-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>tidemark-client</artifactId>
 
@@ -16,7 +16,7 @@
     </dependency>
     <dependency>
       <groupId>dev.tidemark</groupId>
-      <artifactId>tidemark-protocol</artifactId>
+      <artifactId>tidemark-transport</artifactId>
     </dependency>
     <dependency>
       <groupId>it.unimi.dsi</groupId>

@@ -5,14 +5,14 @@
   <parent>
     <groupId>dev.tidemark</groupId>
     <artifactId>tidemark-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>tidemark-replication</artifactId>
 
   <dependencies>
     <dependency>
       <groupId>dev.tidemark</groupId>
-      <artifactId>tidemark-protocol</artifactId>
+      <artifactId>tidemark-transport</artifactId>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>

@@ -1,10 +1,10 @@
 package dev.tidemark.cli;
 
-import dev.tidemark.protocol.transport.Role;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.OutputOptions;
 import dev.tidemark.server.config.CertificateAuthority;
+import dev.tidemark.transport.tls.Role;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,7 +1,5 @@
 package dev.tidemark.cli;
 
-import dev.tidemark.protocol.transport.Addresses;
-import dev.tidemark.protocol.transport.Role;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.OutputOptions;
@@ -11,6 +9,8 @@ import dev.tidemark.server.node.DirectoryLock;
 import dev.tidemark.server.node.NewClusterOptions;
 import dev.tidemark.testkit.LocalCluster;
 import dev.tidemark.testkit.LocalClusterBuilder;
+import dev.tidemark.transport.Addresses;
+import dev.tidemark.transport.tls.Role;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,8 +1,6 @@
 package dev.tidemark.cli;
 
 import dev.tidemark.protocol.ErrorCode;
-import dev.tidemark.protocol.transport.ControlClient;
-import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ConnectionOptions;
@@ -10,6 +8,8 @@ import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.Json;
 import dev.tidemark.server.node.ServerStatus;
 import dev.tidemark.server.session.ClientStatus;
+import dev.tidemark.transport.control.ControlClient;
+import dev.tidemark.transport.control.ControlException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

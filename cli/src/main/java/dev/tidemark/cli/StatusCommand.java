@@ -1,7 +1,6 @@
 package dev.tidemark.cli;
 
-import dev.tidemark.protocol.Units;
-import dev.tidemark.protocol.transport.ControlClient;
+import dev.tidemark.base.Units;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
@@ -9,6 +8,7 @@ import dev.tidemark.server.command.OutputOptions;
 import dev.tidemark.server.command.Table;
 import dev.tidemark.server.command.Text;
 import dev.tidemark.server.node.ServerStatus;
+import dev.tidemark.transport.control.ControlClient;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;

@@ -21,14 +21,16 @@ class ArchitectureTest {
 
   @ParameterizedTest
   @CsvSource({
-    "protocol,    protocol",
-    "tree,        protocol",
-    "client,      protocol tree",
-    "objects,     protocol tree client",
-    "storage,     protocol tree",
-    "replication, protocol",
-    "server,      protocol tree storage replication",
-    "agent,       protocol client",
+    "base,        base",
+    "protocol,    base",
+    "transport,   base protocol",
+    "tree,        base protocol",
+    "client,      base protocol transport tree",
+    "objects,     base protocol tree client",
+    "storage,     base protocol tree",
+    "replication, base protocol transport",
+    "server,      base protocol transport tree storage replication",
+    "agent,       base protocol transport client",
     "examples,    protocol client objects"
   })
   void modulesDependOnlyOnThoseBelowThem(String module, String allowedModules) {

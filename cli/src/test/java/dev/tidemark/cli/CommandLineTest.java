@@ -4,10 +4,10 @@ import static dev.tidemark.cli.CommandResult.runCommand;
 import static dev.tidemark.cli.CommandResult.runProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.protocol.tls.TlsCredentials;
-import dev.tidemark.protocol.transport.FreePorts;
-import dev.tidemark.protocol.transport.Role;
 import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.transport.socket.FreePorts;
+import dev.tidemark.transport.tls.Role;
+import dev.tidemark.transport.tls.TlsCredentials;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

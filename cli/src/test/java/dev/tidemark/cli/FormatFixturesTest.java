@@ -8,6 +8,7 @@ import static dev.tidemark.cli.fixtures.FixtureContents.DELETED_OID;
 import static dev.tidemark.cli.fixtures.FixtureContents.SEQUENCE_OIDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.base.io.FileTrees;
 import dev.tidemark.cli.fixtures.FixtureContents;
 import dev.tidemark.cli.fixtures.FixtureContents.Library;
 import dev.tidemark.cli.fixtures.FixtureWriter;
@@ -20,7 +21,6 @@ import dev.tidemark.objects.ObjectDatabase;
 import dev.tidemark.objects.ObjectSnapshot;
 import dev.tidemark.objects.ObjectTransaction;
 import dev.tidemark.protocol.Tids;
-import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.testkit.LocalCluster;
 import java.io.IOException;
 import java.io.Reader;

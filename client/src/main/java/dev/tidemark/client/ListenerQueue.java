@@ -1,8 +1,8 @@
 package dev.tidemark.client;
 
+import dev.tidemark.base.concurrent.DaemonThreads;
 import dev.tidemark.client.core.SessionObserver;
 import dev.tidemark.protocol.Message.Invalidations;
-import dev.tidemark.protocol.transport.DaemonThreads;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.locks.LockSupport;

@@ -1,6 +1,6 @@
 package dev.tidemark.client;
 
-import dev.tidemark.protocol.transport.SocketTransport;
+import dev.tidemark.transport.socket.SocketTransport;
 import org.jspecify.annotations.Nullable;
 
 /** The event loops that all clients in this JVM share. They run while any is open. Thread-safe. */

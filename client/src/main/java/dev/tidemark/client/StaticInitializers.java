@@ -9,6 +9,8 @@ final class StaticInitializers {
   /** Names, because most are not accessible. {@code $1} is javac's table for an enum switch. */
   private static final String CLASS_NAMES =
       """
+      base.Units
+      base.concurrent.CompletionWaiter
       client.BlockingReadTransaction
       client.BlockingTransaction
       client.FetchHint
@@ -52,21 +54,19 @@ final class StaticInitializers {
       protocol.ObjectKind
       protocol.OidGaps
       protocol.TypedObjects
-      protocol.Units
-      protocol.transport.ClusterSurvey
-      protocol.transport.CompletionWaiter
-      protocol.transport.CpuBudget
-      protocol.transport.EventLoop
-      protocol.transport.InlineScheduler
-      protocol.transport.ReplyPoller
-      protocol.transport.Role
-      protocol.transport.SocketConnection
-      protocol.transport.SocketDialer
-      protocol.transport.SocketDialer$HostResolver
-      protocol.transport.SocketTransport
       protocol.wire.MessageDecoder
       protocol.wire.MessageDecoder$1
       protocol.wire.MessageType
+      transport.discovery.ClusterSurvey
+      transport.socket.CpuBudget
+      transport.socket.EventLoop
+      transport.socket.InlineScheduler
+      transport.socket.ReplyPoller
+      transport.socket.SocketConnection
+      transport.socket.SocketDialer
+      transport.socket.SocketDialer$HostResolver
+      transport.socket.SocketTransport
+      transport.tls.Role
       tree.KeyInterval
       tree.KeyOperations
       tree.KeyOperations$Kind

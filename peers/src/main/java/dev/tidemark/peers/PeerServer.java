@@ -1,6 +1,6 @@
 package dev.tidemark.peers;
 
-import dev.tidemark.protocol.transport.FreePorts;
+import dev.tidemark.transport.socket.FreePorts;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;

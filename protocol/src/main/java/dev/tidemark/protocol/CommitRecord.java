@@ -2,6 +2,8 @@ package dev.tidemark.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tidemark.base.Invariant;
+import dev.tidemark.base.Varints;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;

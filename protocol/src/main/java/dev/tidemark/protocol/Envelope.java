@@ -1,5 +1,6 @@
 package dev.tidemark.protocol;
 
+import dev.tidemark.base.Varints;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.stream.LongStream;

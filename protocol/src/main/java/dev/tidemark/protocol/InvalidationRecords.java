@@ -1,5 +1,7 @@
 package dev.tidemark.protocol;
 
+import dev.tidemark.base.Invariant;
+import dev.tidemark.base.Varints;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.UUID;

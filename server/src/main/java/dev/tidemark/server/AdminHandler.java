@@ -3,7 +3,7 @@ package dev.tidemark.server;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.AdminRequest;
 import dev.tidemark.protocol.Message.Refused;
-import dev.tidemark.protocol.transport.Role;
+import dev.tidemark.transport.tls.Role;
 import java.util.concurrent.CompletableFuture;
 
 /** Executes the commands of control connections. */

@@ -1,6 +1,6 @@
 package dev.tidemark.server;
 
-import dev.tidemark.protocol.transport.Scheduler;
+import dev.tidemark.base.concurrent.Scheduler;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 

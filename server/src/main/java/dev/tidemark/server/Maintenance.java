@@ -1,6 +1,6 @@
 package dev.tidemark.server;
 
-import dev.tidemark.protocol.transport.Scheduler;
+import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.server.state.StateMachine;
 import dev.tidemark.server.state.Timeline;

@@ -1,9 +1,7 @@
 package dev.tidemark.server;
 
+import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.protocol.Message.Barrier;
-import dev.tidemark.protocol.transport.Connection;
-import dev.tidemark.protocol.transport.ConnectionHandler;
-import dev.tidemark.protocol.transport.Scheduler;
 import dev.tidemark.replication.LogListener;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.Member;
@@ -25,6 +23,8 @@ import dev.tidemark.server.state.Entry;
 import dev.tidemark.server.state.MapEvaluator;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.server.state.StateMachine;
+import dev.tidemark.transport.Connection;
+import dev.tidemark.transport.ConnectionHandler;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

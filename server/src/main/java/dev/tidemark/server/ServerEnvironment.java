@@ -1,11 +1,11 @@
 package dev.tidemark.server;
 
-import dev.tidemark.protocol.transport.Connector;
-import dev.tidemark.protocol.transport.Scheduler;
+import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.replication.ReplicatedLog;
 import dev.tidemark.server.state.NodeCachingStore;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.ChangeLog;
+import dev.tidemark.transport.Connector;
 import java.time.InstantSource;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;

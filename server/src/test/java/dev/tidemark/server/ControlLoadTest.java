@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.protocol.Message.ControlHello;
 import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.Message.Loaded;
-import dev.tidemark.protocol.transport.Role;
 import dev.tidemark.server.state.ChangeTail;
 import dev.tidemark.server.state.StateMachine;
+import dev.tidemark.transport.tls.Role;
 import java.lang.reflect.Field;
 import org.junit.jupiter.api.Test;
 

@@ -1,9 +1,9 @@
 package dev.tidemark.storage;
 
+import dev.tidemark.base.Varints;
+import dev.tidemark.base.io.DiskFile;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.CommitRecord;
-import dev.tidemark.protocol.Varints;
-import dev.tidemark.protocol.io.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;

@@ -71,7 +71,7 @@ public interface ChangeLog extends AutoCloseable {
   /**
    * Like {@link #read}, but from another server's log. Returns null if none has the records.
    *
-   * @throws dev.tidemark.protocol.transport.ControlException if one that may have them is
+   * @throws dev.tidemark.transport.control.ControlException if one that may have them is
    *     unavailable
    */
   default @Nullable Invalidations readFromPeers(long afterTid, long maxTid, int maxBytes) {

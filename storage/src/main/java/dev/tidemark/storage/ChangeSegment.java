@@ -1,9 +1,9 @@
 package dev.tidemark.storage;
 
-import dev.tidemark.protocol.io.Disk;
-import dev.tidemark.protocol.io.Disk.OpenFlag;
-import dev.tidemark.protocol.io.DiskFile;
-import dev.tidemark.protocol.io.FileWatch;
+import dev.tidemark.base.io.Disk;
+import dev.tidemark.base.io.Disk.OpenFlag;
+import dev.tidemark.base.io.DiskFile;
+import dev.tidemark.base.io.FileWatch;
 import dev.tidemark.storage.ChangeBlock.Header;
 import java.io.IOException;
 import java.nio.ByteBuffer;

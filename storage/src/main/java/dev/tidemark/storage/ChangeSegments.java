@@ -1,11 +1,11 @@
 package dev.tidemark.storage;
 
+import dev.tidemark.base.Invariant;
+import dev.tidemark.base.io.Disk;
+import dev.tidemark.base.io.DurableFiles;
+import dev.tidemark.base.io.FullDisks;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.CommitRecord;
-import dev.tidemark.protocol.Invariant;
-import dev.tidemark.protocol.io.Disk;
-import dev.tidemark.protocol.io.DurableFiles;
-import dev.tidemark.protocol.io.FullDisks;
 import dev.tidemark.storage.ChangeBlock.Header;
 import java.io.IOException;
 import java.io.UncheckedIOException;

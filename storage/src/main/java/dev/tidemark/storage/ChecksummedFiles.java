@@ -1,7 +1,7 @@
 package dev.tidemark.storage;
 
-import dev.tidemark.protocol.io.Disk;
-import dev.tidemark.protocol.io.DurableFiles;
+import dev.tidemark.base.io.Disk;
+import dev.tidemark.base.io.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

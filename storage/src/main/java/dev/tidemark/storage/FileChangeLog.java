@@ -1,9 +1,9 @@
 package dev.tidemark.storage;
 
+import dev.tidemark.base.io.DurableFiles;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.Message.Invalidations;
-import dev.tidemark.protocol.io.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

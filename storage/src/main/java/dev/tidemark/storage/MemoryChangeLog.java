@@ -1,8 +1,8 @@
 package dev.tidemark.storage;
 
+import dev.tidemark.base.Invariant;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.CommitRecord;
-import dev.tidemark.protocol.Invariant;
 import dev.tidemark.protocol.Message.Invalidations;
 import dev.tidemark.protocol.OidSet;
 import java.nio.ByteBuffer;

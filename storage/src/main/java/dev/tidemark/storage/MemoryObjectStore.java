@@ -1,7 +1,7 @@
 package dev.tidemark.storage;
 
+import dev.tidemark.base.Invariant;
 import dev.tidemark.protocol.Envelope;
-import dev.tidemark.protocol.Invariant;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;

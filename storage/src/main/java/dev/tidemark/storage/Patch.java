@@ -1,9 +1,9 @@
 package dev.tidemark.storage;
 
+import dev.tidemark.base.Invariant;
+import dev.tidemark.base.Varints;
 import dev.tidemark.protocol.Envelope;
-import dev.tidemark.protocol.Invariant;
 import dev.tidemark.protocol.ObjectKind;
-import dev.tidemark.protocol.Varints;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.tree.KeyOperations;
 import dev.tidemark.tree.NodeEnvelopes;

@@ -1,10 +1,10 @@
 package dev.tidemark.storage;
 
-import dev.tidemark.protocol.io.Disk;
-import dev.tidemark.protocol.io.Disk.OpenFlag;
-import dev.tidemark.protocol.io.DiskFile;
-import dev.tidemark.protocol.io.DurableFiles;
-import dev.tidemark.protocol.io.FileWatch;
+import dev.tidemark.base.io.Disk;
+import dev.tidemark.base.io.Disk.OpenFlag;
+import dev.tidemark.base.io.DiskFile;
+import dev.tidemark.base.io.DurableFiles;
+import dev.tidemark.base.io.FileWatch;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

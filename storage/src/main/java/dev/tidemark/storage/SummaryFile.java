@@ -1,8 +1,8 @@
 package dev.tidemark.storage;
 
+import dev.tidemark.base.io.Disk;
+import dev.tidemark.base.io.DiskFile;
 import dev.tidemark.protocol.OidSet;
-import dev.tidemark.protocol.io.Disk;
-import dev.tidemark.protocol.io.DiskFile;
 import dev.tidemark.storage.SummaryStorage.StoredPart;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,6 +1,6 @@
 package dev.tidemark.storage;
 
-import dev.tidemark.protocol.io.Disk;
+import dev.tidemark.base.io.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

@@ -2,7 +2,7 @@ package dev.tidemark.storage;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.tidemark.protocol.HeapShare;
+import dev.tidemark.base.HeapShare;
 import dev.tidemark.protocol.InvalidationRecords;
 import dev.tidemark.protocol.Message.Invalidations;
 import dev.tidemark.protocol.OidSet;

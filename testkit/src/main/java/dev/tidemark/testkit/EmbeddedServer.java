@@ -1,15 +1,15 @@
 package dev.tidemark.testkit;
 
+import dev.tidemark.base.io.FileTrees;
 import dev.tidemark.client.CommitOutcomeUnknownException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.TidemarkClientBuilder;
-import dev.tidemark.protocol.io.FileTrees;
-import dev.tidemark.protocol.transport.FreePorts;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.node.ClusterDirectory;
 import dev.tidemark.server.node.TidemarkServer;
+import dev.tidemark.transport.socket.FreePorts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

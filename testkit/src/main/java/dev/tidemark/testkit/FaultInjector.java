@@ -1,5 +1,6 @@
 package dev.tidemark.testkit;
 
+import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Conflict;
@@ -7,12 +8,11 @@ import dev.tidemark.protocol.Message.Finish;
 import dev.tidemark.protocol.Message.OutcomeUnknown;
 import dev.tidemark.protocol.Message.QueryOutcome;
 import dev.tidemark.protocol.Message.Vote;
-import dev.tidemark.protocol.transport.Connection;
-import dev.tidemark.protocol.transport.ConnectionHandler;
-import dev.tidemark.protocol.transport.Role;
-import dev.tidemark.protocol.transport.Scheduler;
 import dev.tidemark.server.DiskSpace;
 import dev.tidemark.server.node.TidemarkServer;
+import dev.tidemark.transport.Connection;
+import dev.tidemark.transport.ConnectionHandler;
+import dev.tidemark.transport.tls.Role;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;

@@ -1,11 +1,6 @@
 package dev.tidemark.testkit;
 
-import dev.tidemark.protocol.Units;
-import dev.tidemark.protocol.transport.Connector;
-import dev.tidemark.protocol.transport.ControlClient;
-import dev.tidemark.protocol.transport.ControlException;
-import dev.tidemark.protocol.transport.Role;
-import dev.tidemark.protocol.transport.SocketTransport;
+import dev.tidemark.base.Units;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
@@ -13,6 +8,11 @@ import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.node.ClusterDirectory;
 import dev.tidemark.server.node.ServerStatus;
+import dev.tidemark.transport.Connector;
+import dev.tidemark.transport.control.ControlClient;
+import dev.tidemark.transport.control.ControlException;
+import dev.tidemark.transport.socket.SocketTransport;
+import dev.tidemark.transport.tls.Role;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -1,9 +1,9 @@
 package dev.tidemark.testkit;
 
-import dev.tidemark.protocol.transport.FreePorts;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.node.ClusterDirectory;
+import dev.tidemark.transport.socket.FreePorts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

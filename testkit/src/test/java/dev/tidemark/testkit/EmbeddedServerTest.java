@@ -7,7 +7,7 @@ import static org.awaitility.Awaitility.await;
 import dev.tidemark.client.CommitOutcomeUnknownException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
-import dev.tidemark.protocol.transport.FreePorts;
+import dev.tidemark.transport.socket.FreePorts;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

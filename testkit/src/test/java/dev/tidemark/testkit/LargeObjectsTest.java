@@ -2,15 +2,15 @@ package dev.tidemark.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.ControlHello;
 import dev.tidemark.protocol.Message.Load;
-import dev.tidemark.protocol.transport.Connection;
-import dev.tidemark.protocol.transport.ConnectionHandler;
-import dev.tidemark.protocol.transport.Scheduler;
-import dev.tidemark.protocol.transport.SocketTransport;
+import dev.tidemark.transport.Connection;
+import dev.tidemark.transport.ConnectionHandler;
+import dev.tidemark.transport.socket.SocketTransport;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import dev.tidemark.protocol.tls.Pem;
-import dev.tidemark.protocol.tls.TlsCredentials;
 import dev.tidemark.server.node.TidemarkServer;
+import dev.tidemark.transport.tls.Pem;
+import dev.tidemark.transport.tls.TlsCredentials;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package dev.tidemark.tree;
 
-import dev.tidemark.protocol.Varints;
+import dev.tidemark.base.Varints;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package dev.tidemark.tree;
 
+import dev.tidemark.base.Varints;
 import dev.tidemark.protocol.Limits;
-import dev.tidemark.protocol.Varints;
 import java.nio.ByteBuffer;
 
 /**

@@ -1,6 +1,6 @@
 package dev.tidemark.tree;
 
-import dev.tidemark.protocol.Varints;
+import dev.tidemark.base.Varints;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

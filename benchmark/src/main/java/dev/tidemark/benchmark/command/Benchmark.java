@@ -1,5 +1,7 @@
 package dev.tidemark.benchmark.command;
 
+import dev.tidemark.base.Units;
+import dev.tidemark.base.io.FileTrees;
 import dev.tidemark.benchmark.driver.Driver;
 import dev.tidemark.benchmark.load.Fleet;
 import dev.tidemark.benchmark.load.LoadGenerator;
@@ -11,8 +13,6 @@ import dev.tidemark.benchmark.report.StepReport;
 import dev.tidemark.benchmark.workload.Dataset;
 import dev.tidemark.benchmark.workload.VandelWorkload;
 import dev.tidemark.benchmark.workload.Workload;
-import dev.tidemark.protocol.Units;
-import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.server.command.Commands;
 import dev.tidemark.server.command.Json;
 import dev.tidemark.testkit.checker.CheckResult;

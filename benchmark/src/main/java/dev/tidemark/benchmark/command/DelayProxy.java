@@ -1,6 +1,6 @@
 package dev.tidemark.benchmark.command;
 
-import dev.tidemark.protocol.transport.Addresses;
+import dev.tidemark.transport.Addresses;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;

@@ -1,6 +1,6 @@
 package dev.tidemark.benchmark.command;
 
-import dev.tidemark.protocol.Units;
+import dev.tidemark.base.Units;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import java.io.PrintWriter;

@@ -1,6 +1,6 @@
 package dev.tidemark.benchmark.command;
 
-import dev.tidemark.protocol.io.FileTrees;
+import dev.tidemark.base.io.FileTrees;
 import dev.tidemark.testkit.LocalCluster;
 import dev.tidemark.testkit.LocalClusterBuilder;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package dev.tidemark.benchmark.micro;
 
-import dev.tidemark.protocol.transport.FreePorts;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.ReplicatedLog;
+import dev.tidemark.transport.socket.FreePorts;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

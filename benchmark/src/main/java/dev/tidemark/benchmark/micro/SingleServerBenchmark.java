@@ -1,5 +1,6 @@
 package dev.tidemark.benchmark.micro;
 
+import dev.tidemark.base.Invariant;
 import dev.tidemark.benchmark.command.ClusterOptions;
 import dev.tidemark.benchmark.command.Options;
 import dev.tidemark.benchmark.command.WorkDirectory;
@@ -9,7 +10,6 @@ import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.TidemarkClientBuilder;
 import dev.tidemark.client.Transaction;
-import dev.tidemark.protocol.Invariant;
 import dev.tidemark.testkit.LocalCluster;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,7 +1,7 @@
 package dev.tidemark.benchmark.micro;
 
+import dev.tidemark.base.io.DurableFiles;
 import dev.tidemark.protocol.Write;
-import dev.tidemark.protocol.io.DurableFiles;
 import dev.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,6 +1,6 @@
 package dev.tidemark.benchmark.micro;
 
-import dev.tidemark.protocol.Invariant;
+import dev.tidemark.base.Invariant;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.storage.ObjectStore;

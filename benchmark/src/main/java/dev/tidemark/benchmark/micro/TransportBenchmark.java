@@ -1,18 +1,18 @@
 package dev.tidemark.benchmark.micro;
 
 import com.sun.management.ThreadMXBean;
+import dev.tidemark.base.concurrent.Scheduler;
+import dev.tidemark.base.io.FileTrees;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.Message.Loaded;
 import dev.tidemark.protocol.Version;
-import dev.tidemark.protocol.io.FileTrees;
-import dev.tidemark.protocol.tls.TlsCredentials;
-import dev.tidemark.protocol.transport.Connection;
-import dev.tidemark.protocol.transport.ConnectionHandler;
-import dev.tidemark.protocol.transport.Role;
-import dev.tidemark.protocol.transport.Scheduler;
-import dev.tidemark.protocol.transport.ServerTransport;
 import dev.tidemark.server.config.CertificateAuthority;
+import dev.tidemark.transport.Connection;
+import dev.tidemark.transport.ConnectionHandler;
+import dev.tidemark.transport.socket.ServerTransport;
+import dev.tidemark.transport.tls.Role;
+import dev.tidemark.transport.tls.TlsCredentials;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;

@@ -1,12 +1,12 @@
 package dev.tidemark.benchmark.micro;
 
+import dev.tidemark.base.Invariant;
 import dev.tidemark.benchmark.workload.Dataset;
 import dev.tidemark.benchmark.workload.Payloads;
 import dev.tidemark.benchmark.workload.TransactionType;
 import dev.tidemark.benchmark.workload.VandelWorkload;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
-import dev.tidemark.protocol.Invariant;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.segment.SegmentObjectStore;

@@ -1,11 +1,11 @@
 package dev.tidemark.benchmark.scenario;
 
+import dev.tidemark.base.io.FileTrees;
 import dev.tidemark.benchmark.command.Options;
 import dev.tidemark.benchmark.load.Fleet;
 import dev.tidemark.benchmark.load.Measurement.Series;
 import dev.tidemark.benchmark.report.StepReport;
 import dev.tidemark.client.TidemarkClient;
-import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.testkit.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -7,7 +7,7 @@ import dev.tidemark.benchmark.report.StepReport;
 import dev.tidemark.benchmark.workload.TransactionType;
 import dev.tidemark.benchmark.workload.Workload;
 import dev.tidemark.client.TidemarkClient;
-import dev.tidemark.protocol.transport.ServerTransport;
+import dev.tidemark.transport.socket.ServerTransport;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.stream.Collectors;

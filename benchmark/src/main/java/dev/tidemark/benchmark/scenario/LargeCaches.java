@@ -1,10 +1,10 @@
 package dev.tidemark.benchmark.scenario;
 
+import dev.tidemark.base.io.DurableFiles;
 import dev.tidemark.benchmark.load.Fleet;
 import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.TidemarkClientBuilder;
-import dev.tidemark.protocol.io.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

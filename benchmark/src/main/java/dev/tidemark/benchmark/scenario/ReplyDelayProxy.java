@@ -2,9 +2,9 @@ package dev.tidemark.benchmark.scenario;
 
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Loaded;
-import dev.tidemark.protocol.transport.Connection;
-import dev.tidemark.protocol.transport.ConnectionHandler;
-import dev.tidemark.protocol.transport.ServerTransport;
+import dev.tidemark.transport.Connection;
+import dev.tidemark.transport.ConnectionHandler;
+import dev.tidemark.transport.socket.ServerTransport;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 

@@ -1,6 +1,6 @@
 package dev.tidemark.benchmark.torture;
 
-import dev.tidemark.protocol.io.FileTrees;
+import dev.tidemark.base.io.FileTrees;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -1,9 +1,9 @@
 package dev.tidemark.benchmark.torture;
 
-import dev.tidemark.protocol.transport.ControlClient;
 import dev.tidemark.server.admin.RangeVerifier;
 import dev.tidemark.server.command.Json;
 import dev.tidemark.testkit.LocalCluster;
+import dev.tidemark.transport.control.ControlClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.tidemark.benchmark.torture;
 
+import dev.tidemark.base.io.FileTrees;
 import dev.tidemark.benchmark.torture.FaultRunner.Fault;
-import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.testkit.LocalCluster;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -2,11 +2,11 @@ package dev.tidemark.benchmark.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.base.io.FileTrees;
 import dev.tidemark.benchmark.load.Population;
 import dev.tidemark.benchmark.report.BenchmarkReport;
 import dev.tidemark.benchmark.workload.Payloads;
 import dev.tidemark.client.TidemarkClient;
-import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.server.command.Commands;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.Json;

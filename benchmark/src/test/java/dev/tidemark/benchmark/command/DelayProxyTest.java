@@ -2,7 +2,7 @@ package dev.tidemark.benchmark.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.protocol.transport.Addresses;
+import dev.tidemark.transport.Addresses;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;

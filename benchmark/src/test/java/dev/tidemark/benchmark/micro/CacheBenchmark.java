@@ -1,12 +1,12 @@
 package dev.tidemark.benchmark.micro;
 
+import dev.tidemark.base.Invariant;
 import dev.tidemark.client.cache.CacheLimits;
 import dev.tidemark.client.cache.ObjectCache;
 import dev.tidemark.client.cache.ObjectCaches;
 import dev.tidemark.client.cache.PinnedVersion;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.HistoryPosition;
-import dev.tidemark.protocol.Invariant;
 import dev.tidemark.protocol.Version;
 import java.io.IOException;
 import java.nio.file.Files;

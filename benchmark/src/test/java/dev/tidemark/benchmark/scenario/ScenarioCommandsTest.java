@@ -3,9 +3,9 @@ package dev.tidemark.benchmark.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.tidemark.base.io.FileTrees;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
-import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.server.command.Commands;
 import dev.tidemark.server.command.Json;
 import dev.tidemark.server.node.ServerStatus;

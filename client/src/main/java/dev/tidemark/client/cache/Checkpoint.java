@@ -1,7 +1,7 @@
 package dev.tidemark.client.cache;
 
+import dev.tidemark.base.Varints;
 import dev.tidemark.protocol.HistoryPosition;
-import dev.tidemark.protocol.Varints;
 import dev.tidemark.protocol.Version;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;

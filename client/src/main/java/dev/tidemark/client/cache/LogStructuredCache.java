@@ -1,8 +1,8 @@
 package dev.tidemark.client.cache;
 
+import dev.tidemark.base.Invariant;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.HistoryPosition;
-import dev.tidemark.protocol.Invariant;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Version;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package dev.tidemark.client.cache;
 
-import dev.tidemark.protocol.transport.CompletionWaiter;
-import dev.tidemark.protocol.transport.DaemonThreads;
+import dev.tidemark.base.concurrent.CompletionWaiter;
+import dev.tidemark.base.concurrent.DaemonThreads;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;

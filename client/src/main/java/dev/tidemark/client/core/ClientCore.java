@@ -1,5 +1,6 @@
 package dev.tidemark.client.core;
 
+import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.client.ClientStatistics;
 import dev.tidemark.client.cache.ObjectCache;
 import dev.tidemark.protocol.ClusterIdentity;
@@ -12,8 +13,7 @@ import dev.tidemark.protocol.Message.ListOids;
 import dev.tidemark.protocol.Message.OidBlock;
 import dev.tidemark.protocol.Message.OidList;
 import dev.tidemark.protocol.Message.ReadChanges;
-import dev.tidemark.protocol.transport.Connector;
-import dev.tidemark.protocol.transport.Scheduler;
+import dev.tidemark.transport.Connector;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.OptionalLong;

@@ -2,7 +2,7 @@ package dev.tidemark.client.core;
 
 import dev.tidemark.protocol.ClusterIdentity;
 import dev.tidemark.protocol.Message.Identity;
-import dev.tidemark.protocol.transport.ClusterTally;
+import dev.tidemark.transport.discovery.ClusterTally;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

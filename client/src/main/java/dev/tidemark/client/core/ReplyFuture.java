@@ -1,10 +1,10 @@
 package dev.tidemark.client.core;
 
+import dev.tidemark.base.concurrent.CompletionWaiter;
+import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.client.CommitOutcomeUnknownException;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.protocol.CommitId;
-import dev.tidemark.protocol.transport.CompletionWaiter;
-import dev.tidemark.protocol.transport.Scheduler;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;

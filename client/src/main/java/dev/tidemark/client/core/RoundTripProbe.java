@@ -3,9 +3,9 @@ package dev.tidemark.client.core;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Identify;
 import dev.tidemark.protocol.Message.Identity;
-import dev.tidemark.protocol.transport.Connection;
-import dev.tidemark.protocol.transport.ConnectionHandler;
-import dev.tidemark.protocol.transport.Connector;
+import dev.tidemark.transport.Connection;
+import dev.tidemark.transport.ConnectionHandler;
+import dev.tidemark.transport.Connector;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 

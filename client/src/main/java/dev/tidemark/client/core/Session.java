@@ -1,5 +1,6 @@
 package dev.tidemark.client.core;
 
+import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.client.HistoryDivergedException;
 import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.client.TidemarkException;
@@ -25,10 +26,9 @@ import dev.tidemark.protocol.Message.Pong;
 import dev.tidemark.protocol.Message.PrimaryReply;
 import dev.tidemark.protocol.Message.Verdict;
 import dev.tidemark.protocol.Message.Welcome;
-import dev.tidemark.protocol.transport.ClusterSurvey;
-import dev.tidemark.protocol.transport.ClusterTally;
-import dev.tidemark.protocol.transport.Connector;
-import dev.tidemark.protocol.transport.Scheduler;
+import dev.tidemark.transport.Connector;
+import dev.tidemark.transport.discovery.ClusterSurvey;
+import dev.tidemark.transport.discovery.ClusterTally;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;

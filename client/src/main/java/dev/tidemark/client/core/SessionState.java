@@ -1,6 +1,6 @@
 package dev.tidemark.client.core;
 
-import dev.tidemark.protocol.transport.ClusterSurvey;
+import dev.tidemark.transport.discovery.ClusterSurvey;
 import java.util.function.Supplier;
 
 /**

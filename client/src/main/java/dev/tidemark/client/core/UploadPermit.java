@@ -1,8 +1,8 @@
 package dev.tidemark.client.core;
 
+import dev.tidemark.base.Units;
 import dev.tidemark.client.UnavailableException;
 import dev.tidemark.protocol.Message.Reserve;
-import dev.tidemark.protocol.Units;
 import dev.tidemark.protocol.VoteCost;
 import dev.tidemark.protocol.wire.Frames;
 import org.jspecify.annotations.Nullable;

@@ -2,13 +2,13 @@ package dev.tidemark.client.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Ping;
 import dev.tidemark.protocol.Message.Pong;
-import dev.tidemark.protocol.transport.Connection;
-import dev.tidemark.protocol.transport.ConnectionHandler;
-import dev.tidemark.protocol.transport.Role;
-import dev.tidemark.protocol.transport.Scheduler;
+import dev.tidemark.transport.Connection;
+import dev.tidemark.transport.ConnectionHandler;
+import dev.tidemark.transport.tls.Role;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

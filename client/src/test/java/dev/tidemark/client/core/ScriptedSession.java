@@ -23,7 +23,7 @@ import dev.tidemark.protocol.Message.Verdict;
 import dev.tidemark.protocol.Message.Welcome;
 import dev.tidemark.protocol.OidRange;
 import dev.tidemark.protocol.Version;
-import dev.tidemark.protocol.transport.Connector;
+import dev.tidemark.transport.Connector;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;

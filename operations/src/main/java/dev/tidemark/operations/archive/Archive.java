@@ -2,9 +2,9 @@ package dev.tidemark.operations.archive;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import dev.tidemark.base.io.DurableFiles;
 import dev.tidemark.operations.Parallel;
 import dev.tidemark.operations.Progress;
-import dev.tidemark.protocol.io.DurableFiles;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.config.PrivateFiles;

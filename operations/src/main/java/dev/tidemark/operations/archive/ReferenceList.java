@@ -1,6 +1,6 @@
 package dev.tidemark.operations.archive;
 
-import dev.tidemark.protocol.Varints;
+import dev.tidemark.base.Varints;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.function.Supplier;

@@ -1,7 +1,7 @@
 package dev.tidemark.operations.backup;
 
+import dev.tidemark.base.io.FileTrees;
 import dev.tidemark.operations.archive.Archive;
-import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.OutputOptions;

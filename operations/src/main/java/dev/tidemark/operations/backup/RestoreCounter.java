@@ -1,10 +1,10 @@
 package dev.tidemark.operations.backup;
 
+import dev.tidemark.base.io.Disk;
+import dev.tidemark.base.io.Disk.OpenFlag;
+import dev.tidemark.base.io.DiskFile;
+import dev.tidemark.base.io.DurableFiles;
 import dev.tidemark.operations.archive.Archive;
-import dev.tidemark.protocol.io.Disk;
-import dev.tidemark.protocol.io.Disk.OpenFlag;
-import dev.tidemark.protocol.io.DiskFile;
-import dev.tidemark.protocol.io.DurableFiles;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import java.io.IOException;

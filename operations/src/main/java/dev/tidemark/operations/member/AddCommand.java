@@ -1,9 +1,7 @@
 package dev.tidemark.operations.member;
 
+import dev.tidemark.base.io.FileTrees;
 import dev.tidemark.protocol.ErrorCode;
-import dev.tidemark.protocol.io.FileTrees;
-import dev.tidemark.protocol.transport.Addresses;
-import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
@@ -11,6 +9,8 @@ import dev.tidemark.server.config.CertificateAuthority;
 import dev.tidemark.server.node.ClusterDirectory;
 import dev.tidemark.server.node.DirectoryLock;
 import dev.tidemark.server.node.NewClusterOptions;
+import dev.tidemark.transport.Addresses;
+import dev.tidemark.transport.control.ControlException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,12 +1,12 @@
 package dev.tidemark.operations.member;
 
-import dev.tidemark.protocol.transport.ControlClient;
-import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.node.ServerStatus;
+import dev.tidemark.transport.control.ControlClient;
+import dev.tidemark.transport.control.ControlException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;

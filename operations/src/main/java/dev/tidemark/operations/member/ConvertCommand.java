@@ -1,6 +1,5 @@
 package dev.tidemark.operations.member;
 
-import dev.tidemark.protocol.transport.Addresses;
 import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.OfflineLog;
@@ -11,6 +10,7 @@ import dev.tidemark.server.node.DataDirectory;
 import dev.tidemark.server.node.DirectoryUpgrade;
 import dev.tidemark.server.node.NewClusterOptions;
 import dev.tidemark.server.node.ServerStatus;
+import dev.tidemark.transport.Addresses;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;

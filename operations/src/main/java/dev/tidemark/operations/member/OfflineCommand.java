@@ -1,6 +1,5 @@
 package dev.tidemark.operations.member;
 
-import dev.tidemark.protocol.transport.ControlClient;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ConnectionOptions;
@@ -11,6 +10,7 @@ import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.node.DataDirectory;
 import dev.tidemark.server.node.ServerStatus;
+import dev.tidemark.transport.control.ControlClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

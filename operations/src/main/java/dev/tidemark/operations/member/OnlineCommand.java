@@ -1,9 +1,7 @@
 package dev.tidemark.operations.member;
 
+import dev.tidemark.base.Units;
 import dev.tidemark.protocol.ErrorCode;
-import dev.tidemark.protocol.Units;
-import dev.tidemark.protocol.transport.ControlClient;
-import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ConnectionOptions;
@@ -12,6 +10,8 @@ import dev.tidemark.server.command.Json;
 import dev.tidemark.server.command.OutputOptions;
 import dev.tidemark.server.node.MemberRequests;
 import dev.tidemark.server.node.ServerStatus;
+import dev.tidemark.transport.control.ControlClient;
+import dev.tidemark.transport.control.ControlException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,8 +1,8 @@
 package dev.tidemark.operations.transfer;
 
+import dev.tidemark.base.Units;
 import dev.tidemark.operations.Cluster;
 import dev.tidemark.operations.archive.Archive;
-import dev.tidemark.protocol.Units;
 import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.OutputOptions;

@@ -1,9 +1,9 @@
 package dev.tidemark.operations.archive;
 
+import dev.tidemark.base.Invariant;
 import dev.tidemark.operations.backup.BackupManifest;
 import dev.tidemark.operations.transfer.ExportManifest;
 import dev.tidemark.protocol.HistoryPosition;
-import dev.tidemark.protocol.Invariant;
 import dev.tidemark.server.command.CommandException;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -3,6 +3,7 @@ package dev.tidemark.operations.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.tidemark.base.io.FileTrees;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.operations.Cluster;
@@ -12,7 +13,6 @@ import dev.tidemark.operations.archive.ArchivedObject;
 import dev.tidemark.operations.backup.BackupManifest.ArchivedCommit;
 import dev.tidemark.operations.backup.BackupManifest.Increment;
 import dev.tidemark.protocol.Tids;
-import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.server.command.Commands;
 import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;

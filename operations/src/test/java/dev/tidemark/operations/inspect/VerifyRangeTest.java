@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.operations.CommandOutcome;
-import dev.tidemark.protocol.transport.ControlClient;
 import dev.tidemark.server.admin.RangeVerifier;
 import dev.tidemark.server.command.Json;
 import dev.tidemark.testkit.EmbeddedServer;
 import dev.tidemark.testkit.LocalCluster;
+import dev.tidemark.transport.control.ControlClient;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;

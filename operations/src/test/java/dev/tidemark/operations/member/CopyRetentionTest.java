@@ -3,10 +3,10 @@ package dev.tidemark.operations.member;
 import static dev.tidemark.operations.member.TestCluster.readLog;
 import static dev.tidemark.operations.member.TestCluster.waitUntil;
 
+import dev.tidemark.base.io.Disk;
+import dev.tidemark.base.io.FileTrees;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
-import dev.tidemark.protocol.io.Disk;
-import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.testkit.LocalCluster;
 import dev.tidemark.testkit.LocalClusterBuilder;

@@ -7,13 +7,13 @@ import static dev.tidemark.server.command.ExitCode.USAGE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.base.io.FileTrees;
 import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.operations.inspect.ChangesCommand;
 import dev.tidemark.operations.inspect.InspectCommand;
 import dev.tidemark.operations.transfer.ExportCommand;
-import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.server.node.StateDirectory;
 import dev.tidemark.testkit.LocalCluster;
 import java.io.IOException;

@@ -6,15 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.operations.CommandOutcome;
 import dev.tidemark.protocol.ErrorCode;
-import dev.tidemark.protocol.transport.ControlException;
-import dev.tidemark.protocol.transport.FreePorts;
-import dev.tidemark.protocol.transport.Role;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.node.DirectoryLock;
 import dev.tidemark.server.node.InitCommand;
 import dev.tidemark.server.node.ServerStatus;
 import dev.tidemark.testkit.LocalCluster;
+import dev.tidemark.transport.control.ControlException;
+import dev.tidemark.transport.socket.FreePorts;
+import dev.tidemark.transport.tls.Role;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -3,10 +3,10 @@ package dev.tidemark.operations.member;
 import static dev.tidemark.operations.member.TestCluster.runMember;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.protocol.transport.Role;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.config.CertificateAuthority;
 import dev.tidemark.testkit.LocalCluster;
+import dev.tidemark.transport.tls.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

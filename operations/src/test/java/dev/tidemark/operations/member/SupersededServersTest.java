@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import dev.tidemark.protocol.transport.FreePorts;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.config.ConfigFile;
@@ -13,6 +12,7 @@ import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.node.ServerStatus;
 import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.testkit.LocalCluster;
+import dev.tidemark.transport.socket.FreePorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

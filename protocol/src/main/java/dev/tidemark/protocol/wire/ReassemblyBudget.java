@@ -1,7 +1,7 @@
 package dev.tidemark.protocol.wire;
 
+import dev.tidemark.base.Units;
 import dev.tidemark.protocol.ErrorCode;
-import dev.tidemark.protocol.Units;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**

@@ -1,6 +1,6 @@
 package dev.tidemark.protocol.wire;
 
-import dev.tidemark.protocol.Invariant;
+import dev.tidemark.base.Invariant;
 import dev.tidemark.protocol.Message;
 import java.io.IOException;
 import java.nio.ByteBuffer;

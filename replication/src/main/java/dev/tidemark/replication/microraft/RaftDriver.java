@@ -1,6 +1,6 @@
 package dev.tidemark.replication.microraft;
 
-import dev.tidemark.protocol.Invariant;
+import dev.tidemark.base.Invariant;
 import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.DivergedLogException;
 import dev.tidemark.replication.LogListener;

@@ -1,6 +1,6 @@
 package dev.tidemark.replication.microraft;
 
-import dev.tidemark.protocol.transport.FreePorts;
+import dev.tidemark.transport.socket.FreePorts;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;

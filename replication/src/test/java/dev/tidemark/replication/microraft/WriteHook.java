@@ -1,7 +1,7 @@
 package dev.tidemark.replication.microraft;
 
-import dev.tidemark.protocol.io.Disk;
-import dev.tidemark.protocol.io.DiskFile;
+import dev.tidemark.base.io.Disk;
+import dev.tidemark.base.io.DiskFile;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.microraft.store.LogEnvironment;
 import java.io.IOException;

@@ -3,15 +3,15 @@ package dev.tidemark.server.admin;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.Message.Verdict;
-import dev.tidemark.protocol.transport.ControlClient;
-import dev.tidemark.protocol.transport.ControlException;
-import dev.tidemark.protocol.transport.Role;
 import dev.tidemark.server.ServerCore;
 import dev.tidemark.server.command.Json;
 import dev.tidemark.server.copy.PeerBackedChangeLog;
 import dev.tidemark.server.node.AdminCommands;
 import dev.tidemark.server.node.Replica;
 import dev.tidemark.server.state.ReplicatedState;
+import dev.tidemark.transport.control.ControlClient;
+import dev.tidemark.transport.control.ControlException;
+import dev.tidemark.transport.tls.Role;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

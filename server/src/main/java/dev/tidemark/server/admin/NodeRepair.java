@@ -1,10 +1,10 @@
 package dev.tidemark.server.admin;
 
 import dev.tidemark.protocol.ErrorCode;
-import dev.tidemark.protocol.transport.ControlClient;
-import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.server.command.Json;
 import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.transport.control.ControlClient;
+import dev.tidemark.transport.control.ControlException;
 import java.util.Arrays;
 
 /** The command with which a backup has a server repair damaged nodes from its node mirror. */

@@ -1,12 +1,12 @@
 package dev.tidemark.server.command;
 
+import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.protocol.ClusterIdentity;
-import dev.tidemark.protocol.tls.TlsCredentials;
-import dev.tidemark.protocol.transport.ClusterSurvey;
-import dev.tidemark.protocol.transport.ClusterTally;
-import dev.tidemark.protocol.transport.Connector;
-import dev.tidemark.protocol.transport.Scheduler;
-import dev.tidemark.protocol.transport.SocketTransport;
+import dev.tidemark.transport.Connector;
+import dev.tidemark.transport.discovery.ClusterSurvey;
+import dev.tidemark.transport.discovery.ClusterTally;
+import dev.tidemark.transport.socket.SocketTransport;
+import dev.tidemark.transport.tls.TlsCredentials;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,6 @@
 package dev.tidemark.server.command;
 
-import dev.tidemark.protocol.Units;
+import dev.tidemark.base.Units;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;

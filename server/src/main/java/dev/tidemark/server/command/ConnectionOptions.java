@@ -1,8 +1,8 @@
 package dev.tidemark.server.command;
 
-import dev.tidemark.protocol.tls.TlsCredentials;
-import dev.tidemark.protocol.transport.Addresses;
-import dev.tidemark.protocol.transport.ControlClient;
+import dev.tidemark.transport.Addresses;
+import dev.tidemark.transport.control.ControlClient;
+import dev.tidemark.transport.tls.TlsCredentials;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.tidemark.server.command;
 
 import dev.tidemark.protocol.ErrorCode;
-import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.storage.DamagedRecordException;
+import dev.tidemark.transport.control.ControlException;
 import java.io.IOException;
 import java.net.BindException;
 import java.nio.file.AccessDeniedException;

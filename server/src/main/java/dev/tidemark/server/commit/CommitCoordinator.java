@@ -1,5 +1,6 @@
 package dev.tidemark.server.commit;
 
+import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Limits;
@@ -21,7 +22,6 @@ import dev.tidemark.protocol.Message.Reserve;
 import dev.tidemark.protocol.Message.Saved;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Write;
-import dev.tidemark.protocol.transport.Scheduler;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.ServerEnvironment;
 import dev.tidemark.server.state.Command;

@@ -1,10 +1,10 @@
 package dev.tidemark.server.commit;
 
+import dev.tidemark.base.HeapShare;
+import dev.tidemark.base.Units;
 import dev.tidemark.protocol.ErrorCode;
-import dev.tidemark.protocol.HeapShare;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message.Refused;
-import dev.tidemark.protocol.Units;
 import dev.tidemark.protocol.VoteCost;
 import dev.tidemark.replication.Member;
 import java.util.HashMap;

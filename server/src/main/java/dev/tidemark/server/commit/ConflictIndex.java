@@ -1,9 +1,9 @@
 package dev.tidemark.server.commit;
 
-import dev.tidemark.protocol.HeapShare;
+import dev.tidemark.base.HeapShare;
+import dev.tidemark.base.concurrent.SerialExecutor;
 import dev.tidemark.protocol.Message.PrimaryReply;
 import dev.tidemark.protocol.Message.Vote;
-import dev.tidemark.protocol.transport.SerialExecutor;
 import dev.tidemark.storage.ObjectStore;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;

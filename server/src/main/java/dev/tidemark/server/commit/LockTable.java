@@ -1,6 +1,6 @@
 package dev.tidemark.server.commit;
 
-import dev.tidemark.protocol.Invariant;
+import dev.tidemark.base.Invariant;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,5 +1,6 @@
 package dev.tidemark.server.commit;
 
+import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.AdminRequest;
@@ -12,11 +13,10 @@ import dev.tidemark.protocol.Message.PrimaryReply;
 import dev.tidemark.protocol.Message.PrimaryRequest;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.Vote;
-import dev.tidemark.protocol.transport.Connection;
-import dev.tidemark.protocol.transport.ConnectionHandler;
-import dev.tidemark.protocol.transport.Scheduler;
 import dev.tidemark.server.ServerEnvironment;
 import dev.tidemark.server.state.ReplicatedState;
+import dev.tidemark.transport.Connection;
+import dev.tidemark.transport.ConnectionHandler;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;

@@ -1,5 +1,6 @@
 package dev.tidemark.server.commit;
 
+import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message.Barrier;
 import dev.tidemark.protocol.Message.BarrierProposed;
@@ -8,7 +9,6 @@ import dev.tidemark.protocol.Message.PrimaryRequest;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Write;
-import dev.tidemark.protocol.transport.Scheduler;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.state.Entry;
 import java.util.ArrayDeque;

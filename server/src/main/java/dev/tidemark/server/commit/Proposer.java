@@ -1,11 +1,11 @@
 package dev.tidemark.server.commit;
 
+import dev.tidemark.base.Invariant;
+import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.CommitTime;
-import dev.tidemark.protocol.Invariant;
 import dev.tidemark.protocol.Write;
-import dev.tidemark.protocol.transport.Scheduler;
 import dev.tidemark.replication.ReplicatedLog;
 import dev.tidemark.server.state.Command;
 import dev.tidemark.server.state.Entry;

@@ -1,11 +1,11 @@
 package dev.tidemark.server.config;
 
-import dev.tidemark.protocol.tls.CertificateRoles;
-import dev.tidemark.protocol.tls.Pem;
-import dev.tidemark.protocol.tls.TlsCredentials;
-import dev.tidemark.protocol.transport.Role;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.transport.tls.CertificateRoles;
+import dev.tidemark.transport.tls.Pem;
+import dev.tidemark.transport.tls.Role;
+import dev.tidemark.transport.tls.TlsCredentials;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;

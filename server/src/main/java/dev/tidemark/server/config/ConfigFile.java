@@ -1,6 +1,6 @@
 package dev.tidemark.server.config;
 
-import dev.tidemark.protocol.Units;
+import dev.tidemark.base.Units;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.command.Json;
 import java.io.IOException;

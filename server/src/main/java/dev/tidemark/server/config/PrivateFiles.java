@@ -1,6 +1,6 @@
 package dev.tidemark.server.config;
 
-import dev.tidemark.protocol.io.DurableFiles;
+import dev.tidemark.base.io.DurableFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

@@ -1,14 +1,14 @@
 package dev.tidemark.server.config;
 
-import dev.tidemark.protocol.Units;
-import dev.tidemark.protocol.tls.TlsCredentials;
-import dev.tidemark.protocol.transport.Addresses;
-import dev.tidemark.protocol.transport.Role;
+import dev.tidemark.base.Units;
 import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.ServerSettings;
 import dev.tidemark.server.command.CommandException;
+import dev.tidemark.transport.Addresses;
+import dev.tidemark.transport.tls.Role;
+import dev.tidemark.transport.tls.TlsCredentials;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;

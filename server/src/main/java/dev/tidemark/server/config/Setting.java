@@ -1,7 +1,7 @@
 package dev.tidemark.server.config;
 
-import dev.tidemark.protocol.Units;
-import dev.tidemark.protocol.transport.Addresses;
+import dev.tidemark.base.Units;
+import dev.tidemark.transport.Addresses;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.UUID;

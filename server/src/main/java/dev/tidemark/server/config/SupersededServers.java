@@ -1,7 +1,7 @@
 package dev.tidemark.server.config;
 
-import dev.tidemark.protocol.transport.Addresses;
 import dev.tidemark.replication.Member;
+import dev.tidemark.transport.Addresses;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.BiConsumer;

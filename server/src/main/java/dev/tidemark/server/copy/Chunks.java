@@ -1,6 +1,6 @@
 package dev.tidemark.server.copy;
 
-import dev.tidemark.protocol.io.DiskFile;
+import dev.tidemark.base.io.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;

@@ -1,6 +1,6 @@
 package dev.tidemark.server.copy;
 
-import dev.tidemark.protocol.io.Disk;
+import dev.tidemark.base.io.Disk;
 import java.io.IOException;
 import java.nio.file.Path;
 

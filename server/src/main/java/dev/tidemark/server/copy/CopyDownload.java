@@ -1,9 +1,9 @@
 package dev.tidemark.server.copy;
 
-import dev.tidemark.protocol.io.Disk;
-import dev.tidemark.protocol.io.Disk.FileStatus;
-import dev.tidemark.protocol.io.Disk.OpenFlag;
-import dev.tidemark.protocol.io.DiskFile;
+import dev.tidemark.base.io.Disk;
+import dev.tidemark.base.io.Disk.FileStatus;
+import dev.tidemark.base.io.Disk.OpenFlag;
+import dev.tidemark.base.io.DiskFile;
 import dev.tidemark.server.copy.CopySource.ChunkRequest;
 import dev.tidemark.server.copy.CopySource.Export;
 import dev.tidemark.server.copy.CopySource.ExportedFile;

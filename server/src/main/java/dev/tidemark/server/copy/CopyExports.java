@@ -1,12 +1,12 @@
 package dev.tidemark.server.copy;
 
+import dev.tidemark.base.io.Disk;
+import dev.tidemark.base.io.DiskFile;
 import dev.tidemark.protocol.ErrorCode;
-import dev.tidemark.protocol.io.Disk;
-import dev.tidemark.protocol.io.DiskFile;
-import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.ReplicatedLog;
 import dev.tidemark.storage.StoreFiles;
+import dev.tidemark.transport.control.ControlException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

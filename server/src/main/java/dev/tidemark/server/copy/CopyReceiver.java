@@ -1,12 +1,12 @@
 package dev.tidemark.server.copy;
 
 import dev.tidemark.protocol.ErrorCode;
-import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.copy.CopySource.Export;
 import dev.tidemark.server.copy.CopySource.ExportRequest;
 import dev.tidemark.server.copy.CopySource.ExportedFile;
 import dev.tidemark.storage.DamagedRecordException;
+import dev.tidemark.transport.control.ControlException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

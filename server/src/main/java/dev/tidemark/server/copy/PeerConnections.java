@@ -1,9 +1,9 @@
 package dev.tidemark.server.copy;
 
 import dev.tidemark.protocol.ErrorCode;
-import dev.tidemark.protocol.transport.ControlClient;
-import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.replication.Member;
+import dev.tidemark.transport.control.ControlClient;
+import dev.tidemark.transport.control.ControlException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;

@@ -1,9 +1,9 @@
 package dev.tidemark.server.copy;
 
-import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.command.Json;
 import dev.tidemark.server.copy.LogHolds.HoldRequest;
+import dev.tidemark.transport.control.ControlException;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;

@@ -1,8 +1,8 @@
 package dev.tidemark.server.copy;
 
 import dev.tidemark.protocol.Version;
-import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.replication.Member;
+import dev.tidemark.transport.control.ControlException;
 
 /** Sends {@link RepairRequest}s. Calls block. */
 public interface RepairSource {

@@ -2,11 +2,11 @@ package dev.tidemark.server.copy;
 
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Version;
-import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.replication.Member;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ForwardingObjectStore;
 import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.transport.control.ControlException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

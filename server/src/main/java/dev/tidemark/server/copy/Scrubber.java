@@ -1,7 +1,7 @@
 package dev.tidemark.server.copy;
 
+import dev.tidemark.base.Units;
 import dev.tidemark.protocol.Limits;
-import dev.tidemark.protocol.Units;
 import dev.tidemark.server.ServerCore;
 import dev.tidemark.storage.DamagedRecordException;
 import java.io.UncheckedIOException;

@@ -1,11 +1,11 @@
 package dev.tidemark.server.copy;
 
-import dev.tidemark.protocol.io.Disk;
-import dev.tidemark.protocol.transport.ControlClient;
-import dev.tidemark.protocol.transport.ControlException;
+import dev.tidemark.base.io.Disk;
 import dev.tidemark.server.copy.CopySource.Export;
 import dev.tidemark.server.copy.CopySource.ExportRequest;
 import dev.tidemark.server.copy.CopySource.ExportedFile;
+import dev.tidemark.transport.control.ControlClient;
+import dev.tidemark.transport.control.ControlException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,15 +1,15 @@
 package dev.tidemark.server.node;
 
+import dev.tidemark.base.Invariant;
 import dev.tidemark.protocol.ErrorCode;
-import dev.tidemark.protocol.Invariant;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.AdminReply;
 import dev.tidemark.protocol.Message.AdminRequest;
 import dev.tidemark.protocol.Message.Refused;
-import dev.tidemark.protocol.transport.ControlException;
-import dev.tidemark.protocol.transport.Role;
 import dev.tidemark.server.AdminHandler;
 import dev.tidemark.storage.DamagedRecordException;
+import dev.tidemark.transport.control.ControlException;
+import dev.tidemark.transport.tls.Role;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;

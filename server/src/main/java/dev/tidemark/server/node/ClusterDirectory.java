@@ -1,10 +1,8 @@
 package dev.tidemark.server.node;
 
+import dev.tidemark.base.io.DurableFiles;
+import dev.tidemark.base.io.FileTrees;
 import dev.tidemark.protocol.ClusterIdentity;
-import dev.tidemark.protocol.io.DurableFiles;
-import dev.tidemark.protocol.io.FileTrees;
-import dev.tidemark.protocol.transport.Addresses;
-import dev.tidemark.protocol.transport.Role;
 import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.command.CommandException;
@@ -15,6 +13,8 @@ import dev.tidemark.server.config.PrivateFiles;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Setting;
 import dev.tidemark.server.config.Settings;
+import dev.tidemark.transport.Addresses;
+import dev.tidemark.transport.tls.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

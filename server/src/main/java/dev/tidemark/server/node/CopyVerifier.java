@@ -2,7 +2,6 @@ package dev.tidemark.server.node;
 
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Version;
-import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.replication.DivergedLogException;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.config.Settings;
@@ -18,6 +17,7 @@ import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.segment.SegmentObjectStore;
 import dev.tidemark.storage.segment.StoreVerifier;
+import dev.tidemark.transport.control.ControlException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

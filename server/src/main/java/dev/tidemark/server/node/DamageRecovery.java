@@ -1,6 +1,6 @@
 package dev.tidemark.server.node;
 
-import dev.tidemark.protocol.io.Disk;
+import dev.tidemark.base.io.Disk;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.Failures;

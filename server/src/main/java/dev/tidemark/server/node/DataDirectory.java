@@ -1,7 +1,7 @@
 package dev.tidemark.server.node;
 
-import dev.tidemark.protocol.io.DurableFiles;
-import dev.tidemark.protocol.io.FileTrees;
+import dev.tidemark.base.io.DurableFiles;
+import dev.tidemark.base.io.FileTrees;
 import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.MemberRemovedException;
 import dev.tidemark.replication.microraft.MicroRaftLog;

@@ -1,8 +1,8 @@
 package dev.tidemark.server.node;
 
 import dev.tidemark.protocol.Message;
-import dev.tidemark.protocol.transport.Connection;
-import dev.tidemark.protocol.transport.ConnectionHandler;
+import dev.tidemark.transport.Connection;
+import dev.tidemark.transport.ConnectionHandler;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;

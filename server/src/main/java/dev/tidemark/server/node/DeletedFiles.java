@@ -1,8 +1,8 @@
 package dev.tidemark.server.node;
 
-import dev.tidemark.protocol.io.Disk;
-import dev.tidemark.protocol.io.DurableFiles;
-import dev.tidemark.protocol.io.FileWatch;
+import dev.tidemark.base.io.Disk;
+import dev.tidemark.base.io.DurableFiles;
+import dev.tidemark.base.io.FileWatch;
 import dev.tidemark.storage.StoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;

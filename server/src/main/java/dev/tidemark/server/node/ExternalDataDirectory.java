@@ -1,6 +1,6 @@
 package dev.tidemark.server.node;
 
-import dev.tidemark.protocol.io.DurableFiles;
+import dev.tidemark.base.io.DurableFiles;
 import dev.tidemark.server.config.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,7 +1,7 @@
 package dev.tidemark.server.node;
 
-import dev.tidemark.protocol.io.FileWatch;
-import dev.tidemark.protocol.io.FileWatch.LostFile;
+import dev.tidemark.base.io.FileWatch;
+import dev.tidemark.base.io.FileWatch.LostFile;
 import dev.tidemark.server.ServerCore;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;

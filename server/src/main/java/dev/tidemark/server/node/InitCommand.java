@@ -1,11 +1,11 @@
 package dev.tidemark.server.node;
 
-import dev.tidemark.protocol.transport.Role;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.OutputOptions;
 import dev.tidemark.server.command.Table;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
+import dev.tidemark.transport.tls.Role;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,12 +1,12 @@
 package dev.tidemark.server.node;
 
+import dev.tidemark.base.Units;
 import dev.tidemark.protocol.ErrorCode;
-import dev.tidemark.protocol.Units;
-import dev.tidemark.protocol.transport.ControlException;
-import dev.tidemark.protocol.transport.Role;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.ServerCore;
 import dev.tidemark.server.command.Json;
+import dev.tidemark.transport.control.ControlException;
+import dev.tidemark.transport.tls.Role;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;

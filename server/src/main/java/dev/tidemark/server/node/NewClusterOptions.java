@@ -1,6 +1,5 @@
 package dev.tidemark.server.node;
 
-import dev.tidemark.protocol.transport.Addresses;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
@@ -8,6 +7,7 @@ import dev.tidemark.server.config.CertificateAuthority;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.config.SupersededServers;
+import dev.tidemark.transport.Addresses;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;

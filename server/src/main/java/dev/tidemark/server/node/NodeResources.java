@@ -1,14 +1,14 @@
 package dev.tidemark.server.node;
 
-import dev.tidemark.protocol.transport.Connector;
-import dev.tidemark.protocol.transport.ControlClient;
-import dev.tidemark.protocol.transport.Scheduler;
+import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.ReplicatedLog;
 import dev.tidemark.server.DiskSpace;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.copy.PeerConnections;
+import dev.tidemark.transport.Connector;
+import dev.tidemark.transport.control.ControlClient;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Collection;

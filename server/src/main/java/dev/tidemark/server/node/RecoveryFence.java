@@ -1,15 +1,15 @@
 package dev.tidemark.server.node;
 
 import dev.tidemark.protocol.ErrorCode;
-import dev.tidemark.protocol.transport.ControlClient;
-import dev.tidemark.protocol.transport.ControlException;
-import dev.tidemark.protocol.transport.Role;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.Json;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.config.SupersededServers;
+import dev.tidemark.transport.control.ControlClient;
+import dev.tidemark.transport.control.ControlException;
+import dev.tidemark.transport.tls.Role;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.UUID;

@@ -1,8 +1,8 @@
 package dev.tidemark.server.node;
 
+import dev.tidemark.base.io.DurableFiles;
+import dev.tidemark.base.io.FileTrees;
 import dev.tidemark.protocol.Version;
-import dev.tidemark.protocol.io.DurableFiles;
-import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.server.ServerCore;
 import dev.tidemark.server.ServerEnvironment;

@@ -1,8 +1,6 @@
 package dev.tidemark.server.node;
 
 import dev.tidemark.protocol.ErrorCode;
-import dev.tidemark.protocol.transport.ControlException;
-import dev.tidemark.protocol.transport.Role;
 import dev.tidemark.replication.LogListener;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.Member;
@@ -20,6 +18,8 @@ import dev.tidemark.server.copy.PeerConnections;
 import dev.tidemark.server.copy.RemoteLogHolds;
 import dev.tidemark.server.copy.RepairRequest;
 import dev.tidemark.server.state.ReplicatedState;
+import dev.tidemark.transport.control.ControlException;
+import dev.tidemark.transport.tls.Role;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

@@ -1,11 +1,11 @@
 package dev.tidemark.server.node;
 
-import dev.tidemark.protocol.transport.Addresses;
 import dev.tidemark.server.command.Commands;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.QueuedOutput;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
+import dev.tidemark.transport.Addresses;
 import java.io.IOException;
 import java.io.ObjectInputFilter;
 import java.io.OutputStream;

@@ -1,9 +1,9 @@
 package dev.tidemark.server.node;
 
-import dev.tidemark.protocol.tls.TlsCredentials;
 import dev.tidemark.server.ServerCore;
 import dev.tidemark.server.ServerCounters;
 import dev.tidemark.server.session.ClientStatus;
+import dev.tidemark.transport.tls.TlsCredentials;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;

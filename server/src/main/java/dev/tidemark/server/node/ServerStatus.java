@@ -1,11 +1,11 @@
 package dev.tidemark.server.node;
 
-import dev.tidemark.protocol.transport.ControlClient;
-import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.command.Json;
 import dev.tidemark.server.commit.ConflictStatistics;
 import dev.tidemark.server.session.ClientStatus;
+import dev.tidemark.transport.control.ControlClient;
+import dev.tidemark.transport.control.ControlException;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;

@@ -1,8 +1,8 @@
 package dev.tidemark.server.node;
 
+import dev.tidemark.base.io.DurableFiles;
+import dev.tidemark.base.io.FileTrees;
 import dev.tidemark.protocol.Tids;
-import dev.tidemark.protocol.io.DurableFiles;
-import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.config.PrivateFiles;

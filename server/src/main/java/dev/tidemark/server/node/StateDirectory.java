@@ -1,7 +1,7 @@
 package dev.tidemark.server.node;
 
-import dev.tidemark.protocol.Invariant;
-import dev.tidemark.protocol.io.Disk;
+import dev.tidemark.base.Invariant;
+import dev.tidemark.base.io.Disk;
 import dev.tidemark.server.state.CheckpointCodec;
 import dev.tidemark.server.state.DataEnd;
 import dev.tidemark.server.state.ReplicatedState;

@@ -1,10 +1,10 @@
 package dev.tidemark.server.node;
 
-import dev.tidemark.protocol.transport.Role;
 import dev.tidemark.server.DiskSpace;
 import dev.tidemark.server.ServerCore;
 import dev.tidemark.server.command.Json;
 import dev.tidemark.server.state.ReplicatedState;
+import dev.tidemark.transport.tls.Role;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 

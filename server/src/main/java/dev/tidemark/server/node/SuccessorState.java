@@ -1,11 +1,11 @@
 package dev.tidemark.server.node;
 
+import dev.tidemark.base.io.Disk;
+import dev.tidemark.base.io.DurableFiles;
+import dev.tidemark.base.io.FileTrees;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Tids;
 import dev.tidemark.protocol.Write;
-import dev.tidemark.protocol.io.Disk;
-import dev.tidemark.protocol.io.DurableFiles;
-import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.replication.microraft.OfflineLog;
 import dev.tidemark.server.ServerCounters;
 import dev.tidemark.server.ServerSettings;

@@ -2,12 +2,12 @@ package dev.tidemark.server.session;
 
 import dev.tidemark.protocol.InvalidationRecords;
 import dev.tidemark.protocol.Message.Invalidations;
-import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.server.ServerCounters;
 import dev.tidemark.server.state.ChangeTail;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.DamagedRecordException;
+import dev.tidemark.transport.control.ControlException;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;

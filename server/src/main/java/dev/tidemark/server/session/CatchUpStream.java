@@ -1,15 +1,15 @@
 package dev.tidemark.server.session;
 
+import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.ChangeSummary;
 import dev.tidemark.protocol.Message.Invalidations;
 import dev.tidemark.protocol.Message.KeepAlive;
 import dev.tidemark.protocol.OidSet;
-import dev.tidemark.protocol.transport.Connection;
-import dev.tidemark.protocol.transport.Scheduler;
 import dev.tidemark.server.session.MemoryBudget.Reservation;
 import dev.tidemark.storage.ChangeLog.Summary;
 import dev.tidemark.storage.ChangeLog.SummaryPart;
+import dev.tidemark.transport.Connection;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;

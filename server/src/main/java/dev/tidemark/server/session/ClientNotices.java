@@ -6,9 +6,9 @@ import dev.tidemark.protocol.Message.OidBlock;
 import dev.tidemark.protocol.Message.Ping;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.ReservedRequestIds;
-import dev.tidemark.protocol.transport.Connection;
 import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.server.commit.ClientClocks;
+import dev.tidemark.transport.Connection;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 

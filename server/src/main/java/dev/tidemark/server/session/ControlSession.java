@@ -6,8 +6,8 @@ import dev.tidemark.protocol.Message.AdminRequest;
 import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.Message.PrimaryRequest;
 import dev.tidemark.protocol.Message.Refused;
-import dev.tidemark.protocol.transport.Connection;
-import dev.tidemark.protocol.transport.Role;
+import dev.tidemark.transport.Connection;
+import dev.tidemark.transport.tls.Role;
 import java.util.function.Consumer;
 
 /** Serves an operator's commands, or another server's forwarded requests and repair loads. */

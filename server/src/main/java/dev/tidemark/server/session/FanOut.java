@@ -1,6 +1,6 @@
 package dev.tidemark.server.session;
 
-import dev.tidemark.protocol.transport.Scheduler;
+import dev.tidemark.base.concurrent.Scheduler;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;

@@ -4,7 +4,7 @@ import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.ChangeSummary;
 import dev.tidemark.protocol.Message.Invalidations;
 import dev.tidemark.protocol.Message.Pong;
-import dev.tidemark.protocol.transport.Connection;
+import dev.tidemark.transport.Connection;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 

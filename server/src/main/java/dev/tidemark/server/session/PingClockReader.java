@@ -1,8 +1,8 @@
 package dev.tidemark.server.session;
 
+import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.protocol.Message.Ping;
 import dev.tidemark.protocol.Tids;
-import dev.tidemark.protocol.transport.Scheduler;
 import dev.tidemark.server.commit.PingClocks;
 import dev.tidemark.server.commit.PingClocks.Baseline;
 import dev.tidemark.server.commit.PingClocks.ServerTime;

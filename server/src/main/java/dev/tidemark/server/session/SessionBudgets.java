@@ -1,6 +1,6 @@
 package dev.tidemark.server.session;
 
-import dev.tidemark.protocol.HeapShare;
+import dev.tidemark.base.HeapShare;
 
 /**
  * The budgets that a server's sessions share. They are separate so that no queue delays another.

@@ -1,5 +1,6 @@
 package dev.tidemark.server.session;
 
+import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.protocol.ClusterIdentity;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message;
@@ -7,10 +8,9 @@ import dev.tidemark.protocol.Message.ControlHello;
 import dev.tidemark.protocol.Message.Hello;
 import dev.tidemark.protocol.Message.Identify;
 import dev.tidemark.protocol.Message.Identity;
-import dev.tidemark.protocol.transport.Connection;
-import dev.tidemark.protocol.transport.ConnectionHandler;
-import dev.tidemark.protocol.transport.Scheduler;
 import dev.tidemark.server.state.ReplicatedState;
+import dev.tidemark.transport.Connection;
+import dev.tidemark.transport.ConnectionHandler;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

@@ -1,6 +1,6 @@
 package dev.tidemark.server.session;
 
-import dev.tidemark.protocol.HeapShare;
+import dev.tidemark.base.HeapShare;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;

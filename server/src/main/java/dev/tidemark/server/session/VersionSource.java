@@ -1,7 +1,7 @@
 package dev.tidemark.server.session;
 
+import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.protocol.Version;
-import dev.tidemark.protocol.transport.Scheduler;
 import dev.tidemark.storage.ObjectStore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package dev.tidemark.server.state;
 
-import dev.tidemark.protocol.HeapShare;
+import dev.tidemark.base.HeapShare;
 import dev.tidemark.protocol.Message.Invalidations;
 import dev.tidemark.protocol.wire.Frames;
 import java.util.Arrays;

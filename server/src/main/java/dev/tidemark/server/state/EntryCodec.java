@@ -1,8 +1,8 @@
 package dev.tidemark.server.state;
 
+import dev.tidemark.base.Invariant;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.CommitRecord;
-import dev.tidemark.protocol.Invariant;
 import dev.tidemark.protocol.Write;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

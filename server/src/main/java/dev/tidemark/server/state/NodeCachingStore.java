@@ -1,8 +1,8 @@
 package dev.tidemark.server.state;
 
+import dev.tidemark.base.HeapShare;
+import dev.tidemark.base.Invariant;
 import dev.tidemark.protocol.Envelope;
-import dev.tidemark.protocol.HeapShare;
-import dev.tidemark.protocol.Invariant;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.server.state.CachedNode.Selection;

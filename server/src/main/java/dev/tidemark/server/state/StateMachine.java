@@ -1,9 +1,9 @@
 package dev.tidemark.server.state;
 
+import dev.tidemark.base.Invariant;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.InvalidationRecords;
-import dev.tidemark.protocol.Invariant;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.replication.LogPosition;

@@ -1,7 +1,7 @@
 package dev.tidemark.server.state;
 
+import dev.tidemark.base.Invariant;
 import dev.tidemark.protocol.CommitRecord;
-import dev.tidemark.protocol.Invariant;
 import dev.tidemark.protocol.Write;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;

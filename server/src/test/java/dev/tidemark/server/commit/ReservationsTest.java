@@ -2,8 +2,8 @@ package dev.tidemark.server.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.protocol.Message.Reserve;
-import dev.tidemark.protocol.transport.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -3,9 +3,9 @@ package dev.tidemark.server.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.protocol.tls.Pem;
-import dev.tidemark.protocol.tls.TlsCredentials;
-import dev.tidemark.protocol.transport.Role;
+import dev.tidemark.transport.tls.Pem;
+import dev.tidemark.transport.tls.Role;
+import dev.tidemark.transport.tls.TlsCredentials;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;

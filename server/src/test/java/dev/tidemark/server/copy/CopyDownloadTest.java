@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.tidemark.base.io.Disk;
+import dev.tidemark.base.io.FileTrees;
+import dev.tidemark.base.io.MemoryDisk;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Write;
-import dev.tidemark.protocol.io.Disk;
-import dev.tidemark.protocol.io.FileTrees;
-import dev.tidemark.protocol.io.MemoryDisk;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.server.copy.CopySource.ChunkRequest;
 import dev.tidemark.server.copy.CopySource.Export;

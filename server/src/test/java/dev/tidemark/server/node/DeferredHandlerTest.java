@@ -2,13 +2,13 @@ package dev.tidemark.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Hello;
-import dev.tidemark.protocol.transport.Connection;
-import dev.tidemark.protocol.transport.ConnectionHandler;
-import dev.tidemark.protocol.transport.Scheduler;
-import dev.tidemark.protocol.transport.ServerTransport;
-import dev.tidemark.protocol.transport.SocketListener;
+import dev.tidemark.transport.Connection;
+import dev.tidemark.transport.ConnectionHandler;
+import dev.tidemark.transport.socket.ServerTransport;
+import dev.tidemark.transport.socket.SocketListener;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;

@@ -3,13 +3,13 @@ package dev.tidemark.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.protocol.transport.FreePorts;
 import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.store.DurableLog;
 import dev.tidemark.server.config.ConfigFile;
 import dev.tidemark.server.config.ServerConfig;
+import dev.tidemark.transport.socket.FreePorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message.Invalidations;
-import dev.tidemark.protocol.transport.ControlException;
 import dev.tidemark.server.ServerCounters;
 import dev.tidemark.server.state.ChangeTail;
 import dev.tidemark.server.state.DataEnd;
@@ -13,6 +12,7 @@ import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.ForwardingChangeLog;
 import dev.tidemark.storage.MemoryChangeLog;
+import dev.tidemark.transport.control.ControlException;
 import java.time.Instant;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;

@@ -3,7 +3,7 @@ package dev.tidemark.server.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
-import dev.tidemark.protocol.HeapShare;
+import dev.tidemark.base.HeapShare;
 import dev.tidemark.server.ServerSettings;
 import dev.tidemark.server.state.ChangeTail;
 import dev.tidemark.testing.ExpectedFailure;

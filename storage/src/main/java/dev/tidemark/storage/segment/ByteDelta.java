@@ -1,6 +1,6 @@
 package dev.tidemark.storage.segment;
 
-import dev.tidemark.protocol.Varints;
+import dev.tidemark.base.Varints;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;

@@ -1,6 +1,6 @@
 package dev.tidemark.storage.segment;
 
-import dev.tidemark.protocol.io.DurableFiles;
+import dev.tidemark.base.io.DurableFiles;
 import dev.tidemark.storage.StoreFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,6 +1,6 @@
 package dev.tidemark.storage.segment;
 
-import dev.tidemark.protocol.io.Disk;
+import dev.tidemark.base.io.Disk;
 import dev.tidemark.storage.DamagedRecordException;
 import java.io.IOException;
 import java.lang.foreign.Arena;

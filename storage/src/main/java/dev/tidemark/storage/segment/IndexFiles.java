@@ -1,10 +1,10 @@
 package dev.tidemark.storage.segment;
 
-import dev.tidemark.protocol.io.Disk;
-import dev.tidemark.protocol.io.Disk.OpenFlag;
-import dev.tidemark.protocol.io.DiskFile;
-import dev.tidemark.protocol.io.DurableFiles;
-import dev.tidemark.protocol.io.FullDisks;
+import dev.tidemark.base.io.Disk;
+import dev.tidemark.base.io.Disk.OpenFlag;
+import dev.tidemark.base.io.DiskFile;
+import dev.tidemark.base.io.DurableFiles;
+import dev.tidemark.base.io.FullDisks;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.MirroredFiles;
 import dev.tidemark.storage.StoreFiles;

@@ -1,6 +1,6 @@
 package dev.tidemark.storage.segment;
 
-import dev.tidemark.protocol.Invariant;
+import dev.tidemark.base.Invariant;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.storage.segment.IndexChunk.Pointer;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

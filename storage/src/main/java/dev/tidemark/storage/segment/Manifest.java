@@ -1,7 +1,7 @@
 package dev.tidemark.storage.segment;
 
-import dev.tidemark.protocol.io.Disk;
-import dev.tidemark.protocol.io.DurableFiles;
+import dev.tidemark.base.io.Disk;
+import dev.tidemark.base.io.DurableFiles;
 import dev.tidemark.storage.ChecksummedFiles;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.MirroredFiles;

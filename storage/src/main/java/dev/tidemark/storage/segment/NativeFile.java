@@ -1,7 +1,7 @@
 package dev.tidemark.storage.segment;
 
-import dev.tidemark.protocol.io.FileWatch;
-import dev.tidemark.protocol.io.FullDisks;
+import dev.tidemark.base.io.FileWatch;
+import dev.tidemark.base.io.FullDisks;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.segment.Libc.CFunction;
 import java.lang.foreign.Arena;

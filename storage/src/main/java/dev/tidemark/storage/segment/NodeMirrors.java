@@ -1,8 +1,8 @@
 package dev.tidemark.storage.segment;
 
+import dev.tidemark.base.io.FileTrees;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;
-import dev.tidemark.protocol.io.FileTrees;
 import dev.tidemark.storage.DamagedRecordException;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,6 +1,6 @@
 package dev.tidemark.storage.segment;
 
-import dev.tidemark.protocol.Invariant;
+import dev.tidemark.base.Invariant;
 import dev.tidemark.storage.Patch;
 
 /**

@@ -1,7 +1,7 @@
 package dev.tidemark.storage.segment;
 
-import dev.tidemark.protocol.ArrayPadding;
-import dev.tidemark.protocol.HeapShare;
+import dev.tidemark.base.ArrayPadding;
+import dev.tidemark.base.HeapShare;
 import dev.tidemark.protocol.Version;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;

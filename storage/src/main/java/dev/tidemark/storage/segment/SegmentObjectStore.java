@@ -1,7 +1,7 @@
 package dev.tidemark.storage.segment;
 
+import dev.tidemark.base.Invariant;
 import dev.tidemark.protocol.Envelope;
-import dev.tidemark.protocol.Invariant;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;

@@ -1,7 +1,7 @@
 package dev.tidemark.storage.segment;
 
-import dev.tidemark.protocol.io.Disk;
-import dev.tidemark.protocol.io.FullDisks;
+import dev.tidemark.base.io.Disk;
+import dev.tidemark.base.io.FullDisks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

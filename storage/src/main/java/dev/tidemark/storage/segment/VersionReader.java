@@ -1,10 +1,10 @@
 package dev.tidemark.storage.segment;
 
+import dev.tidemark.base.io.Disk;
+import dev.tidemark.base.io.Disk.OpenFlag;
+import dev.tidemark.base.io.DiskFile;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Version;
-import dev.tidemark.protocol.io.Disk;
-import dev.tidemark.protocol.io.Disk.OpenFlag;
-import dev.tidemark.protocol.io.DiskFile;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.Patch;

@@ -1,5 +1,6 @@
 package dev.tidemark.testkit.simulation;
 
+import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.client.cache.ObjectCache;
 import dev.tidemark.client.core.SessionObserver;
 import dev.tidemark.protocol.HistoryPosition;
@@ -17,11 +18,10 @@ import dev.tidemark.protocol.Message.QueryOutcome;
 import dev.tidemark.protocol.Message.Verdict;
 import dev.tidemark.protocol.Message.Welcome;
 import dev.tidemark.protocol.Version;
-import dev.tidemark.protocol.transport.Connection;
-import dev.tidemark.protocol.transport.ConnectionHandler;
-import dev.tidemark.protocol.transport.Connector;
-import dev.tidemark.protocol.transport.Role;
-import dev.tidemark.protocol.transport.Scheduler;
+import dev.tidemark.transport.Connection;
+import dev.tidemark.transport.ConnectionHandler;
+import dev.tidemark.transport.Connector;
+import dev.tidemark.transport.tls.Role;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 

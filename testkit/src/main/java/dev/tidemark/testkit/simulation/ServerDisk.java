@@ -1,7 +1,7 @@
 package dev.tidemark.testkit.simulation;
 
-import dev.tidemark.protocol.io.Disk;
-import dev.tidemark.protocol.io.MemoryDisk;
+import dev.tidemark.base.io.Disk;
+import dev.tidemark.base.io.MemoryDisk;
 import dev.tidemark.replication.microraft.store.LogEnvironment;
 import dev.tidemark.server.DiskSpace;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package dev.tidemark.testkit.simulation;
 
-import dev.tidemark.protocol.Invariant;
+import dev.tidemark.base.Invariant;
 import dev.tidemark.replication.LogListener;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.LogSettings;

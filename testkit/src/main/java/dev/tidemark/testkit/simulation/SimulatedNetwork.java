@@ -1,9 +1,9 @@
 package dev.tidemark.testkit.simulation;
 
-import dev.tidemark.protocol.transport.Connection;
-import dev.tidemark.protocol.transport.ConnectionHandler;
-import dev.tidemark.protocol.transport.Scheduler;
+import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.replication.microraft.peer.PeerTransport.FrameHandler;
+import dev.tidemark.transport.Connection;
+import dev.tidemark.transport.ConnectionHandler;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

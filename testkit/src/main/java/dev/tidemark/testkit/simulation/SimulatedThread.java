@@ -1,6 +1,6 @@
 package dev.tidemark.testkit.simulation;
 
-import dev.tidemark.protocol.transport.Scheduler;
+import dev.tidemark.base.concurrent.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Queue;
 

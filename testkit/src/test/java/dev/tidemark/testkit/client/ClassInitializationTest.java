@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.tidemark.base.Units;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.testkit.EmbeddedServer;
+import dev.tidemark.transport.Connection;
 import dev.tidemark.tree.TreeNode;
 import java.io.IOException;
 import java.io.InputStream;
@@ -35,8 +37,8 @@ class ClassInitializationTest {
   /** Classes of servers and tools, and those that only {@code connect()} itself may need. */
   private static final Pattern EXEMPT_CLASSES =
       Pattern.compile(
-          "protocol\\.(io\\.|tls\\.(Pem|TlsCredentials)|HeapShare"
-              + "|transport\\.(Server|BufferBudget|SocketListener|ExcessHandler|FreePorts|Libc|Epoll))");
+          "base\\.(io\\.|HeapShare)|transport\\.(tls\\.(Pem|TlsCredentials)"
+              + "|socket\\.(Server|BufferBudget|SocketListener|ExcessHandler|FreePorts|Libc|Epoll))");
 
   @Test
   void clientCommitsAfterAnOutOfMemoryErrorInAStaticInitializer() throws Exception {
@@ -52,7 +54,9 @@ class ClassInitializationTest {
   @Test
   void connectRunsEveryStaticInitializerOfTheClient() throws Exception {
     List<String> classNames = new ArrayList<>();
-    for (Class<?> member : List.of(TidemarkClient.class, Message.class, TreeNode.class)) {
+    for (Class<?> member :
+        List.of(
+            TidemarkClient.class, Units.class, Message.class, Connection.class, TreeNode.class)) {
       classNames.addAll(listModuleClasses(member));
       assertThat(classNames).contains(member.getName());
     }

@@ -1,8 +1,8 @@
 package dev.tidemark.replication.microraft.peer;
 
-import dev.tidemark.protocol.transport.Addresses;
-import dev.tidemark.protocol.transport.Scheduler;
+import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.replication.LogSettings;
+import dev.tidemark.transport.Addresses;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;

@@ -1,6 +1,6 @@
 package dev.tidemark.replication.microraft.peer;
 
-import dev.tidemark.protocol.transport.Scheduler;
+import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.peer.PeerMessage.AppendReply;

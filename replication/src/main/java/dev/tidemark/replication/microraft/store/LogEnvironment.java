@@ -1,6 +1,6 @@
 package dev.tidemark.replication.microraft.store;
 
-import dev.tidemark.protocol.io.Disk;
+import dev.tidemark.base.io.Disk;
 import dev.tidemark.replication.LogSettings;
 import java.io.IOException;
 import java.nio.file.Path;

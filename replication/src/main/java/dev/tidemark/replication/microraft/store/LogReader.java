@@ -1,6 +1,6 @@
 package dev.tidemark.replication.microraft.store;
 
-import static dev.tidemark.protocol.io.Disk.BLOCK_BYTES;
+import static dev.tidemark.base.io.Disk.BLOCK_BYTES;
 
 import dev.tidemark.replication.microraft.store.Segment.StoredBatch;
 import java.io.IOException;

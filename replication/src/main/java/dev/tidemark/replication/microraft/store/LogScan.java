@@ -1,6 +1,6 @@
 package dev.tidemark.replication.microraft.store;
 
-import dev.tidemark.protocol.io.DiskFile;
+import dev.tidemark.base.io.DiskFile;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.microraft.store.Segment.StoredBatch;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package dev.tidemark.replication.microraft.store;
 
-import dev.tidemark.protocol.ArrayPadding;
-import dev.tidemark.protocol.HeapShare;
-import dev.tidemark.protocol.Invariant;
+import dev.tidemark.base.ArrayPadding;
+import dev.tidemark.base.HeapShare;
+import dev.tidemark.base.Invariant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.tidemark.replication.microraft.store;
 
-import dev.tidemark.protocol.Invariant;
-import dev.tidemark.protocol.io.DiskFile;
-import dev.tidemark.protocol.io.FullDisks;
+import dev.tidemark.base.Invariant;
+import dev.tidemark.base.io.DiskFile;
+import dev.tidemark.base.io.FullDisks;
 import dev.tidemark.replication.ReplicatedLog;
 import dev.tidemark.replication.microraft.store.Segment.StoredBatch;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package dev.tidemark.replication.microraft.store;
 
-import static dev.tidemark.protocol.io.Disk.BLOCK_BYTES;
-import static dev.tidemark.protocol.io.Disk.SECTOR_BYTES;
+import static dev.tidemark.base.io.Disk.BLOCK_BYTES;
+import static dev.tidemark.base.io.Disk.SECTOR_BYTES;
 import static dev.tidemark.replication.microraft.store.StampedRecords.PART_BYTES;
 
 import io.netty.buffer.ByteBuf;

@@ -1,12 +1,12 @@
 package dev.tidemark.replication.microraft.store;
 
-import static dev.tidemark.protocol.io.Disk.BLOCK_BYTES;
-import static dev.tidemark.protocol.io.Disk.SECTOR_BYTES;
+import static dev.tidemark.base.io.Disk.BLOCK_BYTES;
+import static dev.tidemark.base.io.Disk.SECTOR_BYTES;
 
-import dev.tidemark.protocol.Invariant;
-import dev.tidemark.protocol.io.Disk;
-import dev.tidemark.protocol.io.Disk.OpenFlag;
-import dev.tidemark.protocol.io.DiskFile;
+import dev.tidemark.base.Invariant;
+import dev.tidemark.base.io.Disk;
+import dev.tidemark.base.io.Disk.OpenFlag;
+import dev.tidemark.base.io.DiskFile;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;

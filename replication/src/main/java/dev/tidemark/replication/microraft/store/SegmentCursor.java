@@ -1,10 +1,10 @@
 package dev.tidemark.replication.microraft.store;
 
-import static dev.tidemark.protocol.io.Disk.BLOCK_BYTES;
+import static dev.tidemark.base.io.Disk.BLOCK_BYTES;
 
-import dev.tidemark.protocol.io.Disk;
-import dev.tidemark.protocol.io.Disk.OpenFlag;
-import dev.tidemark.protocol.io.DiskFile;
+import dev.tidemark.base.io.Disk;
+import dev.tidemark.base.io.Disk.OpenFlag;
+import dev.tidemark.base.io.DiskFile;
 import dev.tidemark.replication.microraft.store.Segment.StoredBatch;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;

@@ -1,10 +1,10 @@
 package dev.tidemark.replication.microraft.store;
 
-import dev.tidemark.protocol.io.Disk;
-import dev.tidemark.protocol.io.Disk.FileStatus;
-import dev.tidemark.protocol.io.Disk.OpenFlag;
-import dev.tidemark.protocol.io.DiskFile;
-import dev.tidemark.protocol.io.FullDisks;
+import dev.tidemark.base.io.Disk;
+import dev.tidemark.base.io.Disk.FileStatus;
+import dev.tidemark.base.io.Disk.OpenFlag;
+import dev.tidemark.base.io.DiskFile;
+import dev.tidemark.base.io.FullDisks;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package dev.tidemark.replication.microraft.store;
 
-import static dev.tidemark.protocol.io.Disk.SECTOR_BYTES;
+import static dev.tidemark.base.io.Disk.SECTOR_BYTES;
 
 import io.netty.buffer.ByteBuf;
 import java.lang.foreign.MemorySegment;

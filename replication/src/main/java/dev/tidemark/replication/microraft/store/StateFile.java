@@ -1,8 +1,8 @@
 package dev.tidemark.replication.microraft.store;
 
-import dev.tidemark.protocol.io.Disk;
-import dev.tidemark.protocol.io.Disk.OpenFlag;
-import dev.tidemark.protocol.io.DiskFile;
+import dev.tidemark.base.io.Disk;
+import dev.tidemark.base.io.Disk.OpenFlag;
+import dev.tidemark.base.io.DiskFile;
 import dev.tidemark.replication.LogSettings;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package dev.tidemark.replication.microraft.store;
 
-import static dev.tidemark.protocol.io.Disk.BLOCK_BYTES;
+import static dev.tidemark.base.io.Disk.BLOCK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

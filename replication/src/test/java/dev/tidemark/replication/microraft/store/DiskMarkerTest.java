@@ -2,8 +2,8 @@ package dev.tidemark.replication.microraft.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.protocol.io.FileTrees;
-import dev.tidemark.protocol.io.MemoryDisk;
+import dev.tidemark.base.io.FileTrees;
+import dev.tidemark.base.io.MemoryDisk;
 import dev.tidemark.replication.LogPosition;
 import java.io.IOException;
 import java.nio.file.Files;

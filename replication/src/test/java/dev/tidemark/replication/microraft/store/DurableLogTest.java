@@ -3,7 +3,7 @@ package dev.tidemark.replication.microraft.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.protocol.io.Disk;
+import dev.tidemark.base.io.Disk;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;

@@ -1,13 +1,13 @@
 package dev.tidemark.replication.microraft.store;
 
-import static dev.tidemark.protocol.io.Disk.BLOCK_BYTES;
-import static dev.tidemark.protocol.io.Disk.SECTOR_BYTES;
+import static dev.tidemark.base.io.Disk.BLOCK_BYTES;
+import static dev.tidemark.base.io.Disk.SECTOR_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.protocol.io.Disk.OpenFlag;
-import dev.tidemark.protocol.io.DiskFile;
-import dev.tidemark.protocol.io.MemoryDisk;
+import dev.tidemark.base.io.Disk.OpenFlag;
+import dev.tidemark.base.io.DiskFile;
+import dev.tidemark.base.io.MemoryDisk;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.ReplicatedLog;
 import java.io.IOException;

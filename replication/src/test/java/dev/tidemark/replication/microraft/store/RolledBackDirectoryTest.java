@@ -3,9 +3,9 @@ package dev.tidemark.replication.microraft.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.protocol.io.Disk;
-import dev.tidemark.protocol.io.FileTrees;
-import dev.tidemark.protocol.io.MemoryDisk;
+import dev.tidemark.base.io.Disk;
+import dev.tidemark.base.io.FileTrees;
+import dev.tidemark.base.io.MemoryDisk;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;

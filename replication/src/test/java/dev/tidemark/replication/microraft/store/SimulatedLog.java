@@ -2,7 +2,7 @@ package dev.tidemark.replication.microraft.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.protocol.io.MemoryDisk;
+import dev.tidemark.base.io.MemoryDisk;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;

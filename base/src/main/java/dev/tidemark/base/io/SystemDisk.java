@@ -1,0 +1,220 @@
+package dev.tidemark.base.io;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The operating system's file systems. It reports its own changes to {@link FileWatch}. */
+final class SystemDisk implements Disk {
+  /** Bounds the native buffer that the JDK keeps for each thread that reads. */
+  private static final int MAX_UNALIGNED_READ_BYTES = 1 << 20;
+
+  /** The JDK aligns direct I/O to the file system's block size, which is slow to look up. */
+  private final Map<Object, Long> blockSizesByDevice = new ConcurrentHashMap<>();
+
+  @Override
+  public DiskFile openFile(Path path, OpenFlag... flags) throws IOException {
+    Set<OpenOption> options = new HashSet<>(Set.of(StandardOpenOption.READ));
+    boolean direct = false;
+    for (OpenFlag flag : flags) {
+      switch (flag) {
+        case WRITE -> options.add(StandardOpenOption.WRITE);
+        case CREATE -> options.add(StandardOpenOption.CREATE);
+        case SYNC -> options.add(StandardOpenOption.DSYNC);
+        case DIRECT -> direct = true;
+      }
+    }
+    FileChannel directChannel = direct ? tryOpenDirect(path, options) : null;
+    FileChannel channel = directChannel != null ? directChannel : FileChannel.open(path, options);
+    if (options.contains(StandardOpenOption.CREATE)) {
+      FileWatch.recordCreation(path);
+    }
+    return new ChannelFile(channel, directChannel != null);
+  }
+
+  /** Returns null if the file system does not support direct I/O in blocks of 4 KiB. */
+  private @Nullable FileChannel tryOpenDirect(Path path, Set<OpenOption> options)
+      throws IOException {
+    Path directory = Objects.requireNonNull(path.toAbsolutePath().getParent());
+    Object device = Files.getAttribute(directory, "unix:dev");
+    Long blockSize = blockSizesByDevice.get(device);
+    if (blockSize == null) {
+      blockSize = Files.getFileStore(directory).getBlockSize();
+      blockSizesByDevice.put(device, blockSize);
+    }
+    if (BLOCK_BYTES % blockSize != 0) {
+      return null;
+    }
+    Set<OpenOption> directOptions = new HashSet<>(options);
+    directOptions.add(getDirectOption());
+    try {
+      return FileChannel.open(path, directOptions);
+    } catch (IOException | UnsupportedOperationException _) {
+      return null;
+    }
+  }
+
+  /** The JDK exports this option, but naming it draws a warning that cannot be suppressed. */
+  private static OpenOption getDirectOption() {
+    try {
+      return (OpenOption)
+          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("The module jdk.unsupported is required for direct I/O", e);
+    }
+  }
+
+  @Override
+  public @Nullable FileStatus findStatus(Path path) throws IOException {
+    try {
+      BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
+      return new FileStatus(
+          attributes.isDirectory(),
+          Files.isSymbolicLink(path),
+          attributes.size(),
+          (int) Files.getAttribute(path, "unix:nlink"));
+    } catch (NoSuchFileException _) {
+      return null;
+    }
+  }
+
+  @Override
+  public List<Path> listDirectory(Path directory) throws IOException {
+    try (Stream<Path> entries = Files.list(directory)) {
+      return entries.sorted().toList();
+    }
+  }
+
+  @Override
+  public void createDirectory(Path directory) throws IOException {
+    try {
+      Files.createDirectory(directory);
+      FileWatch.recordCreation(directory);
+    } catch (FileAlreadyExistsException e) {
+      if (!Files.isDirectory(directory)) {
+        throw e;
+      }
+    }
+  }
+
+  @Override
+  public void deleteFile(Path path) throws IOException {
+    FileWatch.recordRemoval(path);
+    Files.deleteIfExists(path);
+  }
+
+  @Override
+  public void renameFile(Path source, Path target) throws IOException {
+    FileWatch.RENAME_LOCK.readLock().lock();
+    try {
+      FileWatch.recordRemoval(source);
+      FileWatch.recordRemoval(target);
+      Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+      FileWatch.recordCreation(target);
+    } finally {
+      FileWatch.RENAME_LOCK.readLock().unlock();
+    }
+  }
+
+  @Override
+  public void createLink(Path link, Path existing) throws IOException {
+    Files.createLink(link, existing);
+    FileWatch.recordCreation(link);
+  }
+
+  @Override
+  public void syncDirectory(Path directory) throws IOException {
+    DurableFiles.syncFile(directory);
+  }
+
+  @Override
+  public long getUsableBytes(Path directory) {
+    return directory.toFile().getUsableSpace();
+  }
+
+  private record ChannelFile(FileChannel channel, boolean direct) implements DiskFile {
+    @Override
+    public boolean readFully(ByteBuffer buffer, long offset) throws IOException {
+      if (!direct) {
+        return DurableFiles.readFully(channel, buffer, offset);
+      }
+      if (buffer.isDirect()
+          && (offset | buffer.remaining()) % BLOCK_BYTES == 0
+          && buffer.alignmentOffset(buffer.position(), BLOCK_BYTES) == 0) {
+        return readBlocks(buffer, offset);
+      }
+      while (buffer.hasRemaining()) {
+        int skippedBytes = (int) (offset % BLOCK_BYTES);
+        int byteCount = Math.min(buffer.remaining(), MAX_UNALIGNED_READ_BYTES);
+        ByteBuffer blocks =
+            ByteBuffer.allocate(Math.ceilDiv(skippedBytes + byteCount, BLOCK_BYTES) * BLOCK_BYTES);
+        readBlocks(blocks, offset - skippedBytes);
+        int readBytes = Math.clamp(blocks.position() - skippedBytes, 0, byteCount);
+        buffer.put(blocks.array(), skippedBytes, readBytes);
+        if (readBytes < byteCount) {
+          return false;
+        }
+        offset += byteCount;
+      }
+      return true;
+    }
+
+    /** A partial block is the end of the file, and a read after it would be unaligned. */
+    private boolean readBlocks(ByteBuffer buffer, long offset) throws IOException {
+      while (buffer.hasRemaining()) {
+        int byteCount = channel.read(buffer, offset);
+        if (byteCount <= 0 || byteCount % BLOCK_BYTES != 0) {
+          return false;
+        }
+        offset += byteCount;
+      }
+      return true;
+    }
+
+    @Override
+    public void writeFully(ByteBuffer buffer, long offset) throws IOException {
+      DurableFiles.writeFully(channel, buffer, offset);
+    }
+
+    @Override
+    public long getSizeBytes() throws IOException {
+      return channel.size();
+    }
+
+    @Override
+    public void truncateFile(long sizeBytes) throws IOException {
+      channel.truncate(sizeBytes);
+    }
+
+    @Override
+    public void syncFile() throws IOException {
+      channel.force(true);
+    }
+
+    @Override
+    public boolean tryLock() throws IOException {
+      return channel.tryLock() != null;
+    }
+
+    @Override
+    public void close() throws IOException {
+      channel.close();
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package dev.tidemark.transport.tls;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFilePermission;
+import java.security.GeneralSecurityException;
+import java.security.KeyException;
+import java.security.KeyStore;
+import java.security.PrivateKey;
+import java.security.Signature;
+import java.security.cert.X509Certificate;
+import java.security.interfaces.ECKey;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509ExtendedTrustManager;
+
+/** One consistent state of a certificate directory. */
+record TlsMaterial(
+    PemFiles files,
+    X509Certificate[] chain,
+    PrivateKey key,
+    Role role,
+    X509ExtendedTrustManager trustManager) {
+  record PemFiles(String authorities, String certificate, String key) {}
+
+  static PemFiles readFiles(Path directory) throws IOException {
+    PemFiles files =
+        new PemFiles(
+            readFile(directory, TlsCredentials.AUTHORITIES_FILE),
+            readFile(directory, TlsCredentials.CERTIFICATE_FILE),
+            readFile(directory, TlsCredentials.KEY_FILE));
+    PosixFileAttributeView key =
+        Files.getFileAttributeView(
+            directory.resolve(TlsCredentials.KEY_FILE), PosixFileAttributeView.class);
+    if (key != null
+        && key.readAttributes().permissions().contains(PosixFilePermission.OTHERS_READ)) {
+      throw new IOException(
+          "every user can read " + TlsCredentials.KEY_FILE + "; run chmod 600 on it");
+    }
+    return files;
+  }
+
+  static TlsMaterial parse(PemFiles files) throws IOException, GeneralSecurityException {
+    X509Certificate[] chain = Pem.parseCertificates(files.certificate());
+    PrivateKey key = Pem.parsePrivateKey(files.key(), chain[0]);
+    checkKeyPair(key, chain[0]);
+    KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
+    authorities.load(null, null);
+    for (X509Certificate authority : Pem.parseCertificates(files.authorities())) {
+      authorities.setCertificateEntry("authority-" + authorities.size(), authority);
+    }
+    TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
+    factory.init(authorities);
+    return new TlsMaterial(
+        files,
+        chain,
+        key,
+        CertificateRoles.parseRole(chain[0]),
+        (X509ExtendedTrustManager) factory.getTrustManagers()[0]);
+  }
+
+  /**
+   * BoringSSL, which serves the replication port, neither offers nor accepts P-521 or EdDSA
+   * signatures.
+   */
+  void checkReplicationKey() throws KeyException {
+    if (key instanceof ECKey ecKey && ecKey.getParams().getOrder().bitLength() > 384) {
+      throw new KeyException(
+          "replication does not support the curve of "
+              + TlsCredentials.KEY_FILE
+              + "; expected P-256, P-384 or an RSA key");
+    }
+    for (X509Certificate certificate : chain) {
+      if (certificate.getSigAlgName().startsWith("Ed")) {
+        throw new KeyException(
+            "replication does not support the %s signature in %s; expected an authority with an EC or RSA key"
+                .formatted(certificate.getSigAlgName(), TlsCredentials.CERTIFICATE_FILE));
+      }
+    }
+  }
+
+  private static String readFile(Path directory, String name) throws IOException {
+    if (!Files.isReadable(directory.resolve(name))) {
+      throw new IOException(name + " is missing or not readable");
+    }
+    return Files.readString(directory.resolve(name), StandardCharsets.ISO_8859_1);
+  }
+
+  /** Detects a reload between the replacement of the key and that of the certificate. */
+  private static void checkKeyPair(PrivateKey key, X509Certificate certificate)
+      throws GeneralSecurityException {
+    Signature signature =
+        Signature.getInstance(
+            switch (key.getAlgorithm()) {
+              case "EC" -> "SHA256withECDSA";
+              case "RSA" -> "SHA256withRSA";
+              default ->
+                  throw new KeyException(
+                      "the key's algorithm is " + key.getAlgorithm() + "; expected EC or RSA");
+            });
+    signature.initSign(key);
+    byte[] signed = signature.sign();
+    signature.initVerify(certificate.getPublicKey());
+    if (!signature.verify(signed)) {
+      throw new KeyException(
+          TlsCredentials.KEY_FILE + " does not belong to " + TlsCredentials.CERTIFICATE_FILE);
+    }
+  }
+}
