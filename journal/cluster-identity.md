@@ -33,7 +33,7 @@ not change: its epoch ID already tells the clusters apart.
 
 A client without a cache cannot tell `[down, down, other database]` from `[replaced, replaced, own]`. It
 accepts the only cluster that answers, unless it has evidence against it: a standalone server, a cluster
-with an ancestor, or a cache of another database. [Bug 11](bug-11-reused-address.md) narrowed this rule.
+with an ancestor, or a cache of another database. [Bug 11](bugs/bug-11-reused-address.md) narrowed this rule.
 
 An empty member assumes the first cluster's identity until it has copied a state. If it reported that, the
 empty members of a restored cluster would outvote the one with data, in the name of the ancestor. It
@@ -48,7 +48,7 @@ because both then take their TIDs from the same clock.
 | Option | Outcome |
 |---|---|
 | Put the epoch into the TID that users store | Changes the public API and ZODB's 8-byte TIDs. |
-| Give each cluster a residue class of TIDs | Exact, but 8 classes cap a cluster at 125,000 commits a second, and existing clusters use every class. [Bug 54](bug-54-restored-oids-and-tids.md) added it. |
+| Give each cluster a residue class of TIDs | Exact, but 8 classes cap a cluster at 125,000 commits a second, and existing clusters use every class. [Bug 54](bugs/bug-54-restored-oids-and-tids.md) added it. |
 | Start far ahead of the clock | Any fixed lead is overtaken, and TIDs stop resembling times. |
 | Accept only TIDs in the change log (chosen) | Misses a TID only if both clusters ran at once and committed within a microsecond of each other. |
 

@@ -32,7 +32,7 @@ two clocks per log entry and adds 10 bytes to each commit.
   next TID and no time instead, normally for the few milliseconds until the first barrier.
 
 A standalone server that starts with a wrong clock still takes it. A restore notices that if the times then run
-backward or lie in the future, or if [a client disputes them](bug-57-slow-standalone-clock.md).
+backward or lie in the future, or if [a client disputes them](bugs/bug-57-slow-standalone-clock.md).
 
 ## Numbers as `--to`
 

@@ -18,7 +18,7 @@ Neither found a missed conflict between honest clients.
 | The limit on changed leaves was for each map, and ignored the heap | One limit for the commit, by the heap |
 | Every vote that had read a key went to a load thread and back, under its locks | See below |
 
-[Bug 21](bug-21-scans-escape-cache-check.md) added scans beyond that bound, intersections, and keys that a scan found absent.
+[Bug 21](bugs/bug-21-scans-escape-cache-check.md) added scans beyond that bound, intersections, and keys that a scan found absent.
 
 ## Read checksums without locks
 

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a commit takes on a server, from its arrival until it is applied
- * (journal/bug-25-commit-admission.md).
+ * (journal/bugs/bug-25-commit-admission.md).
  *
  * @param heapBytes on the primary, which holds both the vote and the logged commit
  * @param diskBytes in the log, the store and the change log

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the pages of the store's index that scattered OIDs add, since a page stays in memory
- * forever (journal/bug-188-scattered-oids-exhaust-heap.md). The commit scheduler owns it.
+ * forever (journal/bugs/bug-188-scattered-oids-exhaust-heap.md). The commit scheduler owns it.
  */
 final class IndexPageBudget {
   /** This many OIDs below {@code nextOid} are writable above the limit, so allocation works. */

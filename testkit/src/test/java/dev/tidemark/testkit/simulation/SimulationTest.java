@@ -49,7 +49,7 @@ class SimulationTest {
 
   /**
    * Each of these once stopped all commits, or kept a client on a slow disk, for 8 s
-   * (journal/bug-39-sick-primary.md).
+   * (journal/bugs/bug-39-sick-primary.md).
    */
   @ParameterizedTest
   @ValueSource(longs = {8005101, 8091852, 9007291})

@@ -23,7 +23,7 @@ nothing, and save little on a real database, so it was not built. Compaction and
 | 1% | 8 of 52 | 254 of 313 |
 | 20% | 7 of 52 | 39 of 312 |
 
-**Attempt: reuse record by record.** [`experiments/copy-payload-reuse`](../experiments/copy-payload-reuse) puts it between the real `CopyExports` and
+**Attempt: reuse record by record.** [`experiments/copy-payload-reuse`](../../experiments/copy-payload-reuse) puts it between the real `CopyExports` and
 `CopyDownload` of c766ea1d, in one process. The receiver indexes the payloads of its partial copy by SHA-256. Headers, digests and missing payloads count as sent,
 and each rebuilt chunk passes its digest. The stores had 50,000 writes, a fifth of them to an earlier OID, and the first source failed at 80%. One run each:
 

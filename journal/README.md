@@ -1,0 +1,96 @@
+# Journal
+
+One file for each design decision: the problem, every option with its numbers, and what failed. An entry describes the code of its
+time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) has one file for each bug, by number.
+
+## Consistency
+
+- [Ordering loads against invalidations, and verifying a returning cache](load-ordering.md)
+- [Identifiers, isolation and old versions](identifiers-and-snapshots.md)
+- [Leases, outcomes and retention without clocks](barriers-and-outcomes.md)
+- [Change log and summaries](change-log.md)
+- [Checking every load at 800,000 loads a second](checker.md)
+- [Cluster identity](cluster-identity.md)
+- [Commit times and wrong clocks](commit-times.md)
+- [Reference checks](reference-checks.md)
+- [One primary, and clients on every server](topology.md)
+- [Assumptions and defaults](assumptions.md)
+
+## Commits
+
+- [The commit pipeline](commit-pipeline.md)
+- [Admitting commits by memory](commit-memory.md)
+- [Validating keys](key-validation.md)
+- [Reservations](reservations.md)
+- [Vote renewal](vote-renewal.md)
+- [Serving on a saturated event loop](overload.md)
+
+## Client and transport
+
+- [The client cache](client-cache.md)
+- [The caller reads its own reply](caller-reads.md)
+- [Fewer dependent misses](fewer-misses.md)
+- [Choosing and leaving a server](server-choice.md)
+- [Compression at the client](compression.md)
+- [Transport and TLS](transport.md)
+- [The server's side of the request path](server-request-path.md)
+- [What sets the render p99](scheduling.md)
+
+## Maps, indexes and typed objects
+
+- [The sorted map](sorted-map.md)
+- [Map operations](map-operations.md)
+- [Reading maps in one round trip](map-queries.md)
+- [Declared indexes](declared-indexes.md)
+- [Typed objects](typed-objects.md)
+- [Exact values](exact-values.md)
+
+## Storage
+
+- [Object store](object-store.md)
+- [Patches and the node cache](patches.md)
+- [Deleted files, and a page cache that lies](lost-files.md)
+- [Telling a damaged last log record from a torn write](torn-writes.md)
+- [Periods of slow commits](disk-stalls.md)
+
+## Replication
+
+- [The replicated log](replicated-log.md)
+- [Rejoining with an empty, old or damaged disk](rejoin.md)
+- [Cluster kinds and membership changes](membership.md)
+- [Members that are alive but sick](sick-members.md)
+- [Store copy, repair and member changes](store-copy.md)
+
+## Operations and ZODB
+
+- [The server process and its launcher](server-process.md)
+- [Backup and export](backup.md)
+- [Backups that restore, and imports that are never half served](archive-integrity.md)
+- [ZODB on Tidemark](zodb.md)
+- [ZODB under forks, signals and restarts](zodb-failures.md)
+
+## Measurements
+
+- [Baseline](baseline.md)
+- [The figures of release 0.1](figures-0.1.md)
+- [What limits the score](speed.md)
+- [Speed candidates, each by itself](candidates.md)
+- [Scale, tails and idle latency](scale.md)
+- [Long runs, restarts and small machines](steady-state.md)
+- [The three load failures, run at full size](failure-scenarios.md)
+- [The publishing benchmark](publishing-benchmark.md)
+- [Comparing with Valkey, PostgreSQL and ZEO](peers.md)
+
+## Testing and the build
+
+- [Deterministic simulation](simulation.md)
+- [The real log in the simulation](simulated-replication.md)
+- [Fault testing](fault-testing.md)
+- [Defects of earlier systems, as tests](bug-scenarios.md)
+- [Independent check of the promises](promise-check.md)
+- [Review of the finished system](review.md)
+- [Unplanned leader changes in the replication tests](leader-changes-in-tests.md)
+- [A test's set-up assumed that the leader stays](intermittent-membership-setup.md)
+- [Two tests waited for a server that had probably exited](intermittent-port-conflicts.md)
+- [Three intermittent test failures](intermittent-socket-tests.md)
+- [A first build failed on a missing `.part` file](parallel-maven-downloads.md)
