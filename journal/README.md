@@ -44,6 +44,7 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [Declared indexes](declared-indexes.md)
 - [Typed objects](typed-objects.md)
 - [Exact values](exact-values.md)
+- [Word rules](word-rules.md)
 
 ## Storage
 

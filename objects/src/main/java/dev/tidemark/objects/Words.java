@@ -1,22 +1,35 @@
 package dev.tidemark.objects;
 
+import com.ibm.icu.util.VersionInfo;
 import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
-import java.util.UUID;
+import java.util.function.Consumer;
 
 /**
  * The words of a text, as the keys of a {@linkplain Index#declareMultiValued multi-valued index}. A
- * word is a run of letters, digits and combining marks other than enclosing ones, and its key is
- * {@link #createKey}. An index whose function returns this class encodes the keys without a string
- * for each. Immutable.
- *
- * <p>Stored indexes depend on these rules, so they never change. An enclosing mark ends a word.
+ * word is a run of letters and digits with their combining marks; a dictionary divides the runs of
+ * scripts without spaces. Its key is {@link #createKey}. Time is linear in the length of the text.
+ * Immutable.
  */
 public final class Words implements Iterable<String> {
-  private static final int MAX_WORD_CHARS = 64;
+  /**
+   * Identifies the rules and the Unicode data. Equal versions give equal keys for every text. The
+   * first part counts the changes of this class and {@link UnicodeWords}. The second is that of the
+   * ICU4J on the class path, which an application's build may have replaced.
+   */
+  public static final String VERSION =
+      "2-icu" + VersionInfo.ICU_VERSION.getMajor() + "." + VersionInfo.ICU_VERSION.getMinor();
+
+  /** The length of the longest key prefix that finds every word that starts with it. */
+  public static final int MAX_PREFIX_CHARS = 64;
+
+  private static final int HASH_BYTES = 16;
   private static final int ESTIMATED_WORD_CHARS = 6;
   private static final int ASCII_END = 0x80;
 
@@ -35,25 +48,24 @@ public final class Words implements Iterable<String> {
   }
 
   /**
-   * Returns the key under which to look up {@code word}: its lower case, or a hash of that if it
-   * has more than 64 characters. So a very long word can be found, but not by a prefix.
+   * Returns the key of one {@code word}, or of the start of one. It does not depend on letter case,
+   * normalization form, ligatures or invisible characters. Of a longer key, {@link
+   * #MAX_PREFIX_CHARS} characters remain, before {@code #} and a hash of the whole.
    */
   public static String createKey(String word) {
-    String key = word.toLowerCase(Locale.ROOT);
-    return key.length() <= MAX_WORD_CHARS
-        ? key
-        : "#" + UUID.nameUUIDFromBytes(key.getBytes(StandardCharsets.UTF_8));
+    String key = isAscii(word) ? word.toLowerCase(Locale.ROOT) : UnicodeWords.foldWord(word);
+    if (key.length() <= MAX_PREFIX_CHARS) {
+      return key;
+    }
+    int prefixEnd = key.offsetByCodePoints(MAX_PREFIX_CHARS - 1, 1);
+    return key.substring(0, prefixEnd) + "#" + hashKey(key);
   }
 
   @Override
   public Iterator<String> iterator() {
     List<String> keys = new ArrayList<>();
-    for (int start = 0; start < text.length(); ) {
-      int end = findWordEnd(start);
-      if (end > start) {
-        keys.add(createKey(text.substring(start, end)));
-      }
-      start = skipSeparator(end);
+    for (int offset = 0; offset < text.length(); ) {
+      offset = splitRun(offset, keys::add);
     }
     return keys.iterator();
   }
@@ -62,53 +74,86 @@ public final class Words implements Iterable<String> {
     return text.length() / ESTIMATED_WORD_CHARS;
   }
 
-  /** Writes the same keys as {@link #iterator} gives, and runs {@code afterKey} after each. */
+  /**
+   * Writes the same keys as {@link #iterator} gives, and runs {@code afterKey} after each. A short
+   * ASCII word needs no string.
+   */
   void writeKeys(KeyWriter output, Runnable afterKey) {
+    Consumer<String> keyWriter =
+        key -> {
+          output.writeString(key);
+          afterKey.run();
+        };
     int length = text.length();
     for (int start = 0; start < length; ) {
-      byte[] bytes = output.reserveBytes(MAX_WORD_CHARS + 1);
+      byte[] bytes = output.reserveBytes(MAX_PREFIX_CHARS + 1);
       int size = output.getSize();
       int end = start;
-      for (int limit = Math.min(length, start + MAX_WORD_CHARS); end < limit; end++) {
+      for (int limit = Math.min(length, start + MAX_PREFIX_CHARS); end < limit; end++) {
         char unit = text.charAt(end);
         if (unit >= ASCII_END || ASCII_KEYS[unit] == 0) {
           break;
         }
         bytes[size++] = ASCII_KEYS[unit];
       }
-      if (end < length && isWordCharacter(text.codePointAt(end))) {
-        end = findWordEnd(end);
-        output.writeString(createKey(text.substring(start, end)));
-        afterKey.run();
-      } else if (end > start) {
+      if (end < length && continuesRun(text.codePointAt(end))) {
+        start = splitRun(start, keyWriter);
+        continue;
+      }
+      if (end > start) {
         bytes[size] = 0;
         output.setSize(size + 1);
         afterKey.run();
       }
-      start = skipSeparator(end);
+      start = end < length ? end + Character.charCount(text.codePointAt(end)) : end;
     }
   }
 
-  private int findWordEnd(int start) {
-    int end = start;
-    while (end < text.length() && isWordCharacter(text.codePointAt(end))) {
+  /**
+   * Passes the keys of the run at {@code start} to {@code keyConsumer}. Returns the offset after
+   * that run, or after the code point at {@code start} if it starts none.
+   */
+  private int splitRun(int start, Consumer<String> keyConsumer) {
+    int first = text.codePointAt(start);
+    int end = start + Character.charCount(first);
+    if (first < ASCII_END ? ASCII_KEYS[first] == 0 : !UnicodeWords.startsRun(first)) {
+      return end;
+    }
+    while (end < text.length() && continuesRun(text.codePointAt(end))) {
       end += Character.charCount(text.codePointAt(end));
+    }
+    String run = text.substring(start, end);
+    if (isAscii(run)) {
+      keyConsumer.accept(createKey(run));
+    } else {
+      UnicodeWords.splitRun(run, word -> keyConsumer.accept(createKey(word)));
     }
     return end;
   }
 
-  private int skipSeparator(int offset) {
-    return offset < text.length() ? offset + Character.charCount(text.codePointAt(offset)) : offset;
+  private static boolean continuesRun(int codePoint) {
+    return codePoint < ASCII_END
+        ? ASCII_KEYS[codePoint] != 0
+        : UnicodeWords.continuesRun(codePoint);
   }
 
-  private static boolean isWordCharacter(int codePoint) {
-    if (codePoint < ASCII_END) {
-      return ASCII_KEYS[codePoint] != 0;
+  private static boolean isAscii(String text) {
+    for (int index = 0; index < text.length(); index++) {
+      if (text.charAt(index) >= ASCII_END) {
+        return false;
+      }
     }
-    int type = Character.getType(codePoint);
-    return Character.isLetterOrDigit(codePoint)
-        || type == Character.NON_SPACING_MARK
-        || type == Character.COMBINING_SPACING_MARK;
+    return true;
+  }
+
+  private static String hashKey(String key) {
+    try {
+      byte[] hash =
+          MessageDigest.getInstance("SHA-256").digest(key.getBytes(StandardCharsets.UTF_8));
+      return HexFormat.of().formatHex(hash, 0, HASH_BYTES);
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("Every Java platform must provide SHA-256", e);
+    }
   }
 
   private static byte[] createAsciiKeys() {

@@ -2,41 +2,127 @@ package dev.tidemark.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.testing.ExpectedFailure;
+import com.ibm.icu.lang.UCharacter;
+import com.ibm.icu.text.Normalizer2;
+import com.ibm.icu.text.UnicodeSet;
+import com.ibm.icu.util.ULocale;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WordsTest {
+  private static final UnicodeSet ASSIGNED_CHARACTERS = new UnicodeSet("[^[:Cn:][:Co:][:Cs:]]");
+
   @Test
   void splitsAtEverythingButLettersDigitsAndMarks() {
-    assertThat(Words.splitText(" It's 2GO,\r\nÉTÉ—हिन्दी😀x"))
-        .containsExactly("it", "s", "2go", "été", "हिन्दी", "x");
-    assertThat(Words.splitText("A".repeat(64) + " " + "a".repeat(65)))
-        .containsExactly("a".repeat(64), Words.createKey("A".repeat(65)));
-    assertThat(Words.createKey("a".repeat(65)))
-        .hasSize(37)
-        .isNotEqualTo(Words.createKey("a".repeat(66)));
-  }
-
-  /** The expected checksum is the result of the same calls in release 0.2.0. */
-  @Test
-  void entriesWithEnclosingMarksEqualThoseOfEarlierReleases() {
-    Index<String, String, Void> index =
-        Index.declareMultiValued("byWord", String.class, String.class, Words::splitText);
-    String text = "a1\u20e3b 1\ufe0f\u20e3 \u0430\u0488x";
-    assertThat(MemberEntries.computeEntries(index, 1, text).getChecksum()).isEqualTo(1201635222);
+    assertThat(Words.splitText(" It's 2GO,\r\nÉTÉ—हिन्दी😀x a_b 3.14 Tide™ ❤\ufe0f c\u200bd"))
+        .containsExactly(
+            "it", "s", "2go", "été", "हिन्दी", "x", "a", "b", "3", "14", "tide", "c", "d");
   }
 
   @Test
-  @ExpectedFailure(bug = 76, message = "[\"a1\", \"b\"]")
   void enclosingMarkIsPartOfAWord() {
-    String word = "a1" + Character.toString(0x20e3) + "b";
-    List<String> keys = new ArrayList<>();
-    Words.splitText(word).forEach(keys::add);
-    assertThat(keys).containsExactly(word);
+    assertThat(Words.splitText("a1\u20e3b")).containsExactly("a1\u20e3b");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Vie\u0323\u0302t, việt",
+    "Vie\u0302\u0323t, VIỆT",
+    "Win\u00adter\u00adfahr\u00adplan, Winterfahrplan",
+    "می\u200cخواهم, میخواهم",
+    "Straße, STRASSE",
+    "İlan, ilan",
+    "IŞIK, ışık",
+    "ΛΌΓΟΣ, λόγος",
+    "ﬁnal, FINAL",
+    "Ｔｉｄｅ２, tide2",
+    "ｶﾞﾗｽ, ガラス"
+  })
+  void equivalentSpellingsHaveOneKey(String spelling, String query) {
+    assertThat(Words.splitText("(" + spelling + ")")).containsExactly(Words.createKey(query));
+    assertThat(Words.createKey(spelling)).isEqualTo(Words.createKey(query));
+  }
+
+  @Test
+  void prefixThatEndsInASigmaMatches() {
+    assertThat(Words.createKey("λογισμικό")).startsWith(Words.createKey("ΛΟΓΙΣ"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "我们喜欢音乐, 我们 喜欢 音乐",
+    "東京でiPhoneを買う, 東京 で iPhone を 買う",
+    "ฉันทำงานที่บ้าน, ฉัน ทำงาน ที่ บ้าน",
+    "iPhone을 샀다, iPhone 을 샀다"
+  })
+  void dictionaryDividesScriptsWithoutSpaces(String text, String expectedWords) {
+    assertThat(Words.splitText(text))
+        .containsExactlyElementsOf(
+            List.of(expectedWords.split(" ", -1)).stream().map(Words::createKey).toList());
+  }
+
+  @Test
+  void keysDoNotDependOnEarlierTexts() {
+    List<String> keys = listKeys("ー東京");
+    var _ = listKeys("〱〱あ");
+    assertThat(listKeys("ー東京")).isEqualTo(keys);
+  }
+
+  @Test
+  void longWordKeepsItsPrefixBeforeAHash() {
+    String prefix = "a".repeat(Words.MAX_PREFIX_CHARS);
+    assertThat(Words.splitText(prefix + " " + "A".repeat(65)))
+        .containsExactly(prefix, prefix + "#635361c48bb9eab14198e76ea8ab7f1a");
+    assertThat(Words.createKey(prefix + "b")).isNotEqualTo(Words.createKey(prefix + "c"));
+    assertThat(Words.createKey(prefix.substring(1) + "𐐨x"))
+        .startsWith(prefix.substring(1) + "𐐨#");
+  }
+
+  @Test
+  void marksBeyondThirtyInARowAreIgnored() {
+    String marks = "\u0301\u00ad\u0323";
+    assertThat(Words.splitText("x" + marks.repeat(1000) + "y"))
+        .containsExactly(Words.createKey("x" + marks.repeat(15) + "y"));
+  }
+
+  @Test
+  void keysDoNotDependOnTheNormalizationFormOrCaseOfAnyCharacter() {
+    List<String> differingTexts = new ArrayList<>();
+    for (String character : new UnicodeSet("[[:NFD_QC=No:][:Changes_When_Casemapped:]]")) {
+      for (String text : List.of(character, "x" + character + "y")) {
+        List<String> keys = listKeys(text);
+        // U+0345 is a mark, whose capital is a letter.
+        boolean hasCapital = !text.equals("\u0345");
+        if (!keys.equals(listKeys(Normalizer2.getNFDInstance().normalize(text)))
+            || !keys.equals(listKeys(UCharacter.toLowerCase(ULocale.ROOT, text)))
+            || (hasCapital && !keys.equals(listKeys(UCharacter.toUpperCase(ULocale.ROOT, text))))) {
+          differingTexts.add(text);
+        }
+      }
+    }
+    assertThat(differingTexts).isEmpty();
+  }
+
+  /**
+   * After a change of the checksum with the same ICU4J, increment the first part of the version.
+   */
+  @Test
+  void versionIdentifiesTheKeysOfAllCharacters() {
+    StringBuilder text = new StringBuilder();
+    for (String character : ASSIGNED_CHARACTERS) {
+      text.append(character).append(text.length() % 7 == 0 ? " " : "");
+    }
+    KeyWriter keys = new KeyWriter();
+    Words.splitText(text.toString()).writeKeys(keys, () -> {});
+    CRC32C checksum = new CRC32C();
+    checksum.update(keys.getArray(), 0, keys.getSize());
+    assertThat(Words.VERSION + " " + checksum.getValue()).isEqualTo("2-icu79.1 1481818801");
   }
 
   @Test
@@ -56,6 +142,10 @@ class WordsTest {
             "😀",
             "\ud800",
             "—",
+            "\u0301",
+            "\u00ad",
+            "\u200b",
+            "東京",
             "x".repeat(63));
     Random random = new Random(1);
     for (int round = 0; round < 5000; round++) {
@@ -77,5 +167,11 @@ class WordsTest {
       assertThat(actual.toEncoded().data()).isEqualTo(expected.toEncoded().data());
       assertThat(actualEnds).isEqualTo(expectedEnds);
     }
+  }
+
+  private static List<String> listKeys(String text) {
+    List<String> keys = new ArrayList<>();
+    Words.splitText(text).forEach(keys::add);
+    return keys;
   }
 }
