@@ -130,6 +130,53 @@ def test_failed_import_does_not_open_and_resumes(deployment, tmp_path):
         )
 
 
+class TestIncompleteFile:
+    @pytest.fixture
+    def storage(self, shared_deployment):
+        with closing(TidemarkStorage(shared_deployment.socket_path)) as storage:
+            yield storage
+            assert storage.lastTransaction() == z64
+
+    @pytest.fixture
+    def path(self, tmp_path):
+        return create_source(tmp_path / "Data.fs", first=Length(), second=Length())
+
+    def find_last_transaction(self, path):
+        """Return the offset of the last transaction, whose length is in the file's last 8 bytes."""
+        data = Path(path).read_bytes()
+        return len(data) - 8 - u64(data[-8:])
+
+    def test_truncation_at_any_byte_is_refused(self, storage, path):
+        for size in reversed(range(os.path.getsize(path))):
+            os.truncate(path, size)
+            with pytest.raises(StorageError, match=r"truncated|header of a FileStorage"):
+                import_file_storage(path, storage)
+
+    def test_truncation_inside_a_transaction_is_refused_without_an_index(self, storage, path):
+        os.remove(f"{path}.index")
+        offset = self.find_last_transaction(path)
+        for size in reversed(range(offset + 1, os.path.getsize(path))):
+            os.truncate(path, size)
+            with pytest.raises(StorageError, match=f"has {size} bytes.* end at byte {offset}"):
+                import_file_storage(path, storage)
+
+    def test_zeroed_end_is_refused(self, storage, path):
+        data, offset = Path(path).read_bytes(), self.find_last_transaction(path)
+        Path(path).write_bytes(data[:offset].ljust(len(data), b"\0"))
+        os.remove(f"{path}.index")
+        with pytest.raises(StorageError, match=f"end at byte {offset}"):
+            import_file_storage(path, storage)
+
+    def test_commit_to_the_file_during_the_import_is_refused(self, storage, path):
+        def commit_and_untransform(record):
+            with source.transaction() as connection:
+                connection.root()["first"].change(1)
+            return record
+
+        with closing(ZODB.DB(path)) as source, pytest.raises(StorageError, match="being written"):
+            import_file_storage(path, storage, commit_and_untransform)
+
+
 def create_reference(connection, oid):
     target = PersistentMapping()
     target._p_oid, target._p_jar = p64(oid), connection

@@ -17,6 +17,7 @@ from tidemark_zodb.agent import MAX_CLAIMED_OID, MAX_OBJECT_BYTES, MAX_OID
 from tidemark_zodb.commit import ImportTransaction
 from tidemark_zodb.errors import AgentError
 from tidemark_zodb.records import find_references, find_weak_references
+from tidemark_zodb.source_files import check_file_end, open_complete_file
 from tidemark_zodb.storage import TidemarkStorage
 
 # While this object exists, the servers refuse every other load and every commit that ignores it.
@@ -48,7 +49,7 @@ def import_file_storage(
     ``untransform`` returns the pickles of a record that a storage wrapper has transformed. They are
     only inspected; the record is copied as it is.
     """
-    with contextlib.closing(FileStorage(path, read_only=True)) as source:
+    with open_complete_file(path) as source:
         digest, record_count, absent_oids, highest_oid = _inspect_source(source, untransform)
         try:
             marker, marker_serial = load_current(storage, _MARKER_OID)
@@ -69,6 +70,7 @@ def import_file_storage(
             writes = itertools.islice(_read_writes(source, absent_oids), index, None)
             issued_writes = (record for record in writes if record.oid < oid_limit)
             _check_oids_are_writable(storage, issued_writes, marker_serial)
+        check_file_end(source)
         if marker_serial == z64 and highest_oid > MAX_CLAIMED_OID:
             # Servers accept a claim of such an OID only while the marker exists.
             marker_serial = _commit_batch(storage, [], z64, marker)
@@ -76,6 +78,7 @@ def import_file_storage(
         for batch in _split_batches(
             itertools.islice(_read_writes(source, absent_oids), index, None)
         ):
+            check_file_end(source)
             index += len(batch)
             next_marker = digest + p64(index) if batch[-1].oid != z64 else None
             marker_serial = _commit_batch(storage, batch, marker_serial, next_marker)
