@@ -56,7 +56,7 @@ final class BlockingClient implements TidemarkClient {
   }
 
   @Override
-  public ReadTransaction beginRead() {
+  public BlockingReadTransaction beginRead() {
     return openSnapshot(core.chooseSnapshot());
   }
 
@@ -90,7 +90,9 @@ final class BlockingClient implements TidemarkClient {
   @Override
   public Optional<Reservation> reserve(Transaction conflicted) {
     ReservationPlan plan = new ReservationPlan();
-    plan.addAttempt(((BlockingTransaction) conflicted).snapshot, new long[0]);
+    try (var _ = conflicted.enterCall()) {
+      plan.addAttempt(((BlockingTransaction) conflicted).snapshot, new long[0]);
+    }
     return options.reservations() && plan.getLockCount() > 0
         ? Optional.of(new BlockingReservation(plan, this::begin))
         : Optional.empty();
@@ -209,7 +211,7 @@ final class BlockingClient implements TidemarkClient {
     return new BlockingTransaction(core, snapshot);
   }
 
-  private ReadTransaction openSnapshot(CompletableFuture<SnapshotPoint> point) {
+  private BlockingReadTransaction openSnapshot(CompletableFuture<SnapshotPoint> point) {
     return new BlockingReadTransaction(core, core.openSnapshot(Futures.await(point)));
   }
 }

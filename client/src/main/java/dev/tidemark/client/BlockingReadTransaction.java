@@ -22,6 +22,7 @@ class BlockingReadTransaction implements ReadTransaction {
   private static final long[] NO_OIDS = {};
 
   final ClientCore core;
+  final CallGuard callGuard = new CallGuard();
   private final Snapshot snapshot;
   private @Nullable ReadAhead readAhead;
 
@@ -52,92 +53,114 @@ class BlockingReadTransaction implements ReadTransaction {
 
   @Override
   public <R extends @Nullable Object> R read(long oid, ObjectReader<R> reader) {
-    try (PinnedVersion pinned = snapshot.pinCached(oid)) {
-      if (pinned != null) {
-        ByteBuffer envelope = requireExisting(oid, pinned.getEnvelope());
-        return readPinned(
-            pinned.getStartTid(), noteEnvelope(oid, Compression.expand(envelope)), reader);
+    try (var _ = enterCall()) {
+      try (PinnedVersion pinned = snapshot.pinCached(oid)) {
+        if (pinned != null) {
+          ByteBuffer envelope = requireExisting(oid, pinned.getEnvelope());
+          return readPinned(
+              pinned.getStartTid(), noteEnvelope(oid, Compression.expand(envelope)), reader);
+        }
       }
+      Version version = fetchAfterMiss(oid);
+      ByteBuffer envelope =
+          ByteBuffer.wrap(Compression.expand(requireExisting(oid, version.envelope())));
+      return reader.read(
+          version.startTid(), Envelope.viewData(noteEnvelope(oid, envelope).asReadOnlyBuffer()));
     }
-    Version version = fetchAfterMiss(oid);
-    ByteBuffer envelope =
-        ByteBuffer.wrap(Compression.expand(requireExisting(oid, version.envelope())));
-    return reader.read(
-        version.startTid(), Envelope.viewData(noteEnvelope(oid, envelope).asReadOnlyBuffer()));
   }
 
   @Override
   public List<byte[]> loadAll(long... oids) {
-    return Arrays.stream(fetch(oids.clone()))
-        .map(
-            version ->
-                Envelope.getData(
-                    Compression.expand(requireExisting(version.oid(), version.envelope()))))
-        .toList();
+    try (var _ = enterCall()) {
+      return Arrays.stream(fetch(oids.clone()))
+          .map(
+              version ->
+                  Envelope.getData(
+                      Compression.expand(requireExisting(version.oid(), version.envelope()))))
+          .toList();
+    }
   }
 
   @Override
   public ObjectVersion loadVersion(long oid) {
-    awaitLease();
-    if (!snapshot.isLocal(Snapshot.checkOid(oid))) {
-      getReadAhead().handleMiss(oid);
+    try (var _ = enterCall()) {
+      awaitLease();
+      if (!snapshot.isLocal(Snapshot.checkOid(oid))) {
+        getReadAhead().handleMiss(oid);
+      }
+      ObjectVersion version = toObjectVersion(fetch(oid)[0]);
+      noteReferences(oid, version.referencedOids());
+      return version;
     }
-    ObjectVersion version = toObjectVersion(fetch(oid)[0]);
-    noteReferences(oid, version.referencedOids());
-    return version;
   }
 
   @Override
   public List<ObjectVersion> loadVersions(long... oids) {
-    return Arrays.stream(fetch(oids.clone())).map(this::toObjectVersion).toList();
+    try (var _ = enterCall()) {
+      return Arrays.stream(fetch(oids.clone())).map(this::toObjectVersion).toList();
+    }
   }
 
   @Override
   public List<ObjectVersion> loadVersionsWithin(long maxBytes, long... oids) {
-    awaitLease();
-    return Arrays.stream(await(snapshot.loadWithin(maxBytes, oids.clone())))
-        .filter(version -> !Snapshot.isOmitted(version))
-        .map(this::toObjectVersion)
-        .toList();
+    try (var _ = enterCall()) {
+      awaitLease();
+      return Arrays.stream(await(snapshot.loadWithin(maxBytes, oids.clone())))
+          .filter(version -> !Snapshot.isOmitted(version))
+          .map(this::toObjectVersion)
+          .toList();
+    }
   }
 
   @Override
   public long getStartTid(long oid) {
-    long startTid = snapshot.findCachedStartTid(oid);
-    return startTid != Snapshot.MISS ? startTid : fetchAfterMiss(oid).startTid();
+    try (var _ = enterCall()) {
+      long startTid = snapshot.findCachedStartTid(oid);
+      return startTid != Snapshot.MISS ? startTid : fetchAfterMiss(oid).startTid();
+    }
   }
 
   @Override
   public long findCachedStartTid(long oid) {
-    long startTid = snapshot.findCachedStartTid(oid);
-    if (startTid == Snapshot.MISS && awaitLease()) {
-      startTid = snapshot.findCachedStartTid(oid);
+    try (var _ = enterCall()) {
+      long startTid = snapshot.findCachedStartTid(oid);
+      if (startTid == Snapshot.MISS && awaitLease()) {
+        startTid = snapshot.findCachedStartTid(oid);
+      }
+      return startTid == Snapshot.MISS ? 0 : startTid;
     }
-    return startTid == Snapshot.MISS ? 0 : startTid;
   }
 
   @Override
   public boolean exists(long oid) {
-    return fetch(oid)[0].envelope() != null;
+    try (var _ = enterCall()) {
+      return fetch(oid)[0].envelope() != null;
+    }
   }
 
   @Override
   public void prefetch(long... oids) {
-    snapshot.prefetch(oids);
+    try (var _ = enterCall()) {
+      snapshot.prefetch(oids);
+    }
   }
 
   @Override
   public void preload(int referenceDepth, long... oids) {
-    if (FetchHint.checkReferenceDepth(referenceDepth) > 0 || oids.length > 1) {
-      awaitLease();
-      await(snapshot.preload(referenceDepth, oids));
+    try (var _ = enterCall()) {
+      if (FetchHint.checkReferenceDepth(referenceDepth) > 0 || oids.length > 1) {
+        awaitLease();
+        await(snapshot.preload(referenceDepth, oids));
+      }
     }
   }
 
   @Override
   public void noteReferences(long oid, long[] referencedOids) {
-    if (referencedOids.length >= getMinNotedReferences()) {
-      getReadAhead().addObject(oid, referencedOids.clone());
+    try (var _ = enterCall()) {
+      if (referencedOids.length >= getMinNotedReferences()) {
+        getReadAhead().addObject(oid, referencedOids.clone());
+      }
     }
   }
 
@@ -148,7 +171,9 @@ class BlockingReadTransaction implements ReadTransaction {
 
   @Override
   public MapReader openMap(MapHandle handle, NodeCache cache) {
-    return new MapReader(handle, createNodes(handle, cache), this);
+    try (var _ = enterCall()) {
+      return new MapReader(handle, createNodes(handle, cache), this);
+    }
   }
 
   final SnapshotNodes createNodes(MapHandle handle, NodeCache cache) {
@@ -163,17 +188,26 @@ class BlockingReadTransaction implements ReadTransaction {
 
   @Override
   public void setCacheAdmission(boolean enabled) {
-    snapshot.setCacheAdmission(enabled);
+    try (var _ = enterCall()) {
+      snapshot.setCacheAdmission(enabled);
+    }
   }
 
   @Override
   public boolean isCacheAdmissionEnabled() {
-    return snapshot.isAdmittedToCache();
+    try (var _ = enterCall()) {
+      return snapshot.isAdmittedToCache();
+    }
+  }
+
+  @Override
+  public final CallScope enterCall() {
+    return callGuard.enterCall();
   }
 
   @Override
   public void close() {
-    snapshot.close();
+    var _ = callGuard.closeSnapshot(snapshot);
   }
 
   /**

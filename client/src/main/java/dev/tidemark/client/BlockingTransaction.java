@@ -33,7 +33,7 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
   final WritableSnapshot snapshot;
   private final List<Runnable> beforeCommitHooks = new ArrayList<>();
   private final List<LongConsumer> afterCommitHooks = new ArrayList<>();
-  private @Nullable Throwable doomCause;
+  private volatile @Nullable Throwable doomCause;
   private @Nullable RuntimeException commitFailure;
   private @Nullable WriteGuard writeGuard;
 
@@ -51,55 +51,69 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
 
   @Override
   public long create(byte[] data, References references) {
-    snapshot.checkWritable();
-    byte[] envelope = encode(data, references);
-    long oid = allocateOids(1);
-    checkData(oid, data);
-    snapshot.write(oid, Write.CREATE, envelope);
-    return oid;
+    try (var _ = enterCall()) {
+      snapshot.checkWritable();
+      byte[] envelope = encode(data, references);
+      long oid = allocateOids(1);
+      checkData(oid, data);
+      snapshot.write(oid, Write.CREATE, envelope);
+      return oid;
+    }
   }
 
   @Override
   public Transaction create(long oid, byte[] data, References references) {
-    checkData(oid, data);
-    snapshot.write(oid, Write.CREATE, encode(data, references));
-    return this;
+    try (var _ = enterCall()) {
+      checkData(oid, data);
+      snapshot.write(oid, Write.CREATE, encode(data, references));
+      return this;
+    }
   }
 
   @Override
   public long allocateOids(int count) {
-    return Futures.await(core.allocateOids(count));
+    try (var _ = enterCall()) {
+      return Futures.await(core.allocateOids(count));
+    }
   }
 
   @Override
   public Transaction store(long oid, byte[] data, References references) {
-    checkReplacement(oid);
-    checkData(oid, data);
-    snapshot.write(oid, WritableSnapshot.AS_READ, encode(data, references));
-    return this;
+    try (var _ = enterCall()) {
+      checkReplacement(oid);
+      checkData(oid, data);
+      snapshot.write(oid, WritableSnapshot.AS_READ, encode(data, references));
+      return this;
+    }
   }
 
   @Override
   public Transaction storeIfCurrent(long oid, long readTid, byte[] data, References references) {
-    checkReplacement(oid);
-    checkData(oid, data);
-    snapshot.write(
-        oid, readTid == 0 ? Write.CREATE : checkReadTid(readTid), encode(data, references));
-    return this;
+    try (var _ = enterCall()) {
+      checkReplacement(oid);
+      checkData(oid, data);
+      snapshot.write(
+          oid, readTid == 0 ? Write.CREATE : checkReadTid(readTid), encode(data, references));
+      return this;
+    }
   }
 
   @Override
   public Transaction delete(long oid) {
-    checkReplacement(oid);
-    snapshot.write(oid, WritableSnapshot.AS_READ, null);
-    return this;
+    try (var _ = enterCall()) {
+      checkReplacement(oid);
+      snapshot.write(oid, WritableSnapshot.AS_READ, null);
+      return this;
+    }
   }
 
   @Override
   public Transaction deleteIfCurrent(long oid, long readTid) {
-    checkReplacement(oid);
-    snapshot.write(oid, checkReadTid(readTid), null);
-    return this;
+    try (var _ = enterCall()) {
+      checkReplacement(oid);
+      snapshot.write(oid, checkReadTid(readTid), null);
+      return this;
+    }
   }
 
   @Override
@@ -113,88 +127,114 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
   }
 
   private MapHandle createMap(int maxNodeBytes, boolean uncached) {
-    snapshot.checkWritable();
-    NodeLimits.checkNodeBytes(maxNodeBytes);
-    MapHandle handle = new MapHandle(allocateOids(1), maxNodeBytes, uncached);
-    snapshot.createMap(handle, Write.CREATE);
-    return handle;
+    try (var _ = enterCall()) {
+      snapshot.checkWritable();
+      NodeLimits.checkNodeBytes(maxNodeBytes);
+      MapHandle handle = new MapHandle(allocateOids(1), maxNodeBytes, uncached);
+      snapshot.createMap(handle, Write.CREATE);
+      return handle;
+    }
   }
 
   @Override
   public WriteGuard getOrCreateWriteGuard(Supplier<WriteGuard> factory) {
-    if (writeGuard == null) {
-      writeGuard = factory.get();
-      snapshot.visitReplacedOids(writeGuard::recordUncheckedReplacement);
+    try (var _ = enterCall()) {
+      if (writeGuard == null) {
+        writeGuard = factory.get();
+        snapshot.visitReplacedOids(writeGuard::recordUncheckedReplacement);
+      }
+      return writeGuard;
     }
-    return writeGuard;
   }
 
   @Override
   public Transaction replaceWithMap(MapHandle handle) {
-    checkReplacement(handle.rootOid());
-    snapshot.createMap(handle, WritableSnapshot.AS_READ);
-    return this;
+    try (var _ = enterCall()) {
+      checkReplacement(handle.rootOid());
+      snapshot.createMap(handle, WritableSnapshot.AS_READ);
+      return this;
+    }
   }
 
   @Override
   public MapWriter openMap(MapHandle handle, NodeCache cache) {
-    return new MapWriter(handle, createNodes(handle, cache), this);
+    try (var _ = enterCall()) {
+      return new MapWriter(handle, createNodes(handle, cache), this);
+    }
   }
 
   @Override
   public Transaction checkCurrent(long oid) {
-    snapshot.checkCurrent(oid, WritableSnapshot.AS_READ);
-    return this;
+    try (var _ = enterCall()) {
+      snapshot.checkCurrent(oid, WritableSnapshot.AS_READ);
+      return this;
+    }
   }
 
   @Override
   public Transaction checkCurrent(long oid, long readTid) {
-    snapshot.checkCurrent(oid, checkReadTid(readTid));
-    return this;
+    try (var _ = enterCall()) {
+      snapshot.checkCurrent(oid, checkReadTid(readTid));
+      return this;
+    }
   }
 
   @Override
   public Transaction allowDanglingReferences() {
-    snapshot.allowDanglingReferences();
-    return this;
+    try (var _ = enterCall()) {
+      snapshot.allowDanglingReferences();
+      return this;
+    }
   }
 
   @Override
   public Transaction setIsolation(Isolation isolation) {
-    snapshot.setSerializable(isolation == Isolation.SERIALIZABLE);
-    return this;
+    try (var _ = enterCall()) {
+      snapshot.setSerializable(isolation == Isolation.SERIALIZABLE);
+      return this;
+    }
   }
 
   @Override
   public Transaction setLabel(String label) {
-    snapshot.setLabel(label);
-    return this;
+    try (var _ = enterCall()) {
+      snapshot.setLabel(label);
+      return this;
+    }
   }
 
   @Override
   public Transaction setMetadata(byte[] metadata) {
-    snapshot.setMetadata(metadata);
-    return this;
+    try (var _ = enterCall()) {
+      snapshot.setMetadata(metadata);
+      return this;
+    }
   }
 
   @Override
   public Transaction beforeCommit(Runnable hook) {
-    snapshot.checkWritable();
-    beforeCommitHooks.add(Objects.requireNonNull(hook));
-    return this;
+    try (var _ = enterCall()) {
+      snapshot.checkWritable();
+      beforeCommitHooks.add(Objects.requireNonNull(hook));
+      return this;
+    }
   }
 
   @Override
   public Transaction afterCommit(LongConsumer hook) {
-    snapshot.checkWritable();
-    afterCommitHooks.add(Objects.requireNonNull(hook));
-    return this;
+    try (var _ = enterCall()) {
+      snapshot.checkWritable();
+      afterCommitHooks.add(Objects.requireNonNull(hook));
+      return this;
+    }
   }
 
   @Override
   public Transaction observeCommitIds(Consumer<CommitId> observer) {
-    snapshot.setCommitIdObserver(Objects.requireNonNull(observer));
-    return this;
+    try (var _ = enterCall()) {
+      snapshot.setCommitIdObserver(Objects.requireNonNull(observer));
+      return this;
+    }
   }
 
   @Override
@@ -206,18 +246,22 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
 
   @Override
   public long commit() {
-    if (voted) {
-      return finish();
+    try (var _ = enterCommitCall()) {
+      if (voted) {
+        return finish();
+      }
+      snapshot.checkWritable();
+      return runFinalPhase(true, snapshot::commit);
     }
-    snapshot.checkWritable();
-    return runFinalPhase(true, snapshot::commit);
   }
 
   @Override
   public void vote() {
-    snapshot.checkWritable();
-    runPhase(true, () -> snapshot.vote().thenApply(_ -> 0L));
-    voted = true;
+    try (var _ = enterCommitCall()) {
+      snapshot.checkWritable();
+      runPhase(true, () -> snapshot.vote().thenApply(_ -> 0L));
+      voted = true;
+    }
   }
 
   @Override
@@ -238,7 +282,10 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
   @Override
   public void abort() {
     aborted = true;
-    close();
+    IllegalStateException overlap = callGuard.closeSnapshot(snapshot);
+    if (overlap != null) {
+      throw overlap; // The other call may be a commit.
+    }
   }
 
   /**
@@ -263,8 +310,22 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
     if (commitFailure != null) {
       throw commitFailure;
     }
-    if (!saved && !aborted) {
+    if (saved) {
+      return;
+    }
+    callGuard.checkNoOverlap();
+    if (!aborted) {
       commit();
+    }
+  }
+
+  /** A refused phase ends the transaction, like any other that fails. */
+  private CallScope enterCommitCall() {
+    try {
+      return enterCall();
+    } catch (IllegalStateException overlap) {
+      close();
+      throw overlap;
     }
   }
 
@@ -296,10 +357,12 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
   }
 
   private long finishVote(Supplier<CompletableFuture<Long>> phase) {
-    if (!voted || snapshot.isClosed()) {
-      throw new IllegalStateException("finish() needs an open transaction that has voted");
+    try (var _ = enterCommitCall()) {
+      if (!voted || snapshot.isClosed()) {
+        throw new IllegalStateException("finish() needs an open transaction that has voted");
+      }
+      return runFinalPhase(false, phase);
     }
-    return runFinalPhase(false, phase);
   }
 
   /** Runs the phase that saves the commit, and then the hooks. */
@@ -358,6 +421,7 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
       for (int index = 0; first && doomCause == null && index < beforeCommitHooks.size(); index++) {
         beforeCommitHooks.get(index).run();
       }
+      callGuard.checkNoOverlap();
       if (doomCause != null) {
         throw new TidemarkException("The transaction is doomed; nothing was saved", doomCause);
       }

@@ -35,7 +35,9 @@ public sealed class MapReader permits MapWriter {
 
   /** Also fetches the entry's objects; see {@link FetchHint#referenceDepth}. */
   public final @Nullable TreeEntry findEntry(byte[] key, int referenceDepth) {
-    return copyEntry(findSharedEntry(key.clone(), FetchHint.checkReferenceDepth(referenceDepth)));
+    try (var _ = transaction.enterCall()) {
+      return copyEntry(findSharedEntry(key.clone(), FetchHint.checkReferenceDepth(referenceDepth)));
+    }
   }
 
   /** Returns a lazy cursor over the entries of {@code interval}. */
@@ -45,7 +47,9 @@ public sealed class MapReader permits MapWriter {
 
   /** Also tells the cursor what to fetch with its first round trip. */
   public final EntryCursor openCursor(KeyInterval interval, boolean descending, FetchHint hint) {
-    return wrapCursor(openSharedCursor(interval.createCopy(), descending, hint));
+    try (var _ = transaction.enterCall()) {
+      return wrapCursor(openSharedCursor(interval.createCopy(), descending, hint));
+    }
   }
 
   /**
@@ -54,9 +58,11 @@ public sealed class MapReader permits MapWriter {
    */
   public final EntryCursor openIntersection(
       byte[] prefix, byte[] otherPrefix, KeyInterval suffixes, boolean descending, FetchHint hint) {
-    KeyIntersection intersection = new KeyIntersection(prefix.clone(), otherPrefix.clone());
-    return wrapCursor(
-        openSharedIntersection(intersection, suffixes.createCopy(), descending, hint));
+    try (var _ = transaction.enterCall()) {
+      KeyIntersection intersection = new KeyIntersection(prefix.clone(), otherPrefix.clone());
+      return wrapCursor(
+          openSharedIntersection(intersection, suffixes.createCopy(), descending, hint));
+    }
   }
 
   /**
@@ -64,7 +70,9 @@ public sealed class MapReader permits MapWriter {
    * few hundred keys of an uncached map.
    */
   public void loadPaths(List<byte[]> keys) {
-    stored.loadKeys(keys.stream().map(byte[]::clone).toList());
+    try (var _ = transaction.enterCall()) {
+      stored.loadKeys(keys.stream().map(byte[]::clone).toList());
+    }
   }
 
   /**
@@ -74,16 +82,20 @@ public sealed class MapReader permits MapWriter {
    * @throws TidemarkException naming the first invalid node
    */
   public void checkStructure(TreeChecker.Visitor visitor) {
-    try {
-      TreeChecker.checkTree(nodes, handle.rootOid(), handle.maxNodeBytes(), visitor);
-    } catch (MalformedTreeException e) {
-      throw new TidemarkException("In map " + handle.rootOid() + ", " + e.getMessage(), e);
+    try (var _ = transaction.enterCall()) {
+      try {
+        TreeChecker.checkTree(nodes, handle.rootOid(), handle.maxNodeBytes(), visitor);
+      } catch (MalformedTreeException e) {
+        throw new TidemarkException("In map " + handle.rootOid() + ", " + e.getMessage(), e);
+      }
     }
   }
 
   /** Returns whether the handle's object is a node in the snapshot, rather than a plain object. */
   public final boolean isStored() {
-    return nodes.isNode(handle.rootOid());
+    try (var _ = transaction.enterCall()) {
+      return nodes.isNode(handle.rootOid());
+    }
   }
 
   /** Returns whether this transaction creates the map. */
@@ -114,8 +126,10 @@ public sealed class MapReader permits MapWriter {
   /** Checks the lease for each entry (P5), since most entries need no access to the cache. */
   private EntryCursor wrapCursor(EntryCursor sharedEntries) {
     return () -> {
-      transaction.awaitLease();
-      return copyEntry(sharedEntries.readNext());
+      try (var _ = transaction.enterCall()) {
+        transaction.awaitLease();
+        return copyEntry(sharedEntries.readNext());
+      }
     };
   }
 

@@ -55,28 +55,36 @@ public final class MapWriter extends MapReader {
 
   @Override
   public void loadPaths(List<byte[]> keys) {
-    if (prepareRead().showsStoredEntries()) {
-      super.loadPaths(keys);
+    try (var _ = transaction.enterCall()) {
+      if (prepareRead().showsStoredEntries()) {
+        super.loadPaths(keys);
+      }
     }
   }
 
   /** The stored tree has none of this transaction's puts, and is empty after its clear. */
   @Override
   public void checkStructure(TreeChecker.Visitor visitor) {
-    if (prepareRead().showsStoredEntries()) {
-      super.checkStructure(visitor);
-    } else {
-      visitor.visitNode(handle.rootOid(), TreeNode.EMPTY);
+    try (var _ = transaction.enterCall()) {
+      if (prepareRead().showsStoredEntries()) {
+        super.checkStructure(visitor);
+      } else {
+        visitor.visitNode(handle.rootOid(), TreeNode.EMPTY);
+      }
     }
   }
 
   @Override
   public boolean isCreatedHere() {
-    return changes.getAction().isCreate();
+    try (var _ = transaction.enterCall()) {
+      return changes.getAction().isCreate();
+    }
   }
 
   public void put(TreeEntry entry) {
-    prepareWrite().put(entry.createCopy());
+    try (var _ = transaction.enterCall()) {
+      prepareWrite().put(entry.createCopy());
+    }
   }
 
   /**
@@ -85,17 +93,21 @@ public final class MapWriter extends MapReader {
    * @throws IllegalArgumentException if the map has {@code key}, but it is too long for this handle
    */
   public void remove(byte[] key) {
-    if (!NodeLimits.isStorableKey(key, handle.maxNodeBytes()) && findEntry(key) != null) {
-      throw new IllegalArgumentException(
-          "Map %s has a key of %s bytes, above an eighth of this handle's maxNodeBytes=%s. Remove it through a handle with the maxNodeBytes that wrote it"
-              .formatted(handle.rootOid(), key.length, handle.maxNodeBytes()));
+    try (var _ = transaction.enterCall()) {
+      if (!NodeLimits.isStorableKey(key, handle.maxNodeBytes()) && findEntry(key) != null) {
+        throw new IllegalArgumentException(
+            "Map %s has a key of %s bytes, above an eighth of this handle's maxNodeBytes=%s. Remove it through a handle with the maxNodeBytes that wrote it"
+                .formatted(handle.rootOid(), key.length, handle.maxNodeBytes()));
+      }
+      prepareWrite().remove(key.clone());
     }
-    prepareWrite().remove(key.clone());
   }
 
   /** Adds to the {@linkplain TreeEntry#getCount count} of {@code key}. */
   public void add(byte[] key, long delta) {
-    prepareWrite().add(key.clone(), delta);
+    try (var _ = transaction.enterCall()) {
+      prepareWrite().add(key.clone(), delta);
+    }
   }
 
   /**
@@ -113,18 +125,24 @@ public final class MapWriter extends MapReader {
 
   /** Makes the commit conflict if a key of {@code interval} is written after the snapshot. */
   public void checkCurrent(KeyInterval interval) {
-    prepareWrite().checkCurrent(interval.createCopy());
+    try (var _ = transaction.enterCall()) {
+      prepareWrite().checkCurrent(interval.createCopy());
+    }
   }
 
   /** Returns the number of keys that this transaction writes. */
   public int getWriteCount() {
-    return changes.getOperationCount();
+    try (var _ = transaction.enterCall()) {
+      return changes.getOperationCount();
+    }
   }
 
   private void resetMap(Action action) {
-    prepareWrite().verifyScans(stored::openServerCursor);
-    changes.verifyLookups(stored::fetchKeyPages);
-    changes.reset(action);
+    try (var _ = transaction.enterCall()) {
+      prepareWrite().verifyScans(stored::openServerCursor);
+      changes.verifyLookups(stored::fetchKeyPages);
+      changes.reset(action);
+    }
   }
 
   private MapChanges prepareRead() {

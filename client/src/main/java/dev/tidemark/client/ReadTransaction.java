@@ -5,8 +5,12 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A view of the database at one TID. One thread uses it at a time. It pins its snapshot on the
- * servers and survives a reconnection, so close it when done.
+ * A view of the database at one TID. It pins its snapshot on the servers and survives a
+ * reconnection, so close it when done.
+ *
+ * <p>It may pass from one thread to another between calls. A call that overlaps another thread's,
+ * also on one of its maps or cursors, throws {@link IllegalStateException}, and so does every later
+ * call except {@link #close}.
  *
  * <p>Every read may throw {@link UnavailableException} or {@link SnapshotTooOldException}. Unless
  * stated otherwise, reading an absent object throws {@link ObjectNotFoundException}.
@@ -85,7 +89,16 @@ public interface ReadTransaction extends AutoCloseable {
   /** Returns the setting of {@link #setCacheAdmission}. */
   boolean isCacheAdmissionEnabled();
 
-  /** Ends the transaction, and aborts it if it has not committed. */
+  /**
+   * Makes everything until the result is closed one call, which no other thread's may overlap. A
+   * layer above this one encloses each of its operations in {@code try (var _ = enterCall())}.
+   */
+  CallScope enterCall();
+
+  /**
+   * Ends the transaction, and aborts it if it has not committed. During another thread's call it
+   * returns at once, and takes effect after that call.
+   */
   @Override
   void close();
 }

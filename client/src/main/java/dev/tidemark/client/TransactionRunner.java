@@ -46,10 +46,13 @@ final class TransactionRunner {
   }
 
   <R extends @Nullable Object> R read(
-      Supplier<ReadTransaction> transactionFactory, TransactionFunction<ReadTransaction, R> body) {
+      Supplier<BlockingReadTransaction> transactionFactory,
+      TransactionFunction<ReadTransaction, R> body) {
     while (true) {
-      try (ReadTransaction transaction = transactionFactory.get()) {
-        return body.apply(transaction);
+      try (BlockingReadTransaction transaction = transactionFactory.get()) {
+        R result = body.apply(transaction);
+        transaction.callGuard.checkNoOverlap();
+        return result;
       } catch (UnavailableException | SnapshotTooOldException e) {
         countRetryOrThrow(e);
         backOff();

@@ -46,25 +46,27 @@ public final class ChangeFeed<T> implements AutoCloseable {
    * @throws SnapshotTooOldException if the change log no longer reaches back to the start
    */
   public List<Item<T>> readBatch() {
-    List<Item<T>> items = new ArrayList<>();
-    do {
-      if (pendingOids.isEmpty()) {
-        queueChanges();
-      }
-      long[] oids = pendingOids.longStream().limit(loader.getBatchSize()).toArray();
-      List<ObjectVersion> versions = loader.loadPrefix(oids);
-      for (ObjectVersion version : versions) {
-        Optional<T> value = loader.decode(version);
-        if (value.isPresent() || loader.isRemoved(version)) {
-          items.add(new Item<>(new Ref<>(version.oid()), value));
+    try (var _ = snapshot.enterCall()) {
+      List<Item<T>> items = new ArrayList<>();
+      do {
+        if (pendingOids.isEmpty()) {
+          queueChanges();
         }
-      }
-      versions.forEach(version -> pendingOids.remove(version.oid()));
-      if (pendingOids.isEmpty()) {
-        resumeTid = queuedTid;
-      }
-    } while (items.isEmpty() && resumeTid < snapshot.getSnapshotTid());
-    return items;
+        long[] oids = pendingOids.longStream().limit(loader.getBatchSize()).toArray();
+        List<ObjectVersion> versions = loader.loadPrefix(oids);
+        for (ObjectVersion version : versions) {
+          Optional<T> value = loader.decode(version);
+          if (value.isPresent() || loader.isRemoved(version)) {
+            items.add(new Item<>(new Ref<>(version.oid()), value));
+          }
+        }
+        versions.forEach(version -> pendingOids.remove(version.oid()));
+        if (pendingOids.isEmpty()) {
+          resumeTid = queuedTid;
+        }
+      } while (items.isEmpty() && resumeTid < snapshot.getSnapshotTid());
+      return items;
+    }
   }
 
   /**

@@ -73,12 +73,18 @@ public final class IndexedCollection<T> {
    * @throws IllegalArgumentException if a key exceeds {@link Index#MAX_KEY_BYTES}
    */
   public Ref<T> insert(ObjectTransaction transaction, T value) {
-    checkDatabase(transaction);
-    Objects.requireNonNull(value, "value");
-    long oid = transaction.unwrap().allocateOids(1);
-    writer.writeMember(
-        transaction, oid, null, value, membership -> transaction.createAt(oid, value, membership));
-    return new Ref<>(oid);
+    try (var _ = transaction.enterCall()) {
+      checkDatabase(transaction);
+      Objects.requireNonNull(value, "value");
+      long oid = transaction.unwrap().allocateOids(1);
+      writer.writeMember(
+          transaction,
+          oid,
+          null,
+          value,
+          membership -> transaction.createAt(oid, value, membership));
+      return new Ref<>(oid);
+    }
   }
 
   /**
@@ -86,23 +92,26 @@ public final class IndexedCollection<T> {
    * at most one collection, until it is deleted.
    */
   public boolean add(ObjectTransaction transaction, Ref<T> reference) {
-    checkDatabase(transaction);
-    long oid = reference.oid();
-    Decoded stored = transaction.getDecoded(oid);
-    Membership existing = stored.membership();
-    if (existing == null) {
-      writer.writeMember(
-          transaction,
-          oid,
-          stored,
-          stored.value(),
-          membership -> transaction.storeAt(oid, stored.value(), stored, membership));
-    } else if (existing.collectionOid() != definitions.oid()) {
-      StoredCollection other = transaction.get(new Ref<StoredCollection>(existing.collectionOid()));
-      throw new IllegalArgumentException(
-          "Object %s is already a member of the collection %s".formatted(oid, other.name()));
+    try (var _ = transaction.enterCall()) {
+      checkDatabase(transaction);
+      long oid = reference.oid();
+      Decoded stored = transaction.getDecoded(oid);
+      Membership existing = stored.membership();
+      if (existing == null) {
+        writer.writeMember(
+            transaction,
+            oid,
+            stored,
+            stored.value(),
+            membership -> transaction.storeAt(oid, stored.value(), stored, membership));
+      } else if (existing.collectionOid() != definitions.oid()) {
+        StoredCollection other =
+            transaction.get(new Ref<StoredCollection>(existing.collectionOid()));
+        throw new IllegalArgumentException(
+            "Object %s is already a member of the collection %s".formatted(oid, other.name()));
+      }
+      return existing == null;
     }
-    return existing == null;
   }
 
   /** Returns the member that has {@code key} in a unique index. */

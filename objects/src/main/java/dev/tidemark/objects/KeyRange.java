@@ -103,7 +103,7 @@ public final class KeyRange<K, E> {
   }
 
   public Stream<E> stream() {
-    return streamEntries().map(elementDecoder);
+    return streamElements(elementDecoder);
   }
 
   public Optional<E> findFirst() {
@@ -112,7 +112,7 @@ public final class KeyRange<K, E> {
 
   /** Counts the entries, which loads every leaf in the range. */
   public long countEntries() {
-    return streamEntries().count();
+    return streamElements(entry -> entry).count();
   }
 
   /** Makes the commit conflict if any key in this range is written after the snapshot. */
@@ -121,10 +121,10 @@ public final class KeyRange<K, E> {
     return this;
   }
 
-  private Stream<TreeEntry> streamEntries() {
+  private <R> Stream<R> streamElements(Function<TreeEntry, R> decoder) {
     EntryCursor cursor = snapshot.openMap(map.handle).openCursor(interval, descending, hint);
-    Stream<TreeEntry> entries = EntryStreams.streamCursor(cursor);
-    return hint.entryCount() == 0 ? entries : entries.limit(hint.entryCount());
+    return EntryStreams.streamCursor(
+        cursor, hint.entryCount() == 0 ? Long.MAX_VALUE : hint.entryCount(), decoder);
   }
 
   private byte[] createSuccessor(K key) {

@@ -35,20 +35,23 @@ public final class ObjectScan<T> implements AutoCloseable {
    * an exception the call can be repeated.
    */
   public List<Item<T>> readBatch() {
-    List<Item<T>> items = new ArrayList<>();
-    while (items.isEmpty() && !position.isFinished()) {
-      long[] oids = listNextOids();
-      List<ObjectVersion> versions = oids.length == 0 ? List.of() : loader.loadPrefix(oids);
-      for (ObjectVersion version : versions) {
-        loader
-            .decode(version)
-            .ifPresent(value -> items.add(new Item<>(new Ref<>(version.oid()), value)));
+    try (var _ = snapshot.enterCall()) {
+      List<Item<T>> items = new ArrayList<>();
+      while (items.isEmpty() && !position.isFinished()) {
+        long[] oids = listNextOids();
+        List<ObjectVersion> versions = oids.length == 0 ? List.of() : loader.loadPrefix(oids);
+        for (ObjectVersion version : versions) {
+          loader
+              .decode(version)
+              .ifPresent(value -> items.add(new Item<>(new Ref<>(version.oid()), value)));
+        }
+        listedIndex += versions.size();
+        long nextOid =
+            versions.isEmpty() ? position.endOidExclusive() : versions.getLast().oid() + 1;
+        position = new ScanPosition(position.snapshotTid(), nextOid, position.endOidExclusive());
       }
-      listedIndex += versions.size();
-      long nextOid = versions.isEmpty() ? position.endOidExclusive() : versions.getLast().oid() + 1;
-      position = new ScanPosition(position.snapshotTid(), nextOid, position.endOidExclusive());
+      return items;
     }
-    return items;
   }
 
   /** Returns the OIDs of the next batch, or none if the rest of the range has no object. */

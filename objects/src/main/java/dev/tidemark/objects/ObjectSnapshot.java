@@ -1,5 +1,6 @@
 package dev.tidemark.objects;
 
+import dev.tidemark.client.CallScope;
 import dev.tidemark.client.MapHandle;
 import dev.tidemark.client.MapReader;
 import dev.tidemark.client.ObjectNotFoundException;
@@ -20,8 +21,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A read-only view of the objects at one TID. One thread uses it at a time. The objects that it
- * returns are immutable and stay usable after it closes.
+ * A read-only view of the objects at one TID. The objects that it returns are immutable and stay
+ * usable after it closes. Calls of two threads that overlap, also through a collection or a stream,
+ * throw {@link IllegalStateException} and make it unusable.
  */
 public sealed class ObjectSnapshot implements AutoCloseable permits ObjectTransaction {
   /** The object at OID 0. */
@@ -50,11 +52,13 @@ public sealed class ObjectSnapshot implements AutoCloseable permits ObjectTransa
 
   /** Returns the number of object reads so far, tree nodes and repetitions included. */
   public int getReadCount() {
-    int count = readCount;
-    for (MapReader map : maps.values()) {
-      count += map.getReadCount();
+    try (var _ = enterCall()) {
+      int count = readCount;
+      for (MapReader map : maps.values()) {
+        count += map.getReadCount();
+      }
+      return count;
     }
-    return count;
   }
 
   /** Returns the byte-level transaction. */
@@ -145,14 +149,24 @@ public sealed class ObjectSnapshot implements AutoCloseable permits ObjectTransa
     transaction.close();
   }
 
+  /**
+   * See {@link ReadTransaction#enterCall}. It encloses every use of this layer's mutable state, and
+   * the whole of every write, so that no other thread runs between its check and its change.
+   */
+  final CallScope enterCall() {
+    return transaction.enterCall();
+  }
+
   /** Disables cache admission during {@code read}, and then restores the application's setting. */
   <R> R readWithoutCacheAdmission(Supplier<R> read) {
-    boolean wasEnabled = transaction.isCacheAdmissionEnabled();
-    transaction.setCacheAdmission(false);
-    try {
-      return read.get();
-    } finally {
-      transaction.setCacheAdmission(wasEnabled);
+    try (var _ = enterCall()) {
+      boolean wasEnabled = transaction.isCacheAdmissionEnabled();
+      transaction.setCacheAdmission(false);
+      try {
+        return read.get();
+      } finally {
+        transaction.setCacheAdmission(wasEnabled);
+      }
     }
   }
 
@@ -181,37 +195,41 @@ public sealed class ObjectSnapshot implements AutoCloseable permits ObjectTransa
 
   /** Returns the decoded objects, with null for each absent one. */
   @Nullable Decoded[] findAllDecoded(long[] oids) {
-    @Nullable Decoded[] decodedObjects = new Decoded[oids.length];
-    LongArrayList missedOids = new LongArrayList();
-    for (int index = 0; index < oids.length; index++) {
-      decodedObjects[index] = findCached(oids[index]);
-      if (decodedObjects[index] == null) {
-        missedOids.add(oids[index]);
-      }
-    }
-    if (!missedOids.isEmpty()) {
-      Iterator<ObjectVersion> versions =
-          transaction.loadVersions(missedOids.toLongArray()).iterator();
+    try (var _ = enterCall()) {
+      @Nullable Decoded[] decodedObjects = new Decoded[oids.length];
+      LongArrayList missedOids = new LongArrayList();
       for (int index = 0; index < oids.length; index++) {
+        decodedObjects[index] = findCached(oids[index]);
         if (decodedObjects[index] == null) {
-          decodedObjects[index] = decodeVersion(versions.next());
+          missedOids.add(oids[index]);
         }
       }
+      if (!missedOids.isEmpty()) {
+        Iterator<ObjectVersion> versions =
+            transaction.loadVersions(missedOids.toLongArray()).iterator();
+        for (int index = 0; index < oids.length; index++) {
+          if (decodedObjects[index] == null) {
+            decodedObjects[index] = decodeVersion(versions.next());
+          }
+        }
+      }
+      return decodedObjects;
     }
-    return decodedObjects;
   }
 
   /** Returns the object if that needs neither a load nor decoding. */
   @Nullable Decoded findCached(long oid) {
-    readCount++;
-    long startTid = transaction.findCachedStartTid(oid);
-    DecodedCache.Entry entry =
-        startTid > 0 ? database.decodedCache.find(generation, oid, startTid) : null;
-    if (entry == null) {
-      return null;
+    try (var _ = enterCall()) {
+      readCount++;
+      long startTid = transaction.findCachedStartTid(oid);
+      DecodedCache.Entry entry =
+          startTid > 0 ? database.decodedCache.find(generation, oid, startTid) : null;
+      if (entry == null) {
+        return null;
+      }
+      transaction.noteReferences(oid, entry.referencedOids());
+      return recordRead(entry.decoded());
     }
-    transaction.noteReferences(oid, entry.referencedOids());
-    return recordRead(entry.decoded());
   }
 
   /** Notes that the application may get {@code decoded} from this snapshot, and returns it. */
@@ -220,17 +238,21 @@ public sealed class ObjectSnapshot implements AutoCloseable permits ObjectTransa
   }
 
   MapReader openMap(MapHandle handle) {
-    MapReader map = maps.get(handle.rootOid());
-    if (map == null) {
-      map = transaction.openMap(handle, database.decodedCache);
-      maps.put(handle.rootOid(), map);
+    try (var _ = enterCall()) {
+      MapReader map = maps.get(handle.rootOid());
+      if (map == null) {
+        map = transaction.openMap(handle, database.decodedCache);
+        maps.put(handle.rootOid(), map);
+      }
+      return map;
     }
-    return map;
   }
 
   @Nullable Decoded findDecoded(long oid) {
-    Decoded decoded = findCached(oid);
-    return decoded != null ? decoded : decodeVersion(transaction.loadVersion(oid));
+    try (var _ = enterCall()) {
+      Decoded decoded = findCached(oid);
+      return decoded != null ? decoded : decodeVersion(transaction.loadVersion(oid));
+    }
   }
 
   private @Nullable Decoded decodeVersion(ObjectVersion version) {

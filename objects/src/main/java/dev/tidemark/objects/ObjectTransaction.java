@@ -17,7 +17,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A snapshot plus buffered writes, which its own reads see. One thread uses it at a time.
+ * A snapshot plus buffered writes, which its own reads see.
  *
  * <p>A write encodes its value at once, so a later change to a collection in that value has no
  * effect.
@@ -45,15 +45,19 @@ public final class ObjectTransaction extends ObjectSnapshot {
 
   /** Returns the number of writes of objects and of map entries so far. */
   public int getWriteCount() {
-    return writeCount
-        + maps.values().stream().mapToInt(map -> ((MapWriter) map).getWriteCount()).sum();
+    try (var _ = enterCall()) {
+      return writeCount
+          + maps.values().stream().mapToInt(map -> ((MapWriter) map).getWriteCount()).sum();
+    }
   }
 
   /** Stores a new object. */
   public <T> Ref<T> create(T value) {
-    long oid = transaction.allocateOids(1);
-    createAt(oid, value, null);
-    return new Ref<>(oid);
+    try (var _ = enterCall()) {
+      long oid = transaction.allocateOids(1);
+      createAt(oid, value, null);
+      return new Ref<>(oid);
+    }
   }
 
   /**
@@ -61,13 +65,15 @@ public final class ObjectTransaction extends ObjectSnapshot {
    * unless {@link #set} has given it a value.
    */
   public <T> Ref<T> allocate() {
-    long oid = transaction.allocateOids(1);
-    allocatedOids.add(oid);
-    if (!allocationCheckScheduled) {
-      allocationCheckScheduled = true;
-      transaction.beforeCommit(this::checkAllocations);
+    try (var _ = enterCall()) {
+      long oid = transaction.allocateOids(1);
+      allocatedOids.add(oid);
+      if (!allocationCheckScheduled) {
+        allocationCheckScheduled = true;
+        transaction.beforeCommit(this::checkAllocations);
+      }
+      return new Ref<>(oid);
     }
-    return new Ref<>(oid);
   }
 
   /**
@@ -81,28 +87,32 @@ public final class ObjectTransaction extends ObjectSnapshot {
    *     of an index that this code version cannot maintain
    */
   public <T> ObjectTransaction set(Ref<T> reference, T value) {
-    long oid = reference.oid();
-    if (allocatedOids.contains(oid)) {
-      createAt(oid, value, null);
-      allocatedOids.remove(oid);
+    try (var _ = enterCall()) {
+      long oid = reference.oid();
+      if (allocatedOids.contains(oid)) {
+        createAt(oid, value, null);
+        allocatedOids.remove(oid);
+        return this;
+      }
+      Decoded previous;
+      try {
+        previous = getDecoded(oid);
+      } catch (RefusedException refusal) {
+        replaceDamagedMember(oid, value, refusal);
+        return this;
+      }
+      replaceObject(oid, previous, value);
       return this;
     }
-    Decoded previous;
-    try {
-      previous = getDecoded(oid);
-    } catch (RefusedException refusal) {
-      replaceDamagedMember(oid, value, refusal);
-      return this;
-    }
-    replaceObject(oid, previous, value);
-    return this;
   }
 
   /** Replaces an object with the result of {@code change}, and returns that result. */
   public <T> T update(Ref<T> reference, UnaryOperator<T> change) {
-    T value = change.apply(get(reference));
-    set(reference, value);
-    return value;
+    try (var _ = enterCall()) {
+      T value = change.apply(get(reference));
+      set(reference, value);
+      return value;
+    }
   }
 
   /**
@@ -110,41 +120,43 @@ public final class ObjectTransaction extends ObjectSnapshot {
    * references to it. It loads the object, to find its indexes.
    */
   public ObjectTransaction delete(Ref<?> reference) {
-    if (reference.oid() == ROOTS.oid()) {
-      throw new SchemaException(
-          "Object 0 holds the named roots and cannot be deleted. Call removeRoot to remove a name");
-    }
-    long oid = reference.oid();
-    Decoded cached = findCached(oid);
-    byte[] data;
-    try {
-      data = cached == null ? transaction.loadVersion(oid).data() : null;
-    } catch (RefusedException refusal) {
-      getWriterOfDamagedMember(oid, refusal)
-          .writeDamagedMember(
-              this, oid, null, _ -> guard.runTypedWrite(() -> transaction.delete(oid)));
+    try (var _ = enterCall()) {
+      if (reference.oid() == ROOTS.oid()) {
+        throw new SchemaException(
+            "Object 0 holds the named roots and cannot be deleted. Call removeRoot to remove a name");
+      }
+      long oid = reference.oid();
+      Decoded cached = findCached(oid);
+      byte[] data;
+      try {
+        data = cached == null ? transaction.loadVersion(oid).data() : null;
+      } catch (RefusedException refusal) {
+        getWriterOfDamagedMember(oid, refusal)
+            .writeDamagedMember(
+                this, oid, null, _ -> guard.runTypedWrite(() -> transaction.delete(oid)));
+        writeCount++;
+        return this;
+      }
+      // Only a member must be decodable. The type of any other object may be unknown.
+      Decoded stored =
+          data != null && ObjectHeader.isMember(data)
+              ? database.codec.decodeObject(oid, data)
+              : cached;
+      if (stored == null || stored.membership() == null) {
+        guard.runTypedWrite(() -> transaction.delete(oid));
+      } else {
+        getWriter(stored)
+            .writeMember(
+                this, oid, stored, null, _ -> guard.runTypedWrite(() -> transaction.delete(oid)));
+      }
+      if (stored != null) {
+        fieldLossCheck.recordRemoval(stored);
+      } else if (data != null) {
+        fieldLossCheck.recordUnreadRemoval(() -> database.codec.decodeObject(oid, data));
+      }
       writeCount++;
       return this;
     }
-    // Only a member must be decodable. The type of any other object may be unknown.
-    Decoded stored =
-        data != null && ObjectHeader.isMember(data)
-            ? database.codec.decodeObject(oid, data)
-            : cached;
-    if (stored == null || stored.membership() == null) {
-      guard.runTypedWrite(() -> transaction.delete(oid));
-    } else {
-      getWriter(stored)
-          .writeMember(
-              this, oid, stored, null, _ -> guard.runTypedWrite(() -> transaction.delete(oid)));
-    }
-    if (stored != null) {
-      fieldLossCheck.recordRemoval(stored);
-    } else if (data != null) {
-      fieldLossCheck.recordUnreadRemoval(() -> database.codec.decodeObject(oid, data));
-    }
-    writeCount++;
-    return this;
   }
 
   /** Makes the commit conflict if the object changed after the snapshot. */
@@ -157,30 +169,36 @@ public final class ObjectTransaction extends ObjectSnapshot {
    * Returns the root called {@code name}, after creating it from {@code initialValue} if absent.
    */
   public <T> Ref<T> getOrCreateRoot(String name, Class<T> type, Supplier<T> initialValue) {
-    Optional<Ref<T>> existing = findRoot(name, type);
-    if (existing.isPresent()) {
-      return existing.get();
+    try (var _ = enterCall()) {
+      Optional<Ref<T>> existing = findRoot(name, type);
+      if (existing.isPresent()) {
+        return existing.get();
+      }
+      Ref<T> reference = create(initialValue.get());
+      setRoot(name, reference);
+      return reference;
     }
-    Ref<T> reference = create(initialValue.get());
-    setRoot(name, reference);
-    return reference;
   }
 
   /** Names an object. All roots share one object, so concurrent changes to them conflict. */
   public ObjectTransaction setRoot(String name, Ref<?> reference) {
-    Map<String, Ref<?>> roots = new TreeMap<>(getRoots());
-    roots.put(name, reference);
-    storeRoots(roots);
-    return this;
+    try (var _ = enterCall()) {
+      Map<String, Ref<?>> roots = new TreeMap<>(getRoots());
+      roots.put(name, reference);
+      storeRoots(roots);
+      return this;
+    }
   }
 
   /** Removes a name without deleting its object. */
   public ObjectTransaction removeRoot(String name) {
-    Map<String, Ref<?>> roots = new TreeMap<>(getRoots());
-    if (roots.remove(name) != null) {
-      storeRoots(roots);
+    try (var _ = enterCall()) {
+      Map<String, Ref<?>> roots = new TreeMap<>(getRoots());
+      if (roots.remove(name) != null) {
+        storeRoots(roots);
+      }
+      return this;
     }
-    return this;
   }
 
   /** Runs {@code hook} with the commit's TID once it is saved, and never for a failed attempt. */
@@ -205,8 +223,10 @@ public final class ObjectTransaction extends ObjectSnapshot {
 
   @Override
   Decoded recordRead(Decoded decoded) {
-    fieldLossCheck.readRecords.addValue(decoded);
-    return super.recordRead(decoded);
+    try (var _ = enterCall()) {
+      fieldLossCheck.readRecords.addValue(decoded);
+      return super.recordRead(decoded);
+    }
   }
 
   long getWrittenObjectBytes() {
@@ -250,7 +270,7 @@ public final class ObjectTransaction extends ObjectSnapshot {
 
   /** Runs a multi-object change, and makes the commit fail if the change throws. */
   <R extends @Nullable Object> R runOrDoom(Supplier<R> change) {
-    try {
+    try (var _ = enterCall()) {
       return change.get();
     } catch (RuntimeException | Error e) {
       transaction.doom(e);

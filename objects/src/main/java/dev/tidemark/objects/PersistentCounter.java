@@ -34,27 +34,33 @@ public record PersistentCounter(Ref<Directory> directory) {
   }
 
   public PersistentCounter add(ObjectTransaction transaction, long delta) {
-    prepareMap(transaction).add(KEY, delta);
-    return this;
+    try (var _ = transaction.enterCall()) {
+      prepareMap(transaction).add(KEY, delta);
+      return this;
+    }
   }
 
   public long get(ObjectSnapshot snapshot) {
-    if (isMap(snapshot)) {
-      return TreeEntry.getCount(snapshot.openMap(getHandle()).findEntry(KEY));
+    try (var _ = snapshot.enterCall()) {
+      if (isMap(snapshot)) {
+        return TreeEntry.getCount(snapshot.openMap(getHandle()).findEntry(KEY));
+      }
+      Directory stored = snapshot.get(directory);
+      long sum = stored.base();
+      long[] cellOids = stored.claims().stream().mapToLong(claim -> claim.cell().oid()).toArray();
+      for (Decoded cell : snapshot.findAllDecoded(cellOids)) {
+        sum += cell == null ? 0 : ((Cell) cell.value()).value();
+      }
+      return sum;
     }
-    Directory stored = snapshot.get(directory);
-    long sum = stored.base();
-    long[] cellOids = stored.claims().stream().mapToLong(claim -> claim.cell().oid()).toArray();
-    for (Decoded cell : snapshot.findAllDecoded(cellOids)) {
-      sum += cell == null ? 0 : ((Cell) cell.value()).value();
-    }
-    return sum;
   }
 
   /** Deletes the counter, which is unusable afterwards. */
   public PersistentCounter delete(ObjectTransaction transaction) {
-    prepareMap(transaction).delete();
-    return this;
+    try (var _ = transaction.enterCall()) {
+      prepareMap(transaction).delete();
+      return this;
+    }
   }
 
   private MapWriter prepareMap(ObjectTransaction transaction) {
