@@ -1,8 +1,8 @@
 package dev.tidemark.cli;
 
-import dev.tidemark.protocol.wire.Frames;
+import dev.tidemark.protocol.ProductVersion;
+import dev.tidemark.protocol.wire.Preamble;
 import dev.tidemark.server.command.OutputOptions;
-import dev.tidemark.server.node.ProductVersion;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -17,7 +17,11 @@ final class VersionCommand implements Runnable {
 
   @Override
   public void run() {
-    Result result = new Result(ProductVersion.read(), Frames.VERSION, Runtime.version().toString());
+    Result result =
+        new Result(
+            ProductVersion.CURRENT,
+            Preamble.SUPPORTED_VERSIONS.max(),
+            Runtime.version().toString());
     output.printResult(
         result,
         () ->

@@ -27,8 +27,7 @@ public final class CommitRecord {
   /** The fields, whose tags are stored and never reused. */
   public enum Field {
     /**
-     * {@code micros:8 [[disputedByClient:1] alternativeMicros:8]}. Version 0.2 reads only both
-     * ends.
+     * {@code micros:8 [[disputedByClient:1] alternativeMicros:8]}. Only release 0.3 wrote the flag.
      */
     TIME(1),
     /** UTF-8. */
@@ -39,6 +38,8 @@ public final class CommitRecord {
     METADATA(4),
     /** {@code oidDelta:varint ...}. */
     ADDED_REFERENCES(5),
+    /** {@code micros:8}. */
+    CLIENT_TIME(6),
     /** {@code oidDelta:varint ...}. */
     UNCACHED_NODES(16);
 
@@ -103,9 +104,7 @@ public final class CommitRecord {
     ByteBuffer value = ByteBuffer.allocate(MAX_TIME_BYTES);
     value.putLong(time.micros());
     if (time.isDisputed()) {
-      if (time.disputedByClient()) {
-        value.put((byte) 1);
-      }
+
       value.putLong(time.alternativeMicros());
     }
     return withField(Field.TIME, Arrays.copyOf(value.array(), value.position()));
@@ -120,6 +119,20 @@ public final class CommitRecord {
             value.getLong(value.limit() - Long.BYTES),
             value.limit() == MAX_TIME_BYTES && value.get(Long.BYTES) != 0)
         : null;
+  }
+
+  /** Adds the time by the committing client's wall clock, unless {@code clientMicros} is 0. */
+  public CommitRecord withClientMicros(long clientMicros) {
+    return clientMicros == 0
+        ? this
+        : withField(
+            Field.CLIENT_TIME, ByteBuffer.allocate(Long.BYTES).putLong(clientMicros).array());
+  }
+
+  /** Returns the client's time, or 0. Only a standalone server records it. */
+  public long getClientMicros() {
+    byte[] value = getField(Field.CLIENT_TIME);
+    return value.length == 0 ? 0 : ByteBuffer.wrap(value).getLong();
   }
 
   public CommitRecord withClientName(String clientName) {

@@ -6,11 +6,10 @@ package dev.tidemark.protocol;
  *
  * @param micros the time by the cluster's clock, or 0 if it was unknown
  * @param alternativeMicros equal to {@code micros}, unless the primary's wall clock disagreed and
- *     no other clock decided between the two; then it is the wall clock's reading. On a standalone
- *     server it can also be a client's reading
- * @param disputedByClient whether a client's clock disputed the earlier of the two times, or
- *     supplied it without confirmation by the server's wall clock. A client's time is only a lower
- *     bound
+ *     no other clock decided between the two; then it is the wall clock's reading. In a record of
+ *     release 0.3 it can also be a client's reading
+ * @param disputedByClient in a record of release 0.3, whether a client's clock disputed the earlier
+ *     of the two times, or supplied it without confirmation by the server's wall clock
  */
 public record CommitTime(long micros, long alternativeMicros, boolean disputedByClient) {
   public static final CommitTime UNKNOWN = createExact(0);

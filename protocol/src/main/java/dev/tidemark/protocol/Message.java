@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Messages arrive in the order sent, except that a large {@link Bulk} message travels in chunks
  * and later messages may overtake it. Arrays are shared, and nobody modifies one after sending it.
+ *
+ * <p>A field that is marked as tagged is optional on the wire, and an earlier release ignores it.
  */
 public sealed interface Message {
   /** A message that may be large, and whose position in the stream has no meaning. */
@@ -32,8 +34,14 @@ public sealed interface Message {
    * Opens a client session. Only pings may precede the {@link Welcome}.
    *
    * @param position how far the client's cache is valid, or null if it has none
+   * @param productVersion the client's release. Tagged
    */
-  record Hello(String clientName, @Nullable HistoryPosition position) implements Message {}
+  record Hello(String clientName, @Nullable HistoryPosition position, String productVersion)
+      implements Message {
+    public Hello(String clientName, @Nullable HistoryPosition position) {
+      this(clientName, position, ProductVersion.CURRENT);
+    }
+  }
 
   /**
    * Opens a connection without an invalidation stream: another server's or an operator's.
@@ -42,16 +50,24 @@ public sealed interface Message {
    */
   record ControlHello(String name, @Nullable UUID clusterId) implements Message {}
 
-  /** The only message of a connection that asks for an {@link Identity}. It needs no quorum. */
+  /** Asks for an {@link Identity}, instead of a hello. It needs no quorum, and may be repeated. */
   record Identify() implements Message {}
 
   /**
    * The cluster to which a server belongs.
    *
    * @param serverAddresses the client addresses of the current members
+   * @param senderIndex the sender's index in {@code serverAddresses}, or {@link #NO_INDEX}. Tagged
    */
-  record Identity(ClusterIdentity cluster, boolean standalone, List<String> serverAddresses)
-      implements Message {}
+  record Identity(
+      ClusterIdentity cluster, boolean standalone, List<String> serverAddresses, int senderIndex)
+      implements Message {
+    public static final int NO_INDEX = -1;
+
+    public Identity(ClusterIdentity cluster, boolean standalone, List<String> serverAddresses) {
+      this(cluster, standalone, serverAddresses, NO_INDEX);
+    }
+  }
 
   /** What a server found when it compared a cache's position with its own history. */
   enum Verdict {
@@ -106,14 +122,15 @@ public sealed interface Message {
   /**
    * Follows every commit that was saved when the ping arrived. It also answers all earlier pings,
    * which may get no pong of their own.
+   *
+   * @param claimedOid the highest claimed OID that the server knows, or 0. The client must not use
+   *     an OID up to it from its pool. Tagged
    */
-  record Pong(long sendNanos) implements Message {}
-
-  /**
-   * The client's clocks. With request ID 0 it answers {@link ReservedRequestIds#CLOCK_QUERY}; with
-   * another it precedes a commit. It has no reply.
-   */
-  record ClockReading(long wallMicros, long monotonicNanos) implements Message {}
+  record Pong(long sendNanos, long claimedOid) implements Message {
+    public Pong(long sendNanos) {
+      this(sendNanos, 0);
+    }
+  }
 
   /** Shows that a server which cannot answer a hello or ping yet is running. Renews no lease. */
   record KeepAlive() implements Message {}
@@ -201,6 +218,7 @@ public sealed interface Message {
    * @param danglingAllowed whether a target may be absent
    * @param clientName stored in the {@link CommitRecord}, as are {@code label} and {@code metadata}
    * @param reservationId the reservation that this vote consumes, or 0
+   * @param clientMicros the client's wall clock when it sent the vote, or 0. Tagged
    */
   record Vote(
       CommitId commitId,
@@ -214,7 +232,8 @@ public sealed interface Message {
       String label,
       byte[] metadata,
       long reservationId,
-      boolean finish)
+      boolean finish,
+      long clientMicros)
       implements PrimaryRequest, Bulk {}
 
   /** Restarts a vote's timeout. Answered by {@link Voted} if it is granted, or {@link Refused}. */
@@ -223,8 +242,10 @@ public sealed interface Message {
   /**
    * Answered by {@link Saved}, {@link Refused} or {@link OutcomeUnknown}. Sent again only after a
    * refusal.
+   *
+   * @param clientMicros the client's wall clock when it sent the finish, or 0. Tagged
    */
-  record Finish(CommitId commitId) implements PrimaryRequest {}
+  record Finish(CommitId commitId, long clientMicros) implements PrimaryRequest {}
 
   /** Releases a granted vote's locks, or withdraws a waiting vote. Answered by {@link Done}. */
   record Abort(CommitId commitId) implements PrimaryRequest {}
@@ -300,6 +321,7 @@ public sealed interface Message {
    *     Long.MAX_VALUE} if it is no voter
    * @param wallMicros the sender's wall clock
    * @param clusterMicros the sender's estimate of the cluster's time, or 0 if it has none
+   * @param maxFormatLevel the highest format level that the sender supports, or 0. Tagged
    */
   record Barrier(
       int memberId,
@@ -308,7 +330,8 @@ public sealed interface Message {
       long availableBytes,
       long heapBytes,
       long wallMicros,
-      long clusterMicros)
+      long clusterMicros,
+      int maxFormatLevel)
       implements PrimaryRequest {}
 
   /** The vote holds its locks for {@code timeoutMillis} more. */

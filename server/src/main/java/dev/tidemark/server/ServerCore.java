@@ -134,7 +134,6 @@ public final class ServerCore {
             new SessionBudgets(settings.heapBytes()),
             new LargeRecords(),
             new SuccessorTable(settings.heapBytes()),
-            clock.getClientClocks(),
             claimedOid::get,
             new AtomicInteger(),
             counters);
@@ -292,7 +291,8 @@ public final class ServerCore {
             voter ? commitContext.getAvailableBytes() : Long.MAX_VALUE,
             commitContext.settings().heapBytes(),
             commitContext.clock().getWallMicros(),
-            commitContext.clock().getClusterMicros()));
+            commitContext.clock().getClusterMicros(),
+            0));
   }
 
   private List<Integer> listVoterIds() {

@@ -160,7 +160,7 @@ class CommitAdmissionTest {
     assertRefused(ErrorCode.OVERLOADED, createObject(3, 2 * MIB));
     assertRefused(ErrorCode.OVERLOADED, puts);
     assertThat(client.commit(createObject(3, 400_000))).isPositive();
-    client.call(new Message.Finish(granted.commitId()));
+    client.call(new Message.Finish(granted.commitId(), 0));
     assertThat(client.commit(puts)).isPositive();
   }
 
@@ -229,7 +229,7 @@ class CommitAdmissionTest {
   void newPrimaryKnowsTheHeapOfAMemberThatIsDown() {
     ScriptedServer first = new ScriptedServer();
     first.members.add(new Member(1, "client-1", "peer-1", false));
-    first.submitBarrier(new Barrier(1, 1, Long.MAX_VALUE, Long.MAX_VALUE / 2, 7 * MIB, 0, 0));
+    first.submitBarrier(new Barrier(1, 1, Long.MAX_VALUE, Long.MAX_VALUE / 2, 7 * MIB, 0, 0, 0));
     ScriptedServer second = first.createNextPrimary();
     ScriptedServer.Client writer = second.connect();
     writer.call(new AllocateOids(1, 0));

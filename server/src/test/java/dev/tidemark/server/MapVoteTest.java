@@ -111,7 +111,7 @@ class MapVoteTest {
     commit(changes -> putKeys(changes, 1010, 1011));
     assertThat(client.getReply(insert)).isNull();
 
-    assertThat(client.call(new Finish(checking.commitId()))).isInstanceOf(Saved.class);
+    assertThat(client.call(new Finish(checking.commitId(), 0))).isInstanceOf(Saved.class);
     assertThat(client.getReply(insert)).isInstanceOf(Saved.class);
   }
 
@@ -125,7 +125,7 @@ class MapVoteTest {
     long update = client.submit(createVote(changes -> putKeys(changes, 0, KEY_COUNT)));
     assertThat(client.getReply(update)).isNull();
 
-    client.call(new Finish(checking.commitId()));
+    client.call(new Finish(checking.commitId(), 0));
     assertThat(client.getReply(update)).isInstanceOf(Saved.class);
   }
 

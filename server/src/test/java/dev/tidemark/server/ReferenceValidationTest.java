@@ -43,7 +43,7 @@ class ReferenceValidationTest {
     long waiting = client.submit(deleteFirst ? createLink(true) : createDelete(true));
     assertThat(client.getReply(waiting)).isNull();
 
-    long tid = ((Saved) client.call(new Finish(holder.commitId()))).tid();
+    long tid = ((Saved) client.call(new Finish(holder.commitId(), 0))).tid();
     assertConflict(client.getReply(waiting), tid);
   }
 

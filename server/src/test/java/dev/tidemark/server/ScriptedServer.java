@@ -285,7 +285,8 @@ final class ScriptedServer {
           "",
           new byte[0],
           reservationId,
-          finish);
+          finish,
+          0);
     }
 
     Vote createCommit(Write... writes) {

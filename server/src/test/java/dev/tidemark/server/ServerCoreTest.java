@@ -128,7 +128,7 @@ class ServerCoreTest {
     long blocked = second.submit(second.createCommit(write(1, Write.BLIND)));
     assertThat(second.getReply(blocked)).isNull();
 
-    long tid = ((Saved) first.call(new Finish(vote.commitId()))).tid();
+    long tid = ((Saved) first.call(new Finish(vote.commitId(), 0))).tid();
     assertThat(((Saved) second.getReply(blocked)).tid()).isGreaterThan(tid);
     List<Long> oids = new ArrayList<>();
     InvalidationRecords.decode(
@@ -148,7 +148,7 @@ class ServerCoreTest {
 
     runFor(Duration.ofMillis(1));
     assertThat(second.getReply(blocked)).isInstanceOf(Saved.class);
-    assertRefused(first.call(new Finish(vote.commitId())), ErrorCode.VOTE_EXPIRED);
+    assertRefused(first.call(new Finish(vote.commitId(), 0)), ErrorCode.VOTE_EXPIRED);
   }
 
   @Test

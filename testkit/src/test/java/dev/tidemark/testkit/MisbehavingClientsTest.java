@@ -109,7 +109,8 @@ class MisbehavingClientsTest {
               "",
               new byte[0],
               0,
-              true);
+              true,
+              0);
       assertThatThrownBy(() -> client.call(vote, Saved.class)).isInstanceOf(ControlException.class);
     }
   }

@@ -96,8 +96,13 @@ final class CommitOperation extends Operation<Long> implements Link.ReplyHandler
     PendingFills.Fill[] fills = registerFills(link);
     unresolvedId = commitId;
     sendNanos = session.getNanos();
+    long wallMicros = session.getWallMicros();
     long requestId =
-        link.sendRequest(voteNeeded ? request.toVote(commitId, true) : new Finish(commitId), this);
+        link.sendRequest(
+            voteNeeded
+                ? request.toVote(commitId, true, wallMicros)
+                : new Finish(commitId, wallMicros),
+            this);
     if (voteNeeded) {
       link.lockWaits.addRequest(requestId, new RenewVote(commitId), result);
     }

@@ -105,7 +105,7 @@ record CommitRequest(
     }
   }
 
-  Vote toVote(CommitId commitId, boolean finish) {
+  Vote toVote(CommitId commitId, boolean finish, long clientMicros) {
     return new Vote(
         commitId,
         point.tid(),
@@ -118,7 +118,8 @@ record CommitRequest(
         label,
         metadata,
         reservationId,
-        finish);
+        finish,
+        clientMicros);
   }
 
   /** Caches the current versions that precede a conflict (I7). */

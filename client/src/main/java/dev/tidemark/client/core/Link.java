@@ -2,7 +2,6 @@ package dev.tidemark.client.core;
 
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Message;
-import dev.tidemark.protocol.ReservedRequestIds;
 import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.ConnectionHandler;
 import dev.tidemark.transport.Connector;
@@ -22,8 +21,6 @@ final class Link {
 
     void onLinkLost();
   }
-
-  private static final long MIN_COMMIT_READING_INTERVAL_MICROS = 100_000;
 
   final String address;
   final long openNanos;
@@ -48,8 +45,6 @@ final class Link {
   private long minAnsweredRequestId = TransferWait.NO_REPLY;
 
   private boolean flushNeeded;
-  private boolean clockQueryReceived;
-  private long lastCommitReadingMicros;
 
   /** Opens the connection; its events go to {@code session}. */
   Link(String address, Session session, Connector connector) {
@@ -87,28 +82,10 @@ final class Link {
 
   /** Sends a request and returns its ID. */
   long sendRequest(Message message, ReplyHandler handler) {
-    if (clockQueryReceived
-        && (message instanceof Message.Vote || message instanceof Message.Finish)) {
-      sendCommitReading();
-    }
     requests.put(++lastRequestId, handler);
     connection.send(lastRequestId, message);
     flushNeeded = true;
     return lastRequestId;
-  }
-
-  /** Lets a server whose clocks were paused detect that before it dates the next commit. */
-  private void sendCommitReading() {
-    Message.ClockReading reading = readClocks();
-    if (Math.abs(reading.wallMicros() - lastCommitReadingMicros)
-        >= MIN_COMMIT_READING_INTERVAL_MICROS) {
-      lastCommitReadingMicros = reading.wallMicros();
-      sendAndForget(reading);
-    }
-  }
-
-  private Message.ClockReading readClocks() {
-    return new Message.ClockReading(session.scheduler.getWallNanos() / 1000, session.getNanos());
   }
 
   /** Sends a request whose reply is of no interest. */
@@ -157,13 +134,6 @@ final class Link {
   }
 
   void deliverReply(long requestId, Message reply) {
-    if (requestId == ReservedRequestIds.CLOCK_QUERY) {
-      clockQueryReceived = true;
-      send(readClocks());
-    } else if (requestId == ReservedRequestIds.CLAIM_NOTICE
-        && reply instanceof Message.OidBlock unclaimed) {
-      session.oidPool.discardOidsBelow(unclaimed.firstOid());
-    }
     ReplyHandler handler = requests.get(requestId);
     if (handler != null && reply instanceof Message.Bulk) {
       minAnsweredRequestId = Math.min(minAnsweredRequestId, requestId);

@@ -68,10 +68,9 @@ final class RoundTripProbe implements ConnectionHandler {
     ended = true;
   }
 
-  /** With a request ID other than 0, the server keeps the connection open. */
   private void sendSample() {
     sendNanos = session.getNanos();
-    connection.send(sampleCount + 1L, new Identify());
+    connection.send(0, new Identify());
     connection.flush();
   }
 }

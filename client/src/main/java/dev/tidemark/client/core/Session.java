@@ -144,6 +144,10 @@ final class Session {
     return scheduler.getNanos();
   }
 
+  long getWallMicros() {
+    return scheduler.getWallNanos() / 1000;
+  }
+
   /** Returns the generation in which the lease is valid now, or null if there is none. */
   @Nullable Generation findLeasedGeneration() {
     // Before the lease, which a tick ends before it accepts a new offset.
@@ -525,6 +529,7 @@ final class Session {
   private void renewLease(Link link, Pong pong) {
     long nowNanos = getNanos();
     lastPongNanos = pong.sendNanos();
+    oidPool.discardOidsBelow(pong.claimedOid() + 1);
     heartbeat.recordPong(pong, nowNanos);
     // The lease runs from the send time, so an answer that sat in a buffer revives nothing. The
     // margin allows for a time daemon that slews the monotonic clock: chrony does so by up to 8.3%.

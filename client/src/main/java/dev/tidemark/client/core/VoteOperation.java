@@ -40,7 +40,8 @@ final class VoteOperation extends Operation<VoteOperation.Grant> implements Link
     link = servingLink;
     commitId = commitId == null ? request.createCommitId(this) : commitId;
     if (commitId != null) {
-      long requestId = servingLink.sendRequest(request.toVote(commitId, false), this);
+      long requestId =
+          servingLink.sendRequest(request.toVote(commitId, false, session.getWallMicros()), this);
       servingLink.lockWaits.addRequest(requestId, new RenewVote(commitId), result);
     }
   }

@@ -139,11 +139,14 @@ final class RestoreTarget {
             0,
             baseTid,
             commit -> {
-              target.addCommit(commit.tid(), getTime(commit.tid(), commit.record()));
+              target.addCommit(
+                  commit.tid(),
+                  getTime(commit.tid(), commit.record()),
+                  commit.record().getClientMicros());
               return true;
             });
     if (!intact || baseChanges.getLastTid() < baseTid) {
-      target.addCommit(baseTid, CommitTime.UNKNOWN);
+      target.addCommit(baseTid, CommitTime.UNKNOWN, 0);
     }
     for (Increment increment : manifest.increments()) {
       addIncrement(target, increment);
@@ -172,9 +175,10 @@ final class RestoreTarget {
           if (commit.tid() > lastTid.get() && commit.tid() <= increment.lastTid()) {
             if (!increment.exact()) {
               // It lacks the commits whose versions were all superseded.
-              target.addCommit(commit.tid() - 1, CommitTime.UNKNOWN);
+              target.addCommit(commit.tid() - 1, CommitTime.UNKNOWN, 0);
             }
-            target.addCommit(commit.tid(), getTime(commit.tid(), commit.decodeRecord()));
+            CommitRecord record = commit.decodeRecord();
+            target.addCommit(commit.tid(), getTime(commit.tid(), record), record.getClientMicros());
             lastTid.set(commit.tid());
           }
         });

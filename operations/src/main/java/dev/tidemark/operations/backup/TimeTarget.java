@@ -7,13 +7,16 @@ import dev.tidemark.server.command.ExitCode;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the last commit at or before a time. The recorded times decide it only if one commit is
  * certainly not after the time, the next one certainly is, and no later one contradicts that.
  *
  * <p>A recorded time is not trusted if it lies in the future, or well before that of an earlier
- * commit. This machine's clock never overrules a client's, because it may be the server's clock.
+ * commit. This machine's clock never overrules a client's, because it may be the server's clock. A
+ * target between a commit's time and its client's is undecidable, since later commits may come from
+ * clients that share a wrong clock with the server.
  */
 final class TimeTarget {
   /** Twice the difference that the servers tolerate between their clocks. */
@@ -21,6 +24,9 @@ final class TimeTarget {
 
   /** This machine may have the server's wrong clock, so only a larger lead settles a dispute. */
   private static final long MAX_DISPUTED_LEAD_MICROS = TimeUnit.DAYS.toMicros(1);
+
+  /** The difference up to which a client's clock agrees with the server's. */
+  private static final long CLIENT_TOLERANCE_MICROS = TimeUnit.SECONDS.toMicros(1);
 
   private final long targetMicros;
   private final long nowMicros;
@@ -43,17 +49,47 @@ final class TimeTarget {
    */
   private long openDisputeMicros;
 
+  /** The first commit that its server and its client date on different sides of the target. */
+  private @Nullable String clientDispute;
+
+  /** The last commit that its server dates at or before the target, or 0. */
+  private long lastBeforeByServerTid;
+
   TimeTarget(long targetMicros, long nowMicros) {
     this.targetMicros = targetMicros;
     this.nowMicros = nowMicros;
   }
 
-  /** Takes the commits in TID order. */
-  void addCommit(long tid, CommitTime time) {
+  /**
+   * Takes the commits in TID order. {@code clientMicros} is 0 if the commit has no client's time.
+   */
+  void addCommit(long tid, CommitTime time, long clientMicros) {
+    long earlierMicros = Math.min(time.micros(), time.alternativeMicros());
+    boolean clientDiffers =
+        time.isKnown()
+            && clientMicros != 0
+            && (clientMicros < earlierMicros - CLIENT_TOLERANCE_MICROS
+                || clientMicros > earlierMicros + CLIENT_TOLERANCE_MICROS);
+    if (time.isKnown() && time.micros() <= targetMicros) {
+      lastBeforeByServerTid = tid;
+    }
+    if (clientDiffers
+        && clientDispute == null
+        && (clientMicros > targetMicros) != (earlierMicros > targetMicros)) {
+      clientDispute =
+          "TID %s is dated %s by the server and %s by its client"
+              .formatted(tid, Tids.toInstant(earlierMicros), Tids.toInstant(clientMicros));
+    }
     long maxMicros = nowMicros + (time.isDisputed() ? MAX_DISPUTED_LEAD_MICROS : TOLERANCE_MICROS);
     long[] candidates =
-        LongStream.of(time.micros(), time.alternativeMicros())
-            .filter(micros -> time.isKnown() && (time.disputedByClient() || micros <= maxMicros))
+        LongStream.of(
+                time.micros(),
+                time.alternativeMicros(),
+                clientDiffers ? clientMicros : time.micros())
+            .filter(
+                micros ->
+                    time.isKnown()
+                        && (clientDiffers || time.disputedByClient() || micros <= maxMicros))
             .toArray();
     if (candidates.length == 0) {
       undecided |= firstAfterTid == 0;
@@ -86,6 +122,14 @@ final class TimeTarget {
 
   /** Returns the TID of the last commit at or before the target, or throws if that is undecided. */
   long findTid() {
+    if (clientDispute != null) {
+      throw createRefusal(
+          clientDispute
+              + ", so a clock was wrong"
+              + (lastBeforeByServerTid == 0
+                  ? ""
+                  : ". The server's clock alone would select TID " + lastBeforeByServerTid));
+    }
     if (undecided || contradicted || openDisputeMicros != 0) {
       throw createRefusal(
           "the commit times near it are missing or disagree, because a clock was wrong or the backup has only the two ends of that period");

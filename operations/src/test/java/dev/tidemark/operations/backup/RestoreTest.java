@@ -34,9 +34,9 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -276,14 +276,12 @@ class RestoreTest {
   }
 
   @Test
-  @ExpectedFailure(bug = 57, message = "a restore to a time before the second commit")
-  void slowClockWithoutASecondClockDoesNotSelectALaterCommit(@TempDir Path original)
-      throws IOException {
+  void firstCommitsOfASlowServerAreDatedByTheirClient(@TempDir Path original) throws IOException {
     TidemarkClientBuilder builder = createServer(original);
     Instant targetTime;
     long laterTid;
     try (TidemarkServer _ =
-            startServerWithoutClockReadings(
+            startServer(
                 original, InstantSource.offset(InstantSource.system(), Duration.ofHours(-1)));
         TidemarkClient client = builder.connect()) {
       storeRoot(client);
@@ -294,9 +292,7 @@ class RestoreTest {
       storeRoot(server);
       runBackup(server);
     }
-    assertThat(runRestore("--to=" + targetTime).output())
-        .as("a restore to a time before the second commit")
-        .doesNotContain("Restored through TID " + laterTid);
+    runRestore("--to=" + targetTime).assertFailure(ExitCode.USAGE, "TID " + laterTid + " is dated");
   }
 
   /**
@@ -309,21 +305,9 @@ class RestoreTest {
       Duration pause, boolean twoPhase, @TempDir Path original) throws Exception {
     TidemarkClientBuilder builder = createServer(original);
     AtomicBoolean paused = new AtomicBoolean();
-    ClockReadingFilter filter =
-        (requestId, reading) -> {
-          if (!paused.get()) {
-            return Optional.of(reading);
-          }
-          // The commit arrives before the answer to any query.
-          return requestId == 0
-              ? Optional.empty()
-              : Optional.of(
-                  new Message.ClockReading(
-                      reading.wallMicros() + pause.toNanos() / 1000,
-                      reading.monotonicNanos() + pause.toNanos()));
-        };
+    LongSupplier clientLeadMicros = () -> paused.get() ? pause.toNanos() / 1000 : 0;
     long laterTid;
-    try (TidemarkServer _ = startServer(original, InstantSource.system(), filter);
+    try (TidemarkServer _ = startServer(original, InstantSource.system(), clientLeadMicros);
         TidemarkClient client = builder.connect()) {
       storeRoot(client);
       var transaction = client.begin().store(TidemarkClient.ROOT_OID, new byte[1]);
@@ -331,8 +315,6 @@ class RestoreTest {
         transaction.vote();
       }
       paused.set(true);
-      // Exceeds the client's minimum interval between readings, as a real pause does.
-      Thread.sleep(150);
       laterTid = twoPhase ? transaction.finish() : transaction.commit();
     }
     Instant timeDuringPause = Instant.now();
@@ -460,8 +442,8 @@ class RestoreTest {
     TidemarkClientBuilder builder = createServer(restored);
     InstantSource clock = InstantSource.fixed(Instant.now().plus(Duration.ofHours(1)));
 
-    try (TidemarkServer _ = startServerWithoutClockReadings(otherCluster, clock);
-        TidemarkServer _ = startServerWithoutClockReadings(restored, clock);
+    try (TidemarkServer _ = startServer(otherCluster, clock);
+        TidemarkServer _ = startServer(restored, clock);
         TidemarkClient otherClient = otherBuilder.connect();
         TidemarkClient client = builder.connect()) {
       long otherTid = storeRoot(otherClient);
@@ -481,25 +463,20 @@ class RestoreTest {
 
   /** Commits in one tick get equal TIDs. The clock is ahead of the TIDs that a restore skips. */
   private static TidemarkServer startServerWithCoarseClock(Path directory) throws IOException {
-    return startServerWithoutClockReadings(
+    return startServer(
         directory,
         InstantSource.tick(
             InstantSource.offset(InstantSource.system(), Duration.ofHours(1)),
             Duration.ofMillis(250)));
   }
 
-  /** Starts a server that gets no {@code ClockReading}, as with clients of version 0.2. */
-  private static TidemarkServer startServerWithoutClockReadings(Path directory, InstantSource clock)
+  private static TidemarkServer startServer(Path directory, InstantSource clock)
       throws IOException {
-    return startServer(directory, clock, (_, _) -> Optional.empty());
-  }
-
-  private interface ClockReadingFilter {
-    Optional<Message.ClockReading> filterReading(long requestId, Message.ClockReading reading);
+    return startServer(directory, clock, () -> 0);
   }
 
   private static TidemarkServer startServer(
-      Path directory, InstantSource clock, ClockReadingFilter filter) throws IOException {
+      Path directory, InstantSource clock, LongSupplier clientLeadMicros) throws IOException {
     TidemarkServer server =
         TidemarkServer.start(
             ServerConfig.read(
@@ -509,7 +486,7 @@ class RestoreTest {
               @Override
               public ConnectionHandler accept(
                   Connection connection, Function<Connection, ConnectionHandler> core) {
-                return filterClockReadings(core.apply(connection), filter);
+                return shiftClientTimes(core.apply(connection), clientLeadMicros);
               }
 
               @Override
@@ -521,18 +498,34 @@ class RestoreTest {
     return server;
   }
 
-  private static ConnectionHandler filterClockReadings(
-      ConnectionHandler handler, ClockReadingFilter filter) {
+  private static ConnectionHandler shiftClientTimes(
+      ConnectionHandler handler, LongSupplier leadMicros) {
     return new ConnectionHandler() {
       @Override
       public void onMessage(long requestId, Message message) {
-        if (message instanceof Message.ClockReading reading) {
-          filter
-              .filterReading(requestId, reading)
-              .ifPresent(filtered -> handler.onMessage(requestId, filtered));
-        } else {
-          handler.onMessage(requestId, message);
-        }
+        handler.onMessage(
+            requestId,
+            switch (message) {
+              case Message.Finish finish ->
+                  new Message.Finish(
+                      finish.commitId(), finish.clientMicros() + leadMicros.getAsLong());
+              case Message.Vote vote ->
+                  new Message.Vote(
+                      vote.commitId(),
+                      vote.snapshotTid(),
+                      vote.writes(),
+                      vote.checkedOids(),
+                      vote.checkedTids(),
+                      vote.addedReferences(),
+                      vote.danglingAllowed(),
+                      vote.clientName(),
+                      vote.label(),
+                      vote.metadata(),
+                      vote.reservationId(),
+                      vote.finish(),
+                      vote.clientMicros() + leadMicros.getAsLong());
+              default -> message;
+            });
       }
 
       @Override

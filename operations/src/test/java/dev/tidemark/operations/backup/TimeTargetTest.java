@@ -10,7 +10,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,7 +23,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 class TimeTargetTest {
   @TempDir Path directory;
 
-  /** The commits have the TIDs 1, 2 and so on; 0 is an unknown time, and a/b a disputed one. */
+  /**
+   * The commits have the TIDs 1, 2 and so on; 0 is an unknown time, a/b a disputed one, and a@b has
+   * the client's time b.
+   */
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -46,18 +51,29 @@ class TimeTargetTest {
           time that the clock passed twice  | 100 500 200 300             | 250 |
           after a clock that was behind     | 500 200 800 900             | 850 | 3
           skew between two primaries        | 100 201 200 300             | 250 | 3
+          client agrees                     | 100@101 200@201 300@299     | 200 | 2
+          between server and client         | 100 200@260 300             | 250 |
+          between client and server         | 100 260@200 300             | 250 |
+          beside a client that differs      | 100 200@220 300             | 250 | 2
+          later client shares a slow clock  | 100 200@260 210@210 300     | 250 |
+          later client disputes earlier     | 100 300@300 310@200 400     | 250 |
+          client confirms the earlier time  | 100 200/99999@200 400       | 250 | 2
+          client confirms the later time    | 100 200/99999@99999 400     | 250 |
+          restore shares a slow client      | 100 99999@200 99999@300     | 250 |
           """)
   void findsTheLastCommitOrRefuses(
       String name, String times, long targetSeconds, Long expectedTid) {
     TimeTarget target = new TimeTarget(toMicros(targetSeconds), toMicros(10_000));
     long tid = 0;
     for (String time : times.split(" ", -1)) {
-      String[] values = time.split("/", -1);
+      String[] clocks = time.split("@", -1);
+      String[] values = clocks[0].split("/", -1);
       target.addCommit(
           ++tid,
           new CommitTime(
               toMicros(Long.parseLong(values[0])),
-              toMicros(Long.parseLong(values[values.length - 1]))));
+              toMicros(Long.parseLong(values[values.length - 1]))),
+          clocks.length == 1 ? 0 : toMicros(Long.parseLong(clocks[1])));
     }
 
     if (expectedTid == null) {
@@ -67,14 +83,51 @@ class TimeTargetTest {
     }
   }
 
+  /**
+   * Commits happen every 100 s. In each, the server or the client has the correct time; the other
+   * clock and that of the restore have any error.
+   */
+  @Test
+  void oneCorrectClockForEachCommitGivesTheRightStateOrARefusal() {
+    long[] errorSeconds = {0, 0, 0, 0, 8, -8, 150, -150, 259_200, -259_200};
+    long startSeconds = 1_000_000;
+    Random random = new Random(57);
+    LongSupplier error = () -> errorSeconds[random.nextInt(errorSeconds.length)];
+    int restoreCount = 0;
+    for (int trial = 0; trial < 20_000; trial++) {
+      long expectedTid = random.nextInt(1, 5);
+      TimeTarget target =
+          new TimeTarget(
+              toMicros(startSeconds + 100 * expectedTid + random.nextInt(2, 99)),
+              toMicros(startSeconds + 1000 + error.getAsLong()));
+      for (long tid = 1; tid <= 5; tid++) {
+        long seconds = startSeconds + 100 * tid;
+        boolean serverCorrect = random.nextBoolean();
+        long serverSeconds = seconds + (serverCorrect ? 0 : error.getAsLong());
+        long steppedSeconds = serverSeconds + (serverCorrect ? 0 : error.getAsLong());
+        target.addCommit(
+            tid,
+            new CommitTime(toMicros(serverSeconds), toMicros(steppedSeconds)),
+            toMicros(seconds + (serverCorrect ? error.getAsLong() : 0)));
+      }
+      try {
+        assertThat(target.findTid()).as("trial %s", trial).isEqualTo(expectedTid);
+        restoreCount++;
+      } catch (CommandException refusal) {
+        assertThat(refusal).hasMessageContaining("A TID can be given instead");
+      }
+    }
+    assertThat(restoreCount).isGreaterThan(2000);
+  }
+
   @Test
   void clockThatIsTwoDaysSlowDoesNotSelectALaterCommit() {
     long lagMicros = TimeUnit.DAYS.toMicros(2);
     TimeTarget target = new TimeTarget(toMicros(250), toMicros(10_000));
-    target.addCommit(1, CommitTime.createExact(toMicros(100)));
-    // A client has supplied the correct times as alternatives.
-    target.addCommit(2, new CommitTime(toMicros(200), toMicros(200) + lagMicros, true));
-    target.addCommit(3, new CommitTime(toMicros(300), toMicros(300) + lagMicros, true));
+    target.addCommit(1, CommitTime.createExact(toMicros(100)), 0);
+    // Release 0.3 recorded a client's time as the alternative.
+    target.addCommit(2, new CommitTime(toMicros(200), toMicros(200) + lagMicros, true), 0);
+    target.addCommit(3, new CommitTime(toMicros(300), toMicros(300) + lagMicros, true), 0);
 
     assertThat(catchThrowable(target::findTid))
         .as("a target two days before the second commit")
@@ -85,8 +138,8 @@ class TimeTargetTest {
   void clientsLowerBoundDoesNotDateACommitOfAServerThatIsDaysAhead() {
     long leadMicros = TimeUnit.DAYS.toMicros(3);
     TimeTarget target = new TimeTarget(toMicros(250), toMicros(10_000));
-    target.addCommit(1, new CommitTime(toMicros(260) + leadMicros, toMicros(200), true));
-    target.addCommit(2, new CommitTime(toMicros(360) + leadMicros, toMicros(300), true));
+    target.addCommit(1, new CommitTime(toMicros(260) + leadMicros, toMicros(200), true), 0);
+    target.addCommit(2, new CommitTime(toMicros(360) + leadMicros, toMicros(300), true), 0);
 
     assertThatThrownBy(target::findTid).hasMessageContaining("a clock was wrong");
   }

@@ -83,10 +83,13 @@ final class FieldReader {
   }
 
   String getString() {
-    ByteBuffer bytes = ByteBuffer.wrap(getBytes(MAX_STRING_BYTES));
+    return decodeString(getBytes(MAX_STRING_BYTES));
+  }
+
+  static String decodeString(byte[] bytes) {
     try {
       // Replacement characters would make a forwarded string longer than the limit.
-      return StandardCharsets.UTF_8.newDecoder().decode(bytes).toString();
+      return StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
     } catch (CharacterCodingException _) {
       throw new MalformedFrameException("A string is not valid UTF-8");
     }

@@ -1,6 +1,5 @@
 package dev.tidemark.protocol.wire;
 
-import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -25,25 +24,6 @@ public final class FrameReader {
   public FrameReader(int maxFrameBytes, ReassemblyBudget budget) {
     this.maxFrameBytes = maxFrameBytes;
     this.budget = budget;
-  }
-
-  /** Consumes and checks the preamble; returns false if it has not arrived completely. */
-  public static boolean readPreamble(ByteBuffer input) {
-    if (input.remaining() < Frames.PREAMBLE_BYTES) {
-      return false;
-    }
-    if (input.getInt() != Frames.MAGIC) {
-      throw new MalformedFrameException(
-          "The remote end does not speak the Tidemark protocol, or only one end uses TLS");
-    }
-    int version = Short.toUnsignedInt(input.getShort());
-    if (version != Frames.VERSION) {
-      throw new MalformedFrameException(
-          ErrorCode.UNSUPPORTED_VERSION,
-          "Protocol version %s is not supported; expected version %s. Use the same release of Tidemark for servers, clients and commands"
-              .formatted(version, Frames.VERSION));
-    }
-    return true;
   }
 
   /**

@@ -39,7 +39,7 @@ public final class FrameWriter {
 
   /** Creates a writer whose first bytes are the preamble. */
   public FrameWriter() {
-    fields.buffer.putInt(Frames.MAGIC).putShort((short) Frames.VERSION);
+    Preamble.write(fields.buffer);
   }
 
   /**

@@ -6,16 +6,15 @@ import dev.tidemark.protocol.Limits;
  * The layout of a connection's bytes, the same in both directions. Integers are big-endian.
  *
  * <pre>
- * stream:   "TDMK"  version:2  frame ...
+ * stream:   {@link Preamble}  frame ...
  * frame:    length:4 (of what follows)  requestId:8  message
- * message:  type:1  fields
+ * message:  type:1  fields  {@link TaggedFields}
  * chunk:    a message of type CHUNK with the fields  lane:1  last:1  bytes
  * </pre>
  *
  * The chunks of one lane concatenate to one bulk message. All but the last are full.
  */
 public final class Frames {
-  public static final int VERSION = 2;
 
   /** The longest frame that a server accepts. */
   public static final int MAX_FRAME_BYTES_TO_SERVER = 128 << 10;
@@ -29,8 +28,6 @@ public final class Frames {
   /** The longest chunked message: the largest commit with its per-object fields. */
   public static final int MAX_MESSAGE_BYTES = Limits.MAX_COMMIT_BYTES + (96 << 20);
 
-  static final int MAGIC = 0x54444d4b;
-  static final int PREAMBLE_BYTES = Integer.BYTES + Short.BYTES;
   public static final int CHUNK_BYTES = 64 << 10;
 
   /** The number of chunked messages that may be in progress in one direction. */

@@ -7,7 +7,7 @@ import dev.tidemark.protocol.OidRange;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The fields of an {@link Identity}, which is a message and also part of a welcome. */
+/** The fixed fields of an {@link Identity}, which is a message and also part of a welcome. */
 final class IdentityCodec {
   private static final int ANCESTOR_BYTES = 48;
   private static final int MAX_SERVER_ADDRESSES = 1024;

@@ -25,6 +25,7 @@ import dev.tidemark.protocol.Message.FoundTid;
 import dev.tidemark.protocol.Message.Goodbye;
 import dev.tidemark.protocol.Message.Hello;
 import dev.tidemark.protocol.Message.Identify;
+import dev.tidemark.protocol.Message.Identity;
 import dev.tidemark.protocol.Message.Invalidations;
 import dev.tidemark.protocol.Message.KeepAlive;
 import dev.tidemark.protocol.Message.ListOids;
@@ -49,6 +50,7 @@ import dev.tidemark.protocol.Message.Voted;
 import dev.tidemark.protocol.Message.Welcome;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
+import dev.tidemark.protocol.wire.TaggedFields.Tag;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -73,10 +75,8 @@ final class MessageDecoder {
   /** Decodes the rest of {@code in}. */
   static Message decode(MessageType type, FieldReader in) {
     Message message = decodeFields(type, in);
-    if (in.getRemainingBytes() != 0) {
-      throw new MalformedFrameException(
-          in.getRemainingBytes() + " bytes follow the " + type + " message");
-    }
+    // Skips the tagged fields of a message for which this release knows none.
+    var _ = TaggedFields.read(in);
     return message;
   }
 
@@ -84,13 +84,17 @@ final class MessageDecoder {
     return switch (type) {
       case GOODBYE -> new Goodbye(in.getEnum(ERROR_CODES), in.getString());
       case CHUNK -> throw new MalformedFrameException("A chunked message contains a chunk");
-      case HELLO -> new Hello(in.getString(), in.getBoolean() ? in.getPosition() : null);
+      case HELLO ->
+          new Hello(
+              in.getString(),
+              in.getBoolean() ? in.getPosition() : null,
+              TaggedFields.read(in).getString(Tag.PRODUCT_VERSION));
       case CONTROL_HELLO -> new ControlHello(in.getString(), in.getNullableUuid());
       case WELCOME ->
           new Welcome(
               in.getEnum(VERDICTS), in.getPosition(), IdentityCodec.decode(in), in.getLong());
       case IDENTIFY -> new Identify();
-      case IDENTITY -> IdentityCodec.decode(in);
+      case IDENTITY -> decodeIdentity(in);
       case FIND_TID -> new FindTid(in.getLong());
       case FOUND_TID -> new FoundTid(in.getLong());
       case INVALIDATIONS -> decodeInvalidations(in);
@@ -98,8 +102,7 @@ final class MessageDecoder {
           new ChangeSummary(
               in.getLong(), in.getLong(), in.getUuid(), in.getBytes(), in.getBoolean());
       case PING -> new Ping(in.getLong(), in.getLong(), in.getLong(), in.getBoolean());
-      case PONG -> new Pong(in.getLong());
-      case CLOCK_READING -> new Message.ClockReading(in.getLong(), in.getLong());
+      case PONG -> new Pong(in.getLong(), TaggedFields.read(in).getLong(Tag.CLAIMED_OID, 0));
       case DEGRADED -> new Message.Degraded();
       case KEEP_ALIVE -> new KeepAlive();
       case LOAD -> new Load(in.getLong(), in.getLongs(MAX_ELEMENTS));
@@ -119,7 +122,8 @@ final class MessageDecoder {
       case READ_CHANGES -> new ReadChanges(in.getLong());
       case CHANGES -> new Changes(decodeInvalidations(in));
       case VOTE -> decodeVote(in);
-      case FINISH -> new Finish(in.getCommitId());
+      case FINISH ->
+          new Finish(in.getCommitId(), TaggedFields.read(in).getLong(Tag.CLIENT_MICROS, 0));
       case RENEW_VOTE -> new RenewVote(in.getCommitId());
       case ABORT -> new Abort(in.getCommitId());
       case QUERY_OUTCOME -> new QueryOutcome(in.getCommitId());
@@ -144,7 +148,8 @@ final class MessageDecoder {
               in.getLong(),
               in.getLong(),
               in.getLong(),
-              in.getLong());
+              in.getLong(),
+              (int) TaggedFields.read(in).getLong(Tag.MAX_FORMAT_LEVEL, 0));
       case BARRIER_PROPOSED -> new BarrierProposed(in.getLong());
       case VOTED -> new Voted(in.getLong());
       case SAVED -> new Saved(in.getLong());
@@ -159,6 +164,15 @@ final class MessageDecoder {
       case ADMIN_REQUEST -> new AdminRequest(in.getString(), in.getBytes());
       case ADMIN_REPLY -> new AdminReply(in.getBytes());
     };
+  }
+
+  private static Identity decodeIdentity(FieldReader in) {
+    Identity identity = IdentityCodec.decode(in);
+    return new Identity(
+        identity.cluster(),
+        identity.standalone(),
+        identity.serverAddresses(),
+        (int) TaggedFields.read(in).getLong(Tag.SENDER_INDEX, Identity.NO_INDEX));
   }
 
   private static Invalidations decodeInvalidations(FieldReader in) {
@@ -206,6 +220,7 @@ final class MessageDecoder {
         in.getString(),
         in.getBytes(Limits.MAX_METADATA_BYTES),
         in.getLong(),
-        in.getBoolean());
+        in.getBoolean(),
+        TaggedFields.read(in).getLong(Tag.CLIENT_MICROS, 0));
   }
 }

@@ -48,10 +48,13 @@ import dev.tidemark.protocol.Message.Voted;
 import dev.tidemark.protocol.Message.Welcome;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
+import dev.tidemark.protocol.wire.TaggedFields.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Writes a message as its type byte and its record's fields, in declaration order. */
+/**
+ * Writes a message as its type byte, its fixed fields in declaration order, and its tagged ones.
+ */
 final class MessageEncoder {
   /** The most bytes that a write or a version takes beside its envelope. */
   private static final int OBJECT_OVERHEAD_BYTES = 3 * Long.BYTES + Integer.BYTES;
@@ -106,11 +109,10 @@ final class MessageEncoder {
               .putLong(m.watermark())
               .putLong(m.oldestSnapshotTid())
               .putBoolean(m.urgent());
-      case Message.ClockReading m ->
-          out.putEnum(MessageType.CLOCK_READING)
-              .putLong(m.wallMicros())
-              .putLong(m.monotonicNanos());
-      case Pong m -> out.putEnum(MessageType.PONG).putLong(m.sendNanos());
+      case Pong m -> {
+        out.putEnum(MessageType.PONG).putLong(m.sendNanos());
+        TaggedFields.putLong(out, Tag.CLAIMED_OID, m.claimedOid(), 0);
+      }
       case Hello m -> encodeHello(m, out.putEnum(MessageType.HELLO));
       case ControlHello m ->
           out.putEnum(MessageType.CONTROL_HELLO).putString(m.name()).putNullableUuid(m.clusterId());
@@ -120,7 +122,10 @@ final class MessageEncoder {
         out.putLong(m.maxSnapshotAgeMillis());
       }
       case Identify _ -> out.putEnum(MessageType.IDENTIFY);
-      case Identity m -> IdentityCodec.encode(m, out.putEnum(MessageType.IDENTITY));
+      case Identity m -> {
+        IdentityCodec.encode(m, out.putEnum(MessageType.IDENTITY));
+        TaggedFields.putLong(out, Tag.SENDER_INDEX, m.senderIndex(), Identity.NO_INDEX);
+      }
       case FindTid m -> out.putEnum(MessageType.FIND_TID).putLong(m.minimumTid());
       case FoundTid m -> out.putEnum(MessageType.FOUND_TID).putLong(m.tid());
       case Goodbye m -> out.putEnum(MessageType.GOODBYE).putEnum(m.code()).putString(m.reason());
@@ -148,7 +153,10 @@ final class MessageEncoder {
       case AuditResult m -> out.putEnum(MessageType.AUDIT_RESULT).putLongs(m.mismatchedOids());
       case ReadChanges m -> out.putEnum(MessageType.READ_CHANGES).putLong(m.afterTid());
       case Changes m -> encodeInvalidations(m.batch(), out.putEnum(MessageType.CHANGES));
-      case Finish m -> out.putEnum(MessageType.FINISH).putCommitId(m.commitId());
+      case Finish m -> {
+        out.putEnum(MessageType.FINISH).putCommitId(m.commitId());
+        TaggedFields.putLong(out, Tag.CLIENT_MICROS, m.clientMicros(), 0);
+      }
       case RenewVote m -> out.putEnum(MessageType.RENEW_VOTE).putCommitId(m.commitId());
       case Abort m -> out.putEnum(MessageType.ABORT).putCommitId(m.commitId());
       case QueryOutcome m -> out.putEnum(MessageType.QUERY_OUTCOME).putCommitId(m.commitId());
@@ -167,15 +175,17 @@ final class MessageEncoder {
               .putLong(m.requiredTid());
       case AllocateOids m ->
           out.putEnum(MessageType.ALLOCATE_OIDS).putInt(m.count()).putLong(m.minimumOid());
-      case Barrier m ->
-          out.putEnum(MessageType.BARRIER)
-              .putInt(m.memberId())
-              .putLong(m.nonce())
-              .putLong(m.oldestSnapshotTid())
-              .putLong(m.availableBytes())
-              .putLong(m.heapBytes())
-              .putLong(m.wallMicros())
-              .putLong(m.clusterMicros());
+      case Barrier m -> {
+        out.putEnum(MessageType.BARRIER)
+            .putInt(m.memberId())
+            .putLong(m.nonce())
+            .putLong(m.oldestSnapshotTid())
+            .putLong(m.availableBytes())
+            .putLong(m.heapBytes())
+            .putLong(m.wallMicros())
+            .putLong(m.clusterMicros());
+        TaggedFields.putLong(out, Tag.MAX_FORMAT_LEVEL, m.maxFormatLevel(), 0);
+      }
       case BarrierProposed m ->
           out.putEnum(MessageType.BARRIER_PROPOSED).putLong(m.clusterMicros());
       case Voted m -> out.putEnum(MessageType.VOTED).putLong(m.timeoutMillis());
@@ -213,6 +223,7 @@ final class MessageEncoder {
     if (position != null) {
       out.putPosition(position);
     }
+    TaggedFields.putString(out, Tag.PRODUCT_VERSION, hello.productVersion());
   }
 
   private static void encodeInvalidations(Invalidations batch, FieldWriter out) {
@@ -246,5 +257,6 @@ final class MessageEncoder {
     out.putLongs(vote.addedReferences()).putBoolean(vote.danglingAllowed());
     out.putString(vote.clientName()).putString(vote.label()).putBytes(vote.metadata());
     out.putLong(vote.reservationId()).putBoolean(vote.finish());
+    TaggedFields.putLong(out, Tag.CLIENT_MICROS, vote.clientMicros(), 0);
   }
 }

@@ -2,7 +2,6 @@ package dev.tidemark.protocol.wire;
 
 /** The type byte of a frame. The wire carries the ordinal: within one version, append only. */
 enum MessageType {
-  /** Keeps its number and layout in every protocol version, so that it can report a mismatch. */
   GOODBYE,
   CHUNK,
   HELLO,
@@ -47,6 +46,5 @@ enum MessageType {
   FETCHED,
   LIST_OIDS,
   OID_LIST,
-  DEGRADED,
-  CLOCK_READING
+  DEGRADED
 }

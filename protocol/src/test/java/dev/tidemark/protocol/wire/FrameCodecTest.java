@@ -53,6 +53,20 @@ class FrameCodecTest {
   }
 
   @Test
+  void everyMessageMayEndWithUnknownTaggedFields() {
+    for (Message message : SampleMessages.createAll()) {
+      byte[] encoded = FrameFuzzer.encodeMessage(message);
+      ByteBuffer extended = ByteBuffer.allocate(encoded.length + 13).put(encoded);
+      extended.put((byte) 200).putInt(3).put(new byte[3]).put((byte) 255).putInt(0);
+      extended.putInt(0, extended.capacity() - Integer.BYTES);
+
+      assertThat(readMessages(extended.flip()))
+          .map(FrameFuzzer::encodeMessage)
+          .containsExactly(encoded);
+    }
+  }
+
+  @Test
   void shorterMessagesOvertakeAChunkedMessage() {
     AdminReply large = createReply(3_000_000);
     AdminReply medium = createReply(100_000);
@@ -137,7 +151,7 @@ class FrameCodecTest {
       writer.writeChunk();
     }
     ByteBuffer frames = ByteBuffer.wrap(writer.takeBytes());
-    assertThat(FrameReader.readPreamble(frames)).isTrue();
+    assertThat(Preamble.read(frames)).isTrue();
     return frames;
   }
 

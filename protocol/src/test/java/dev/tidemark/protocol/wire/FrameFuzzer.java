@@ -47,7 +47,7 @@ public final class FrameFuzzer {
       writer.writeChunk();
     }
     byte[] frames = writer.takeBytes();
-    return Arrays.copyOfRange(frames, Frames.PREAMBLE_BYTES, frames.length);
+    return Arrays.copyOfRange(frames, Preamble.BYTES, frames.length);
   }
 
   private static List<Message> decodeUntilMalformed(byte[] input) {

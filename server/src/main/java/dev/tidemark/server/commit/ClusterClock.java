@@ -21,8 +21,8 @@ import java.util.function.Supplier;
  * unknown until a majority agrees.
  *
  * <p>A standalone server has no second wall clock. It accepts its own at the start, and a step of
- * it once that has lasted {@link #STANDALONE_STEP_DELAY_MICROS}. {@link ClientClocks} can dispute
- * that time, but never change it.
+ * it once that has lasted {@link #STANDALONE_STEP_DELAY_MICROS}. Each commit also records its
+ * client's time, which a restore compares with the server's.
  *
  * <p>It outlives terms. The commit scheduler owns it.
  */
@@ -51,8 +51,6 @@ public final class ClusterClock {
   private final Supplier<List<Integer>> voterIds;
   private final Map<Integer, Reading> readingsByMemberId = new HashMap<>();
 
-  private final ClientClocks clientClocks = new ClientClocks();
-
   private boolean known;
 
   /** The cluster's time minus {@link #getUptimeMicros}. */
@@ -73,11 +71,6 @@ public final class ClusterClock {
     this.voterIds = voterIds;
   }
 
-  /** Any thread may call it. */
-  public ClientClocks getClientClocks() {
-    return clientClocks;
-  }
-
   public long getWallMicros() {
     return Tids.fromInstant(wallClock.instant());
   }
@@ -94,13 +87,10 @@ public final class ClusterClock {
     long wallOffsetMicros = wallMicros - uptimeMicros;
     if ((known && isWithinTolerance(wallOffsetMicros, offsetMicros))
         || isStandaloneStepDue(uptimeMicros)) {
-      if (!isWithinTolerance(wallOffsetMicros, offsetMicros)) {
-        clientClocks.discardOldReadings(monotonicNanos.getAsLong());
-      }
       known = true;
       offsetMicros = wallOffsetMicros;
       lastAgreementMicros = uptimeMicros;
-      return createCommitTime(wallMicros, wallMicros);
+      return CommitTime.createExact(wallMicros);
     }
     if (!known) {
       return CommitTime.UNKNOWN;
@@ -108,29 +98,20 @@ public final class ClusterClock {
     long micros = uptimeMicros + offsetMicros;
     // Without a second wall clock, a suspended machine and a wrong wall clock look the same.
     boolean confirmed = countAgreeing(listVoterOffsets(uptimeMicros), offsetMicros) > 0;
-    return confirmed ? CommitTime.createExact(micros) : createCommitTime(micros, wallMicros);
+    return confirmed ? CommitTime.createExact(micros) : new CommitTime(micros, wallMicros);
   }
 
   /**
-   * Returns two times that bound {@code micros}, {@code wallMicros} and a disputing client's time.
-   * The first is always {@code micros}, so the time is unknown if that lies between the other two.
-   * A restore may discard the later time only if the earlier one is this server's and no client
-   * disputes it.
+   * Returns the client's time to record for a commit that is proposed now, or 0 for none. The
+   * voters of a replicated cluster check each other's clocks instead.
+   *
+   * @param clientMicros the client's wall clock in a request that arrived at {@code receivedNanos},
+   *     or 0
    */
-  private CommitTime createCommitTime(long micros, long wallMicros) {
-    long nowNanos = monotonicNanos.getAsLong();
-    long clientMicros = clientClocks.findAlternativeMicros(micros, nowNanos);
-    long earliestMicros = Math.min(wallMicros, clientMicros);
-    long latestMicros = Math.max(wallMicros, clientMicros);
-    if (earliestMicros < micros && micros < latestMicros) {
-      return CommitTime.UNKNOWN;
-    }
-    long alternativeMicros = latestMicros > micros ? latestMicros : earliestMicros;
-    boolean disputedByClient =
-        clientMicros > micros
-            || alternativeMicros < wallMicros - TOLERANCE_MICROS
-            || (wallMicros < micros && clientClocks.hasReadingAfter(wallMicros, micros, nowNanos));
-    return new CommitTime(micros, alternativeMicros, disputedByClient);
+  long computeClientMicros(long clientMicros, long receivedNanos) {
+    return clientMicros == 0 || voterIds.get().size() > 1
+        ? 0
+        : clientMicros + TimeUnit.NANOSECONDS.toMicros(monotonicNanos.getAsLong() - receivedNanos);
   }
 
   /**

@@ -101,7 +101,7 @@ final class CommitCoordinator implements PrimaryEndpoint {
     switch (request.getMessage()) {
       case Vote _ -> votes.vote(request.getFootprint(), reply);
       case RenewVote renewal -> votes.renew(renewal.commitId(), reply);
-      case Finish finish -> votes.finish(finish.commitId(), reply);
+      case Finish finish -> votes.finish(finish.commitId(), finish.clientMicros(), reply);
       case Abort abort -> {
         votes.abort(abort.commitId());
         reply.accept(new Done(0));
@@ -209,7 +209,7 @@ final class CommitCoordinator implements PrimaryEndpoint {
     proposer.propose(new Command.Confirm(barrier.memberId(), barrier.nonce()), null);
   }
 
-  /** Logs each heap size once in every term, since a server of version 0.2 keeps none. */
+  /** Logs each member's heap size at its first report in this term, and whenever it changes. */
   private void recordHeap(int memberId, long heapBytes) {
     List<Member> members = context.environment().log().getMembers();
     memory.recordHeap(memberId, heapBytes, members);

@@ -127,7 +127,8 @@ final class MapHandovers {
             LABEL,
             new byte[0],
             0,
-            true);
+            true,
+            0);
     voter.accept(
         Footprint.createFromVote(vote, List.of(), true),
         reply -> onReply(rootOid, handover, reply));

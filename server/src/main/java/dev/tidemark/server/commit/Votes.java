@@ -97,7 +97,7 @@ final class Votes {
     if (earlier != null) {
       // The client repeats a vote whose reply it lost, or that still waits.
       if (vote.finish()) {
-        finish(vote.commitId(), reply);
+        finish(vote.commitId(), vote.clientMicros(), reply);
       } else {
         renew(vote.commitId(), reply);
       }
@@ -147,13 +147,13 @@ final class Votes {
             : createExpiryRefusal());
   }
 
-  void finish(CommitId commitId, Consumer<PrimaryReply> reply) {
+  void finish(CommitId commitId, long clientMicros, Consumer<PrimaryReply> reply) {
     PendingCommit commit = commits.get(commitId);
     if (commit == null) {
       reply.accept(createExpiryRefusal());
     } else if (commit.leaveGranted()) {
       commit.reply = reply;
-      commit.finish();
+      commit.finish(clientMicros, context.scheduler().getNanos());
     } else {
       reply.accept(new OutcomeUnknown());
     }
@@ -194,7 +194,8 @@ final class Votes {
     final VoteResources.Charge charge;
     final LockTable.Request locks;
     final RecentKeys.@Nullable Pin keyPin;
-    long lastRenewalNanos = context.scheduler().getNanos();
+    final long receivedNanos = context.scheduler().getNanos();
+    long lastRenewalNanos = receivedNanos;
     Consumer<PrimaryReply> reply;
     Stage stage = Stage.WAITING;
     boolean blocked;
@@ -254,7 +255,7 @@ final class Votes {
       if (refusal != null) {
         end(refusal);
       } else if (vote.finish()) {
-        finish();
+        finish(vote.clientMicros(), receivedNanos);
       } else {
         grant(waitedNanos);
       }
@@ -358,7 +359,7 @@ final class Votes {
       return true;
     }
 
-    void finish() {
+    void finish(long clientMicros, long requestNanos) {
       stage = Stage.FINISHING;
       charge.recordProposed();
       if (footprint.loggedWrites().isEmpty()) {
@@ -370,6 +371,7 @@ final class Votes {
             footprint.loggedWrites(),
             CommitRecord.EMPTY
                 .withClientName(vote.clientName())
+                .withClientMicros(context.clock().computeClientMicros(clientMicros, requestNanos))
                 .withLabel(vote.label())
                 .withMetadata(vote.metadata())
                 .withAddedReferences(vote.addedReferences()),

@@ -95,7 +95,7 @@ final class RecoveryFence {
       byte[] reply = client.runCommand(QUERY_COMMAND, Json.encode(clusterId));
       return Json.decode(reply, QueryReply.class).successorId();
     } catch (ControlException _) {
-      // The server is unreachable, or of release 0.2.
+      // The server is unreachable.
       return null;
     }
   }

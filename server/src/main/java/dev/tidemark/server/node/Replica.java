@@ -1,7 +1,6 @@
 package dev.tidemark.server.node;
 
 import dev.tidemark.base.io.DurableFiles;
-import dev.tidemark.base.io.FileTrees;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.server.ServerCore;
@@ -77,7 +76,6 @@ public final class Replica implements AutoCloseable {
                 state.writeCheckpoint(nextCheckpoint);
                 if (mirroringStore != null) {
                   mirroringStore.setCheckpointTid(nextCheckpoint.getLastCommitTid());
-                  FileTrees.deleteTree(state.getNodeCopiesDirectory());
                 }
               },
               node.diskSpace(),

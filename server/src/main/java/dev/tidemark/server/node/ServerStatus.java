@@ -19,7 +19,7 @@ import java.util.function.Function;
  *
  * @param serving whether it has recently confirmed that it is current, and takes clients
  * @param verified whether it counts toward quorums and needs no store copy
- * @param degraded whether it asks its clients to move; a server of release 0.2 omits it
+ * @param degraded whether it asks its clients to move
  * @param appliedIndex the last entry of the replicated log that it has applied
  * @param horizonTid the oldest readable snapshot
  * @param historySeconds how far back {@code horizonTid} reaches, not counting downtime

@@ -32,13 +32,6 @@ public record StateDirectory(Disk disk, Path path) {
     return path.resolve("node-mirror");
   }
 
-  /**
-   * Returns a directory that only development builds of 0.3 wrote, and that a checkpoint deletes.
-   */
-  Path getNodeCopiesDirectory() {
-    return path.resolve("node-copies");
-  }
-
   public Path getCheckpointFile() {
     return path.resolve("checkpoint");
   }

@@ -1,5 +1,6 @@
 package dev.tidemark.server.node;
 
+import dev.tidemark.protocol.ProductVersion;
 import dev.tidemark.server.DiskSpace;
 import dev.tidemark.server.ServerCore;
 import dev.tidemark.server.command.Json;
@@ -44,7 +45,7 @@ final class StatusCommands {
     return new ServerStatus(
         node.config().getSelf().id(),
         state.getDatabaseId(),
-        ProductVersion.read(),
+        ProductVersion.CURRENT,
         TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos),
         core.isPrimary(),
         core.isServing(),

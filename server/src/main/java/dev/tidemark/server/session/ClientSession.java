@@ -63,7 +63,6 @@ final class ClientSession extends Session {
   private final SessionGroup group;
   private final Hello hello;
   private final LoadPredictor predictor;
-  private final ClientNotices notices;
   private final long helloRound;
   private final Deque<PendingPing> pings = new ArrayDeque<>();
   private @Nullable InvalidationCursor cursor;
@@ -79,7 +78,6 @@ final class ClientSession extends Session {
     this.group = group;
     this.hello = hello;
     this.predictor = new LoadPredictor(context);
-    this.notices = new ClientNotices(connection, context);
     this.helloRound = context.barriers().request(true);
     this.lastPingNanos = getNanos();
     this.lastStreamNanos = lastPingNanos;
@@ -124,7 +122,6 @@ final class ClientSession extends Session {
       case FindTid(long minimumTid) ->
           answerFromChangeLog(
               requestId, () -> new FoundTid(context.catchUpReader().findTid(minimumTid)));
-      case Message.ClockReading reading -> notices.recordClockReading(requestId, reading);
       case Barrier _ -> closeOnUnexpected(message);
       case Vote vote when vote.snapshotTid() > sentTid || vote.commitId().baseTid() > sentTid ->
           connection.send(
@@ -133,9 +130,6 @@ final class ClientSession extends Session {
       case PrimaryRequest request -> {
         boolean readOnly = request.equals(AllocateOids.QUERY);
         if (checkRole(requestId, readOnly ? Role.READ : Role.WRITE)) {
-          if (request instanceof Vote vote) {
-            notices.recordVote(vote, sentTid);
-          }
           context.router().submit(request, openRequest(requestId));
         }
       }
@@ -209,7 +203,6 @@ final class ClientSession extends Session {
 
   private void onPing(Ping ping) {
     lastPing = ping;
-    notices.recordPing(ping, getNeededTid());
     // A snapshot under this ping's lease includes every commit that is published now.
     pinnedTid = Math.min(ping.oldestSnapshotTid(), context.tail().getLastTid());
     lastPingNanos = getNanos();
@@ -240,8 +233,8 @@ final class ClientSession extends Session {
       answered = pings.removeFirst();
     }
     if (answered != null) {
-      notices.sendDueNotices(stream, confirmation.tid());
-      stream.sendAfter(confirmation.tid(), 0, new Pong(answered.sendNanos()));
+      stream.sendAfter(
+          confirmation.tid(), 0, new Pong(answered.sendNanos(), context.claimedOid().getAsLong()));
       waitingSinceNanos = getNanos();
     }
     if (urgent) {
@@ -371,6 +364,7 @@ final class ClientSession extends Session {
   ClientStatus getStatus() {
     return new ClientStatus(
         hello.clientName(),
+        hello.productVersion(),
         connection.getRemoteAddress(),
         cursor == null ? 0 : cursor.getSentTid(),
         lastPing.watermark(),

@@ -3,8 +3,14 @@ package dev.tidemark.server.session;
 /**
  * One connected client.
  *
+ * @param version the release of its library
  * @param sentTid the last invalidation written to its socket
  * @param watermark the last one that it reported as applied
  */
 public record ClientStatus(
-    String name, String address, long sentTid, long watermark, long oldestSnapshotTid) {}
+    String name,
+    String version,
+    String address,
+    long sentTid,
+    long watermark,
+    long oldestSnapshotTid) {}

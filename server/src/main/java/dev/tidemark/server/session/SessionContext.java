@@ -3,14 +3,13 @@ package dev.tidemark.server.session;
 import dev.tidemark.protocol.Message.Identity;
 import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.Member;
-import dev.tidemark.replication.ReplicatedLog;
 import dev.tidemark.server.ServerCounters;
 import dev.tidemark.server.ServerEnvironment;
 import dev.tidemark.server.ServerSettings;
-import dev.tidemark.server.commit.ClientClocks;
 import dev.tidemark.server.commit.PrimaryRouter;
 import dev.tidemark.server.state.ChangeTail;
 import dev.tidemark.server.state.ReplicatedState;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -32,24 +31,15 @@ public record SessionContext(
     SessionBudgets budgets,
     LargeRecords largeRecords,
     SuccessorTable successors,
-    ClientClocks clientClocks,
     LongSupplier claimedOid,
     AtomicInteger clientCount,
     ServerCounters counters) {
   Identity createIdentity() {
-    ReplicatedLog log = environment.log();
+    List<Member> members = environment.log().getMembers();
     return new Identity(
         state.get().getClusterIdentity(),
-        log.getClusterKind() == ClusterKind.STANDALONE,
-        log.getMembers().stream().map(Member::clientAddress).toList());
-  }
-
-  /** Returns this server's index in {@code identity.serverAddresses()}, or -1 for a non-member. */
-  int findOwnAddressIndex(Identity identity) {
-    return environment.log().getMembers().stream()
-        .filter(member -> member.id() == environment.memberId())
-        .mapToInt(member -> identity.serverAddresses().indexOf(member.clientAddress()))
-        .findFirst()
-        .orElse(-1);
+        environment.log().getClusterKind() == ClusterKind.STANDALONE,
+        members.stream().map(Member::clientAddress).toList(),
+        members.stream().map(Member::id).toList().indexOf(environment.memberId()));
   }
 }

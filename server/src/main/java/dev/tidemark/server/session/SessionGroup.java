@@ -7,7 +7,6 @@ import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.ControlHello;
 import dev.tidemark.protocol.Message.Hello;
 import dev.tidemark.protocol.Message.Identify;
-import dev.tidemark.protocol.Message.Identity;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.ConnectionHandler;
@@ -230,13 +229,11 @@ public final class SessionGroup {
       }
     }
 
-    /** With a request ID, a client may ask again to measure the round trip, until the timeout. */
+    /** A client may ask again to measure the round trip, until {@link #HELLO_TIMEOUT_NANOS}. */
     private void sendIdentity(long requestId) {
       if (context.state().get().findClusterId() != null) {
-        Identity identity = context.createIdentity();
-        // A client of version 0.2 ignores the request ID, but would reject an added field.
-        connection.send(context.findOwnAddressIndex(identity) + 1L, identity);
-        if (requestId != 0 && connection.isWritable()) {
+        connection.send(requestId, context.createIdentity());
+        if (connection.isWritable()) {
           connection.flush();
         } else {
           connection.close();

@@ -100,7 +100,8 @@ class MemberGuardTest {
             "",
             new byte[0],
             0,
-            true);
+            true,
+            0);
     return new MemberGuard(store)
         .findRefusal(
             Footprint.createFromVote(vote, List.of(), true),

@@ -50,7 +50,8 @@ class RequestChecksTest {
             "",
             new byte[0],
             0,
-            true),
+            true,
+            0),
         new ArrayList<>());
   }
 }

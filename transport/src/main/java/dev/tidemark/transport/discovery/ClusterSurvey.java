@@ -76,8 +76,10 @@ public final class ClusterSurvey {
     public void onMessage(long requestId, Message message) {
       if (message instanceof Identity identity) {
         tally.recordAnswer(address, identity);
-        if (requestId > 0 && requestId <= identity.serverAddresses().size()) {
-          tally.recordMemberAddress(address, identity.serverAddresses().get((int) requestId - 1));
+        if (identity.senderIndex() >= 0
+            && identity.senderIndex() < identity.serverAddresses().size()) {
+          tally.recordMemberAddress(
+              address, identity.serverAddresses().get(identity.senderIndex()));
         }
         scheduler.schedule(STRAGGLER_TIMEOUT_NANOS, ClusterSurvey.this::reportResult);
         reportResultIfDecided();

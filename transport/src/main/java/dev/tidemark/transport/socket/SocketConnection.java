@@ -10,6 +10,7 @@ import dev.tidemark.protocol.wire.FrameReader;
 import dev.tidemark.protocol.wire.FrameWriter;
 import dev.tidemark.protocol.wire.Frames;
 import dev.tidemark.protocol.wire.MalformedFrameException;
+import dev.tidemark.protocol.wire.Preamble;
 import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.ConnectionHandler;
 import dev.tidemark.transport.tls.CertificateRoles;
@@ -412,7 +413,7 @@ public final class SocketConnection implements Connection {
   }
 
   private void deliverMessages() throws SSLPeerUnverifiedException, CertificateException {
-    if (!preambleReceived && closeReason == null && FrameReader.readPreamble(input)) {
+    if (!preambleReceived && closeReason == null && Preamble.read(input)) {
       remoteRole = tls == null ? Role.SERVER : CertificateRoles.getRemoteRole(tls.getSession());
       preambleReceived = true;
       createHandler();

@@ -6,6 +6,7 @@ import dev.tidemark.protocol.Message.AdminRequest;
 import dev.tidemark.protocol.wire.FrameReader;
 import dev.tidemark.protocol.wire.FrameWriter;
 import dev.tidemark.protocol.wire.Frames;
+import dev.tidemark.protocol.wire.Preamble;
 import dev.tidemark.protocol.wire.ReassemblyBudget;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -53,7 +54,7 @@ final class BlockingEchoServer implements AutoCloseable {
     ByteBuffer input = ByteBuffer.allocate(2 * Frames.MAX_FRAME_BYTES_TO_SERVER);
     try (socket) {
       socket.setTcpNoDelay(true);
-      FrameReader.readPreamble(ByteBuffer.wrap(socket.getInputStream().readNBytes(6)));
+      Preamble.read(ByteBuffer.wrap(socket.getInputStream().readNBytes(Preamble.BYTES)));
       while (true) {
         progressPermit.acquireUninterruptibly();
         progressPermit.release();

@@ -11,6 +11,7 @@ import dev.tidemark.protocol.wire.ByteBuffers;
 import dev.tidemark.protocol.wire.FrameReader;
 import dev.tidemark.protocol.wire.FrameWriter;
 import dev.tidemark.protocol.wire.Frames;
+import dev.tidemark.protocol.wire.Preamble;
 import dev.tidemark.protocol.wire.ReassemblyBudget;
 import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.transport.ConnectionHandler;
@@ -140,7 +141,7 @@ class BufferBudgetTest {
     assertThat(peer.hasReceivedReply()).isTrue();
     assertThat(peer.writableEventCount).isOne();
     FrameReader reader = new FrameReader(Frames.MAX_FRAME_BYTES_TO_CLIENT, new ReassemblyBudget(0));
-    assertThat(FrameReader.readPreamble(peer.reply.flip())).isTrue();
+    assertThat(Preamble.read(peer.reply.flip())).isTrue();
     for (Message expected : messages) {
       assertThat(reader.read(peer.reply))
           .usingRecursiveComparison()
@@ -258,7 +259,7 @@ class BufferBudgetTest {
       FrameReader reader =
           new FrameReader(Frames.MAX_FRAME_BYTES_TO_CLIENT, new ReassemblyBudget(16 << 20));
       ByteBuffer received = reply.duplicate().flip();
-      assertThat(FrameReader.readPreamble(received)).isTrue();
+      assertThat(Preamble.read(received)).isTrue();
       List<Long> requestIds = new ArrayList<>();
       while (reader.read(received) != null) {
         requestIds.add(reader.getRequestId());

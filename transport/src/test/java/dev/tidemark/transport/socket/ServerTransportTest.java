@@ -97,10 +97,10 @@ class ServerTransportTest {
   @ParameterizedTest
   @CsvSource({
     "474554202f20485454502f312e31, does not speak the Tidemark protocol",
-    "54444d4b0001, Protocol version 1 is not supported",
-    "54444d4b00027fffffff, Frame length 2147483647 exceeds the limit",
-    "54444d4b0002000000090000000000000001ee, Unknown MessageType 238",
-    "54444d4b00020000000900000000000000010e, The message ends inside a field"
+    "54444d4b0001, The remote end supports protocol version 1",
+    "54444d4b000300037fffffff, Frame length 2147483647 exceeds the limit",
+    "54444d4b00030003000000090000000000000001ee, Unknown MessageType 238",
+    "54444d4b000300030000000900000000000000010e, The message ends inside a field"
   })
   void badBytesCloseOnlyTheirConnection(String hex, String expectedReason) throws IOException {
     try (ControlClient other = ControlClient.connect(address, TIMEOUT);
@@ -211,7 +211,7 @@ class ServerTransportTest {
           });
       while (sockets.size() < connectionCount) {
         sockets.add(new Socket(InetAddress.getLoopbackAddress(), port));
-        sockets.getLast().getOutputStream().write(HexFormat.of().parseHex("54444d4b0002"));
+        sockets.getLast().getOutputStream().write(HexFormat.of().parseHex("54444d4b00030003"));
       }
       // The listener itself closes this last one, so it has accepted all the others by then.
       for (int count = 0; count <= ServerTransport.MAX_EXCESS_CONNECTIONS; count++) {

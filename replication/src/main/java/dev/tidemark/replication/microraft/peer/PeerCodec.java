@@ -1,5 +1,6 @@
 package dev.tidemark.replication.microraft.peer;
 
+import dev.tidemark.protocol.VersionRange;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.ReplicatedLog;
 import dev.tidemark.replication.microraft.peer.PeerMessage.*;
@@ -20,21 +21,24 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * frame:   length:i32 crc32c:i32 body      length counts the checksum and the body
- * hello:   magic:i32 formatLevel:i32 clusterId:uuid member minFormatLevel:i32 processId:i64
- *          membersIndex:i64 members [targetId:i32]
+ * hello:   magic:i32 maxVersion:i32 clusterId:uuid member minVersion:i32 processId:i64
+ *          membersIndex:i64 members targetId:i32
  * message: type:u8 term:i32 fields
  * </pre>
+ *
+ * A hello keeps its layout up to {@code minVersion} in every version. A receiver ignores the bytes
+ * after the fields that it knows, where later releases put tagged fields.
  */
 final class PeerCodec {
   private static final int MAGIC = 0x544d5250; // "TMRP"
 
-  /**
-   * The newest and the oldest level of messages and entries that this release can use. Two servers
-   * connect if their ranges overlap, so a later release can raise the first and roll.
-   */
-  private static final int FORMAT_LEVEL = 2;
+  /** The versions of the messages between peers. Stored formats have their own levels. */
+  private static final VersionRange SUPPORTED_VERSIONS = new VersionRange(3, 3);
 
-  private static final int MIN_FORMAT_LEVEL = 2;
+  /** The hello of version 1 has no {@code minVersion}. */
+  private static final int FIRST_VERSION_WITH_RANGE = 2;
+
+  private static final int NO_TARGET_ID = -1;
 
   private static final int FRAME_HEADER_BYTES = 8;
   private static final int MAX_FRAME_BYTES = 2 * ReplicatedLog.MAX_ENTRY_BYTES;
@@ -57,19 +61,22 @@ final class PeerCodec {
   static ByteBuf encodeHello(
       ByteBufAllocator allocator, UUID clusterId, Hello hello, @Nullable Member target) {
     ByteBuf frame = allocator.ioBuffer().writerIndex(FRAME_HEADER_BYTES);
-    frame.writeInt(MAGIC).writeInt(FORMAT_LEVEL);
+    frame.writeInt(MAGIC).writeInt(SUPPORTED_VERSIONS.max());
     frame.writeLong(clusterId.getMostSignificantBits());
     frame.writeLong(clusterId.getLeastSignificantBits());
     MemberCodec.writeMember(frame, hello.sender());
-    frame.writeInt(MIN_FORMAT_LEVEL).writeLong(hello.processId()).writeLong(hello.membersIndex());
+    frame
+        .writeInt(SUPPORTED_VERSIONS.min())
+        .writeLong(hello.processId())
+        .writeLong(hello.membersIndex());
     frame.writeBytes(MemberCodec.encodeMembers(hello.members()));
-    return finishFrame(target == null ? frame : frame.writeInt(target.id()));
+    return finishFrame(frame.writeInt(target == null ? NO_TARGET_ID : target.id()));
   }
 
-  /** Checks the optional ID that follows a decoded hello in {@code frame}. */
+  /** Checks the ID that follows a decoded hello in {@code frame}. */
   static void checkHelloTarget(ByteBuf frame, int selfId) {
-    int targetId = frame.isReadable() ? frame.readInt() : selfId;
-    if (targetId != selfId) {
+    int targetId = frame.readInt();
+    if (targetId != NO_TARGET_ID && targetId != selfId) {
       throw new CorruptedFrameException(
           "The peer dialed member %s, whose address leads to member %s"
               .formatted(targetId, selfId));
@@ -81,11 +88,9 @@ final class PeerCodec {
     if (frame.readInt() != MAGIC) {
       throw new CorruptedFrameException("The peer is not a Tidemark server");
     }
-    int formatLevel = frame.readInt();
-    if (formatLevel < MIN_FORMAT_LEVEL) {
-      throw new CorruptedFrameException(
-          "The peer has format level %s, and this server needs at least %s; upgrade the peer"
-              .formatted(formatLevel, MIN_FORMAT_LEVEL));
+    int maxVersion = frame.readInt();
+    if (maxVersion < FIRST_VERSION_WITH_RANGE) {
+      checkVersions(new VersionRange(maxVersion, maxVersion));
     }
     UUID peerClusterId = new UUID(frame.readLong(), frame.readLong());
     if (!peerClusterId.equals(clusterId)) {
@@ -93,12 +98,7 @@ final class PeerCodec {
           "The peer belongs to cluster " + peerClusterId + ", this server to cluster " + clusterId);
     }
     Member sender = MemberCodec.readMember(frame);
-    int minFormatLevel = frame.readInt();
-    if (minFormatLevel > FORMAT_LEVEL) {
-      throw new CorruptedFrameException(
-          "The peer needs at least format level %s, and this server has %s; upgrade this server"
-              .formatted(minFormatLevel, FORMAT_LEVEL));
-    }
+    checkVersions(new VersionRange(frame.readInt(), maxVersion));
     return new Hello(sender, frame.readLong(), frame.readLong(), MemberCodec.readMembers(frame));
   }
 
@@ -182,7 +182,7 @@ final class PeerCodec {
               frame.readBoolean(),
               new Admission(frame.readLong(), frame.readLong()),
               Batch.readFrom(frame),
-              readOptionalLong(frame));
+              frame.readLong());
       case MANIFEST -> new Manifest(term, frame.readLong(), CommitPoint.readFrom(frame));
       case APPEND_REPLY ->
           new AppendReply(
@@ -212,8 +212,8 @@ final class PeerCodec {
               frame.readLong(),
               frame.readLong(),
               frame.readLong(),
-              readOptionalLong(frame),
-              frame.isReadable() && frame.readBoolean());
+              frame.readLong(),
+              frame.readBoolean());
       case VOTE_REPLY ->
           new VoteReply(
               term,
@@ -221,16 +221,18 @@ final class PeerCodec {
               frame.readBoolean(),
               frame.readLong(),
               frame.readLong(),
-              frame.isReadable() && frame.readBoolean(),
-              readOptionalLong(frame));
+              frame.readBoolean(),
+              frame.readLong());
       case TIMEOUT_NOW -> new TimeoutNow(term, frame.readInt(), frame.readLong());
       default -> throw new CorruptedFrameException("Unknown message type " + type);
     };
   }
 
-  /** Reads a trailing field that release 0.2 omits. */
-  private static long readOptionalLong(ByteBuf frame) {
-    return frame.isReadable() ? frame.readLong() : 0;
+  private static void checkVersions(VersionRange remote) {
+    String mismatch = SUPPORTED_VERSIONS.findMismatch(remote);
+    if (mismatch != null) {
+      throw new CorruptedFrameException(mismatch);
+    }
   }
 
   private static ByteBuf finishFrame(ByteBuf frame) {

@@ -45,8 +45,7 @@ public sealed interface PeerMessage {
    *
    * @param serial counts the messages to one follower, whose echo of it times the link
    * @param degraded whether the follower is much slower than a majority of the voters
-   * @param unanimousIndex a committed index that every voter has acknowledged; 0 if there is none,
-   *     and from release 0.2
+   * @param unanimousIndex a committed index that every voter has acknowledged; 0 if there is none
    */
   record Append(
       int term,
@@ -101,7 +100,7 @@ public sealed interface PeerMessage {
    *     else 0
    * @param assigneeProcessId the only process that may take it: the one that granted the pre-vote
    * @param unanimousIndex an index that every voter of that time has acknowledged; 0 if the
-   *     candidate knows none, and from release 0.2
+   *     candidate knows none
    * @param exemptsReplica whether {@code unanimousIndex} does not apply to a receiver whose own log
    *     does not make it a voter
    */
@@ -150,10 +149,7 @@ public sealed interface PeerMessage {
     }
   }
 
-  /**
-   * {@code processId} is random for each start of the voter. Release 0.2 does not send {@code
-   * emptyLog} and {@code unanimousIndex}, which then are false and 0.
-   */
+  /** {@code processId} is random for each start of the voter. */
   record VoteReply(
       int term,
       boolean preVote,

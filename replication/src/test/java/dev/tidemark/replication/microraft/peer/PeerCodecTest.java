@@ -15,24 +15,21 @@ import org.junit.jupiter.api.Test;
 
 class PeerCodecTest {
   @Test
-  void unanimousIndexThatTheSenderOmitsIsZero() {
-    Batch batch = new Batch(9, 2, 8, List.of());
-    Append append = new Append(3, 4, 5, false, Admission.NONE, batch, 7);
-    VoteRequest request = new VoteRequest(3, true, true, 2, 9);
-
-    assertThat(decodeTruncated(append, 0)).isEqualTo(append);
-    assertThat(decodeTruncated(append, Long.BYTES))
-        .isEqualTo(new Append(3, 4, 5, false, Admission.NONE, batch));
-    assertThat(decodeTruncated(request.withUnanimousIndex(7, true), Long.BYTES + 1))
-        .isEqualTo(request);
-    assertThat(decodeTruncated(new VoteReply(3, true, true, 4, 5, true, 7), Long.BYTES + 1))
-        .isEqualTo(new VoteReply(3, true, true, 4, 5, false, 0));
+  void fieldsOfALaterReleaseAreIgnored() {
+    for (PeerMessage message :
+        List.of(
+            new Append(3, 4, 5, false, Admission.NONE, new Batch(9, 2, 8, List.of()), 7),
+            new VoteRequest(3, true, true, 2, 9).withUnanimousIndex(7, true),
+            new VoteReply(3, true, true, 4, 5, true, 7))) {
+      assertThat(decodeExtended(message, 0)).isEqualTo(message);
+      assertThat(decodeExtended(message, 13)).isEqualTo(message);
+    }
   }
 
-  private static PeerMessage decodeTruncated(PeerMessage message, int omittedBytes) {
+  private static PeerMessage decodeExtended(PeerMessage message, int addedBytes) {
     ByteBuf frame = PeerCodec.encodeMessage(UnpooledByteBufAllocator.DEFAULT, message);
     try {
-      frame.writerIndex(frame.writerIndex() - omittedBytes);
+      frame.writeZero(addedBytes);
       CRC32C checksum = new CRC32C();
       checksum.update(frame.nioBuffer(8, frame.writerIndex() - 8));
       return PeerCodec.decodeMessage(frame.setInt(4, (int) checksum.getValue()).skipBytes(4));

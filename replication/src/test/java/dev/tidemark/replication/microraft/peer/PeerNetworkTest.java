@@ -30,6 +30,8 @@ import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A listening server, and a socket that plays the peer. */
 class PeerNetworkTest implements PeerNetwork.Handler {
@@ -170,14 +172,15 @@ class PeerNetworkTest implements PeerNetwork.Handler {
     waitUntil("the second message arrives", () -> received.size() == 2);
   }
 
-  @Test
-  void refusesServerOfRelease01() throws IOException {
-    ByteBuf hello = encodeHello(databaseId, peerMember).setInt(12, 1);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void refusesServerOfAnEarlierProtocol(int version) throws IOException {
+    ByteBuf hello = encodeHello(databaseId, peerMember).setInt(12, version);
     CRC32C checksum = new CRC32C();
     checksum.update(hello.nioBuffer(8, hello.writerIndex() - 8));
     hello.setInt(4, (int) checksum.getValue());
     assertThatThrownBy(() -> PeerCodec.decodeHello(hello.skipBytes(4), databaseId))
-        .hasMessageContaining("format level 1");
+        .hasMessageContainingAll(version + ", and this program", "Upgrade the remote end");
     hello.release();
   }
 

@@ -1,0 +1,74 @@
+package dev.tidemark.protocol.wire;
+
+import java.nio.ByteBuffer;
+import java.util.EnumMap;
+import java.util.Map;
+
+/**
+ * The optional fields with which any message may end. A receiver skips those that it does not know,
+ * so adding one needs no new protocol version.
+ *
+ * <pre>
+ * (tag:1  length:4  value) ...     up to the end of the message
+ * </pre>
+ */
+final class TaggedFields {
+  /** The wire carries the ordinal: append only. */
+  enum Tag {
+    PRODUCT_VERSION,
+    SENDER_INDEX,
+    CLAIMED_OID,
+    CLIENT_MICROS,
+    MAX_FORMAT_LEVEL
+  }
+
+  private static final Tag[] TAGS = Tag.values();
+  private static final int MAX_VALUE_BYTES = 16 << 10;
+  private static final TaggedFields NONE = new TaggedFields(Map.of());
+
+  private final Map<Tag, byte[]> values;
+
+  private TaggedFields(Map<Tag, byte[]> values) {
+    this.values = values;
+  }
+
+  /** Appends the field unless {@code value} is {@code absentValue}. */
+  static void putLong(FieldWriter out, Tag tag, long value, long absentValue) {
+    if (value != absentValue) {
+      out.putEnum(tag).putInt(Long.BYTES).putLong(value);
+    }
+  }
+
+  static void putString(FieldWriter out, Tag tag, String value) {
+    out.putEnum(tag).putString(value);
+  }
+
+  /** Reads the rest of the message. */
+  static TaggedFields read(FieldReader in) {
+    if (in.getRemainingBytes() == 0) {
+      return NONE;
+    }
+    Map<Tag, byte[]> values = new EnumMap<>(Tag.class);
+    while (in.getRemainingBytes() > 0) {
+      int tag = in.getUnsignedByte();
+      byte[] value = in.getBytes(MAX_VALUE_BYTES);
+      if (tag < TAGS.length) {
+        values.put(TAGS[tag], value);
+      }
+    }
+    return new TaggedFields(values);
+  }
+
+  long getLong(Tag tag, long absentValue) {
+    byte[] value = values.get(tag);
+    return value == null
+        ? absentValue
+        : new FieldReader(ByteBuffer.wrap(value), value.length).getLong();
+  }
+
+  /** Returns an empty string if the field is absent. */
+  String getString(Tag tag) {
+    byte[] value = values.get(tag);
+    return value == null ? "" : FieldReader.decodeString(value);
+  }
+}
