@@ -32,8 +32,12 @@ final class StaticInitializers {
       client.core.ByteLimit
       client.core.ClusterBinding
       client.core.CommitOperation$Repetition
+      client.core.ErrorRecovery
+      client.core.Handshake
       client.core.Heartbeat
+      client.core.LinkManager
       client.core.LockWaits
+      client.core.MessageDispatcher
       client.core.Operation
       client.core.Rebalancer
       client.core.Refusals$1
@@ -54,6 +58,7 @@ final class StaticInitializers {
       protocol.ObjectKind
       protocol.OidGaps
       protocol.TypedObjects
+      protocol.stream.TransferSink
       protocol.wire.MessageDecoder
       protocol.wire.MessageDecoder$1
       protocol.wire.MessageType

@@ -176,7 +176,7 @@ public final class ClientCore {
   /** Returns the statistics; {@code now} only converts monotonic time for display. */
   public ClientStatistics getStatistics(Instant now) {
     Counters counters = session.counters;
-    Session.Verification last = session.getVerification();
+    LinkManager.Verification last = session.getVerification();
     boolean serving = session.findLeasedGeneration() != null;
     return new ClientStatistics(
         serving,

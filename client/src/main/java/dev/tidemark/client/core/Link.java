@@ -3,7 +3,6 @@ package dev.tidemark.client.core;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.transport.Connection;
-import dev.tidemark.transport.ConnectionHandler;
 import dev.tidemark.transport.Connector;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.HashSet;
@@ -53,25 +52,7 @@ final class Link {
     this.openNanos = session.getNanos();
     this.lockWaits = new LockWaits(session, this);
     this.connection =
-        connector.connect(
-            address,
-            session.scheduler,
-            new ConnectionHandler() {
-              @Override
-              public void onMessage(long requestId, Message message) {
-                session.onMessage(Link.this, requestId, message);
-              }
-
-              @Override
-              public void onReadComplete() {
-                session.flush();
-              }
-
-              @Override
-              public void onClosed(String reason) {
-                session.onLinkClosed(Link.this, reason);
-              }
-            });
+        connector.connect(address, session.scheduler, new MessageDispatcher(session, this));
   }
 
   /** Sends a message that has no reply, or whose reply is part of the stream. */

@@ -1,7 +1,6 @@
 package dev.tidemark.server.session;
 
 import dev.tidemark.protocol.ErrorCode;
-import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.AllocateOids;
@@ -23,11 +22,9 @@ import dev.tidemark.protocol.Message.PrimaryReply;
 import dev.tidemark.protocol.Message.PrimaryRequest;
 import dev.tidemark.protocol.Message.ReadChanges;
 import dev.tidemark.protocol.Message.Refused;
-import dev.tidemark.protocol.Message.Verdict;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Message.Welcome;
 import dev.tidemark.server.state.ImportGuard;
-import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.transport.Connection;
@@ -42,10 +39,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves one client: its handshake, invalidation stream, lease, loads and commits.
+ * Serves one client: its invalidation stream, lease, loads and commits.
  *
- * <p>The handshake waits for a barrier, so that only a current server judges a cache. The {@link
- * #cursor} exists from then on.
+ * <p>The {@link #cursor} exists from the end of the {@link ClientHandshake} on.
  */
 final class ClientSession extends Session {
   private static final int MAX_OPEN_REQUESTS = 1024;
@@ -61,9 +57,8 @@ final class ClientSession extends Session {
   private record PendingPing(long round, long sendNanos) {}
 
   private final SessionGroup group;
-  private final Hello hello;
+  private final ClientHandshake handshake;
   private final LoadPredictor predictor;
-  private final long helloRound;
   private final Deque<PendingPing> pings = new ArrayDeque<>();
   private @Nullable InvalidationCursor cursor;
   private Ping lastPing = new Ping(0, 0, Long.MAX_VALUE, false);
@@ -76,9 +71,8 @@ final class ClientSession extends Session {
   ClientSession(Connection connection, SessionContext context, SessionGroup group, Hello hello) {
     super(connection, context, group.jobs, MAX_OPEN_REQUESTS);
     this.group = group;
-    this.hello = hello;
+    this.handshake = new ClientHandshake(hello, context);
     this.predictor = new LoadPredictor(context);
-    this.helloRound = context.barriers().request(true);
     this.lastPingNanos = getNanos();
     this.lastStreamNanos = lastPingNanos;
     this.waitingSinceNanos = lastPingNanos;
@@ -114,7 +108,11 @@ final class ClientSession extends Session {
       case Audit audit -> {
         long requestBytes = (long) audit.oids().length * CacheAudit.REQUEST_BYTES_PER_OID;
         new CacheAudit(
-                audit, hello.clientName(), context, memory, openRead(requestId, requestBytes))
+                audit,
+                handshake.getClientName(),
+                context,
+                memory,
+                openRead(requestId, requestBytes))
             .startAudit(sentTid);
       }
       case ReadChanges(long afterTid) ->
@@ -220,7 +218,8 @@ final class ClientSession extends Session {
 
   /** Answers what the confirmation covers, and returns whether anything still waits for one. */
   boolean onConfirmed(Barriers.Confirmation confirmation) {
-    long awaitedRound = cursor == null || pings.isEmpty() ? helloRound : pings.getFirst().round();
+    long awaitedRound =
+        cursor == null || pings.isEmpty() ? handshake.getBarrierRound() : pings.getFirst().round();
     if (confirmation.round() < awaitedRound) {
       return true;
     }
@@ -246,31 +245,11 @@ final class ClientSession extends Session {
   }
 
   private InvalidationCursor sendWelcome() {
-    long lastTid = context.tail().getLastTid();
-    ReplicatedState state = context.state().get();
-    HistoryPosition position = hello.position();
-    Verdict verdict = position == null ? Verdict.RESET : state.verifyCache(position);
-    if (position != null
-        && verdict == Verdict.RESUME
-        && !context.catchUpReader().canResumeFrom(position.tid())) {
-      verdict = Verdict.RESET;
-    }
-    if (position == null || verdict != Verdict.RESUME) {
-      position = state.getHistoryPosition(lastTid);
-    }
-    connection.send(
-        0,
-        new Welcome(
-            verdict,
-            position,
-            context.createIdentity(),
-            context
-                .settings()
-                .historyRetention()
-                .plus(context.settings().maxSnapshotAge())
-                .toMillis()));
+    Welcome welcome = handshake.createWelcome();
+    connection.send(0, welcome);
     cursor =
-        new InvalidationCursor(connection, context, group.jobs, position.tid(), this::flushStream);
+        new InvalidationCursor(
+            connection, context, group.jobs, welcome.position().tid(), this::flushStream);
     return cursor;
   }
 
@@ -363,8 +342,8 @@ final class ClientSession extends Session {
 
   ClientStatus getStatus() {
     return new ClientStatus(
-        hello.clientName(),
-        hello.productVersion(),
+        handshake.getClientName(),
+        handshake.getProductVersion(),
         connection.getRemoteAddress(),
         cursor == null ? 0 : cursor.getSentTid(),
         lastPing.watermark(),
