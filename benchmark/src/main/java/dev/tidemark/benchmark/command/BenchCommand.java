@@ -5,9 +5,11 @@ import dev.tidemark.benchmark.publishing.AppendsCommand;
 import dev.tidemark.benchmark.publishing.PublishingCommand;
 import dev.tidemark.benchmark.report.BenchmarkReport;
 import dev.tidemark.benchmark.scenario.AbsenceCommand;
+import dev.tidemark.benchmark.scenario.BatchCommand;
 import dev.tidemark.benchmark.scenario.ContentionCommand;
 import dev.tidemark.benchmark.scenario.FailoverCommand;
 import dev.tidemark.benchmark.scenario.HotNodeCommand;
+import dev.tidemark.benchmark.scenario.OverloadCommand;
 import dev.tidemark.benchmark.scenario.RestartStormCommand;
 import dev.tidemark.benchmark.scenario.RollingRestartCommand;
 import dev.tidemark.benchmark.scenario.SlowClientCommand;
@@ -40,7 +42,9 @@ import picocli.CommandLine.Spec;
       RollingRestartCommand.class,
       FailoverCommand.class,
       AbsenceCommand.class,
-      SlowClientCommand.class
+      SlowClientCommand.class,
+      BatchCommand.class,
+      OverloadCommand.class
     })
 // Picocli sets the fields.
 @SuppressWarnings("NullAway.Init")

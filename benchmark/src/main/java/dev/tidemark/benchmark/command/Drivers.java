@@ -25,7 +25,7 @@ public final class Drivers {
     return new TidemarkDriver(_ -> createBuilder(servers, certificates), cacheDirectory, List::of);
   }
 
-  private static TidemarkClientBuilder createBuilder(String servers, @Nullable Path certificates) {
+  public static TidemarkClientBuilder createBuilder(String servers, @Nullable Path certificates) {
     TidemarkClientBuilder builder = TidemarkClient.builder().servers(servers);
     return certificates == null ? builder : builder.certificates(certificates);
   }

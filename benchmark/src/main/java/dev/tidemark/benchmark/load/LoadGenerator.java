@@ -51,7 +51,7 @@ public final class LoadGenerator {
       long seed) {
     this(
         driver::getServerCpuTimes,
-        new PlannedLoad(fleet, workload),
+        new PlannedLoad(fleet, workload, TransactionType::getRate),
         totalClientCount,
         maxInFlight,
         seed);

@@ -8,7 +8,17 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** Runs a workload's plans on a fleet of recording clients. */
-record PlannedLoad(Fleet fleet, Workload workload) implements LoadTarget {
+public record PlannedLoad(Fleet fleet, Workload workload, Rates rates) implements LoadTarget {
+  /** See {@link LoadTarget#getRate}. */
+  public interface Rates {
+    double getRate(TransactionType type, double scale);
+  }
+
+  @Override
+  public double getRate(TransactionType type, double scale) {
+    return rates.getRate(type, scale);
+  }
+
   @Override
   public int getSize() {
     return fleet.getSize();

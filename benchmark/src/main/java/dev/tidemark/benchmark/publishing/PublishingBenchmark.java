@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
  * options as a picocli mixin: population, warm-up, one period of load for each scale, and check.
  */
 public final class PublishingBenchmark {
-  private static final int MAX_IN_FLIGHT = 20_000;
+  public static final int MAX_IN_FLIGHT = 20_000;
   private static final List<Double> WARM_UP_SHARES = List.of(0.1, 0.25, 0.5, 1.0);
 
   @Mixin private final LoadOptions load = new LoadOptions();

@@ -2,22 +2,16 @@ package dev.tidemark.benchmark.scenario;
 
 import dev.tidemark.benchmark.command.Drivers;
 import dev.tidemark.benchmark.driver.Driver;
+import dev.tidemark.benchmark.load.ChildJvm;
 import dev.tidemark.benchmark.load.Fleet;
 import dev.tidemark.benchmark.load.Population;
 import dev.tidemark.benchmark.workload.Dataset;
 import dev.tidemark.benchmark.workload.TransactionType;
 import dev.tidemark.benchmark.workload.VandelWorkload;
 import dev.tidemark.client.ClientStatistics;
-import dev.tidemark.server.command.Json;
 import dev.tidemark.testkit.checker.HistoryRecorder;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.Writer;
-import java.lang.ProcessBuilder.Redirect;
-import java.lang.management.ManagementFactory;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Future;
@@ -26,71 +20,51 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The clients of a mass return, in a process of their own, so that they share no heap and no thread
- * with the clients whose latency is measured. The process prints {@link #READY}, connects when its
- * input ends, prints a {@link Result}, records some renders and exits.
+ * with the clients whose latency is measured. The process prints {@link Ready}, connects when it
+ * reads a line, prints a {@link Result}, records some renders and exits.
  */
 final class ReturningClients implements AutoCloseable {
   /** The state of the clients once all of them serve. */
   record Result(double longestVerificationSeconds, long cacheResetCount) {}
 
+  /** The process has started. */
+  record Ready(int clientCount) {}
+
   static final String NAME = "returning";
-  private static final String READY = "ready";
   private static final int RENDERS_PER_CLIENT = 20;
 
-  private final Process process;
-  private final BufferedReader output;
+  private final ChildJvm process;
 
   /** Starts the process with this JVM's options, on {@code cpuList} unless that is null. */
   ReturningClients(Testbed testbed, int clientCount, int entryCount, @Nullable String cpuList)
       throws IOException {
-    List<String> command = new ArrayList<>();
-    if (cpuList != null) {
-      command.addAll(List.of("taskset", "-c", cpuList));
-    }
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
-    command.addAll(
-        List.of(
-            ReturningClients.class.getName(),
-            testbed.cluster().getServers(),
-            testbed.cacheDirectory().toString(),
-            testbed.recorder().getDirectory().toString(),
-            Integer.toString(clientCount),
-            Integer.toString(entryCount)));
-    ProcessBuilder builder = new ProcessBuilder(command).redirectError(Redirect.INHERIT);
-    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
-    process = builder.start();
-    output = process.inputReader(StandardCharsets.UTF_8);
-    readLine(READY);
+    process =
+        new ChildJvm(
+            ReturningClients.class,
+            cpuList,
+            List.of(
+                testbed.cluster().getServers(),
+                testbed.cacheDirectory().toString(),
+                testbed.recorder().getDirectory().toString(),
+                Integer.toString(clientCount),
+                Integer.toString(entryCount)));
+    process.readResult(Ready.class);
   }
 
   /** Lets all clients connect at once. The future completes when they serve. */
   Future<Result> connectAll() throws IOException {
-    process.getOutputStream().close();
-    return Testbed.startTask(
-        () -> Json.decode(readLine("{").getBytes(StandardCharsets.UTF_8), Result.class));
+    process.writeLine("connect");
+    return Testbed.startTask(() -> process.readResult(Result.class));
   }
 
   /** Waits until the histories are complete. */
   void awaitExit() throws IOException, InterruptedException {
-    output.transferTo(Writer.nullWriter());
-    if (process.waitFor() != 0) {
-      throw new IOException("The returning clients exited with code " + process.exitValue());
-    }
-  }
-
-  /** Skips other lines, which JVM options can cause. */
-  private String readLine(String prefix) throws IOException {
-    return output
-        .lines()
-        .filter(line -> line.startsWith(prefix))
-        .findFirst()
-        .orElseThrow(() -> new IOException("The returning clients exited without a result"));
+    process.awaitExit();
   }
 
   @Override
   public void close() {
-    process.destroyForcibly();
+    process.close();
   }
 
   static void main(String[] arguments) throws IOException {
@@ -103,8 +77,8 @@ final class ReturningClients implements AutoCloseable {
     Driver driver =
         Testbed.createDriver(
             servers, cacheDirectory, builder -> LargeCaches.configure(builder, entryCount));
-    System.out.println(READY);
-    System.in.readAllBytes();
+    ChildJvm.printResult(new Ready(clientCount));
+    IO.readln();
     try (HistoryRecorder recorder = new HistoryRecorder(Path.of(arguments[2]), false)) {
       List<Future<Fleet>> returns =
           IntStream.range(0, clientCount)
@@ -122,8 +96,7 @@ final class ReturningClients implements AutoCloseable {
                                   Fleet.MIN_CACHE_BYTES)))
               .toList();
       List<Fleet> fleets = returns.stream().map(Testbed::awaitTask).toList();
-      String result = new String(Json.encode(createResult(fleets)), StandardCharsets.UTF_8);
-      System.out.println(result.replace('\n', ' '));
+      ChildJvm.printResult(createResult(fleets));
       runRenders(fleets, Testbed.createWorkload(dataset));
     }
   }

@@ -74,6 +74,22 @@ abstract class ScenarioCommand implements Callable<Integer> {
     options.configure(builder);
   }
 
+  /** Populates {@code cluster} for the {@code vandel} workload, and calls {@link #runScenario}. */
+  ScenarioReport runOnCluster(LocalCluster cluster, WorkDirectory work, Consumer<String> log)
+      throws IOException, InterruptedException {
+    Path caches = work.resolve("caches");
+    Path record = work.resolve("record");
+    Driver driver = Drivers.createForCluster(cluster, caches);
+    ScenarioReport.Builder figures = new ScenarioReport.Builder();
+    Dataset dataset;
+    try (HistoryRecorder recorder = new HistoryRecorder(record, false)) {
+      dataset = Population.populate(driver, recorder, objectCount, sizeFactor, log);
+      VandelWorkload workload = Testbed.createWorkload(dataset);
+      runScenario(new Testbed(cluster, caches, recorder, dataset, workload, log), figures);
+    }
+    return figures.build(Verification.verify(driver, dataset, record, log));
+  }
+
   @Override
   public final Integer call() throws IOException, InterruptedException {
     Options.require(
@@ -89,17 +105,7 @@ abstract class ScenarioCommand implements Callable<Integer> {
     try (WorkDirectory work = new WorkDirectory(null)) {
       LocalCluster cluster =
           work.startCluster(builder -> configureCluster(builder, clusterOptions));
-      Path caches = work.resolve("caches");
-      Path record = work.resolve("record");
-      Driver driver = Drivers.createForCluster(cluster, caches);
-      ScenarioReport.Builder figures = new ScenarioReport.Builder();
-      Dataset dataset;
-      try (HistoryRecorder recorder = new HistoryRecorder(record, false)) {
-        dataset = Population.populate(driver, recorder, objectCount, sizeFactor, log);
-        VandelWorkload workload = Testbed.createWorkload(dataset);
-        runScenario(new Testbed(cluster, caches, recorder, dataset, workload, log), figures);
-      }
-      ScenarioReport report = figures.build(Verification.verify(driver, dataset, record, log));
+      ScenarioReport report = runOnCluster(cluster, work, log);
       output.printResult(report, report::formatText);
       if (report.hasViolation()) {
         work.preserve(log);

@@ -1,5 +1,6 @@
 package dev.tidemark.benchmark.scenario;
 
+import dev.tidemark.benchmark.report.StepReport;
 import dev.tidemark.server.command.Table;
 import dev.tidemark.testkit.checker.CheckResult;
 import java.util.List;
@@ -11,8 +12,9 @@ import org.jspecify.annotations.Nullable;
  * The result of a scenario.
  *
  * @param violations wrong answers that the scenario's own checks found
+ * @param check the check of the {@code vandel} histories, or null for another workload
  */
-record ScenarioReport(List<Figure> figures, List<String> violations, CheckResult check) {
+record ScenarioReport(List<Figure> figures, List<String> violations, @Nullable CheckResult check) {
   /** A measured value. {@code target} and {@code met} are null if it has no target. */
   record Figure(String name, double value, @Nullable String target, @Nullable Boolean met) {}
 
@@ -33,19 +35,28 @@ record ScenarioReport(List<Figure> figures, List<String> violations, CheckResult
       figures.add(new Figure(name, value, "at least " + formatNumber(minimum), value >= minimum));
     }
 
+    /** Adds each limit of the workload, and the steal time, which can invalidate them. */
+    void addLimits(String periodName, StepReport step) {
+      step.limits()
+          .forEach(
+              limit ->
+                  addAtMost(periodName + ": " + limit.name(), limit.measured(), limit.maximum()));
+      addFigure(periodName + ": steal time, cores", step.stealCores());
+    }
+
     void checkAnswer(boolean correct, String violation) {
       if (!correct) {
         violations.add(violation);
       }
     }
 
-    ScenarioReport build(CheckResult check) {
+    ScenarioReport build(@Nullable CheckResult check) {
       return new ScenarioReport(List.copyOf(figures), List.copyOf(violations), check);
     }
   }
 
   boolean hasViolation() {
-    return !violations.isEmpty() || !check.isClean();
+    return !violations.isEmpty() || (check != null && !check.isClean());
   }
 
   String formatText() {
@@ -54,7 +65,10 @@ record ScenarioReport(List<Figure> figures, List<String> violations, CheckResult
       String verdict = figure.met() == null ? "" : figure.met() ? "met" : "MISSED";
       table.addRow(figure.name(), formatNumber(figure.value()), figure.target(), verdict);
     }
-    StringBuilder text = new StringBuilder(table + "\nChecker: " + check.formatVerdict());
+    StringBuilder text = new StringBuilder(table.toString());
+    if (check != null) {
+      text.append("\nChecker: ").append(check.formatVerdict());
+    }
     violations.forEach(violation -> text.append("\nVIOLATION: ").append(violation));
     return text.toString();
   }

@@ -3,24 +3,47 @@ package dev.tidemark.benchmark.scenario;
 import dev.tidemark.testkit.LocalCluster;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Measures the servers' live heap and direct buffers with {@code jcmd}. It forces a full GC. */
+/** Measures the memory of all servers together. */
 final class ServerMemory {
-  /** The servers need this JVM option. */
+  /** {@link #measureBytes} needs this JVM option on the servers. */
   static final String TRACKING_OPTION = "-XX:NativeMemoryTracking=summary";
 
   private static final Pattern LIVE_HEAP = Pattern.compile("(?m)^Total +\\d+ +(\\d+)");
   private static final Pattern DIRECT_BUFFERS =
       Pattern.compile("Other \\(reserved=\\d+, committed=(\\d+)");
 
+  private static final Pattern RESIDENT_KIB = Pattern.compile("Rss(?:Anon|Shmem):\\s+(\\d+) kB");
+
   private ServerMemory() {}
 
-  /** Returns the sum over all servers. */
+  /** Returns the resident memory of the running servers, without mapped files. */
+  static long readResidentBytes(LocalCluster cluster) throws IOException {
+    long totalBytes = 0;
+    for (int index : cluster.getServerIndexes()) {
+      Optional<ProcessHandle> process = cluster.getProcess(index);
+      if (process.isPresent()) {
+        String status =
+            Files.readString(Path.of("/proc", Long.toString(process.get().pid()), "status"));
+        totalBytes +=
+            RESIDENT_KIB
+                .matcher(status)
+                .results()
+                .mapToLong(match -> Long.parseLong(match.group(1)) << 10)
+                .sum();
+      }
+    }
+    return totalBytes;
+  }
+
+  /** Returns the live heap and direct buffers, from {@code jcmd}. It forces a full GC. */
   static long measureBytes(LocalCluster cluster) throws IOException {
     long totalBytes = 0;
     for (int index : cluster.getServerIndexes()) {

@@ -6,9 +6,11 @@ import dev.tidemark.benchmark.driver.TidemarkDriver;
 import dev.tidemark.benchmark.load.Fleet;
 import dev.tidemark.benchmark.load.LoadGenerator;
 import dev.tidemark.benchmark.load.Measurement;
+import dev.tidemark.benchmark.load.PlannedLoad;
 import dev.tidemark.benchmark.report.StepReport;
 import dev.tidemark.benchmark.workload.Dataset;
 import dev.tidemark.benchmark.workload.TransactionPlan;
+import dev.tidemark.benchmark.workload.TransactionType;
 import dev.tidemark.benchmark.workload.VandelWorkload;
 import dev.tidemark.benchmark.workload.Workload;
 import dev.tidemark.client.TidemarkClient;
@@ -28,6 +30,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
 /** What every scenario has: a populated cluster, and clients whose answers are recorded. */
@@ -86,6 +89,18 @@ record Testbed(
     return fleet;
   }
 
+  /** Connects clients with the default settings, and empty caches of the workload's size. */
+  Fleet connectDefaultFleet(String name, int count) {
+    return new Fleet(
+        Drivers.createForCluster(cluster, cacheDirectory),
+        recorder,
+        dataset,
+        name,
+        0,
+        count,
+        Fleet.getDefaultCacheBytes(dataset.computeTotalBytes()));
+  }
+
   /** Connects a client with an empty cache, whose transactions are not recorded. */
   TidemarkClient connectUnrecorded() {
     return createBuilder(cluster.getServers())
@@ -105,9 +120,17 @@ record Testbed(
   }
 
   RunningLoad startLoad(Fleet fleet, Workload plans, double scale) {
-    Driver driver = Drivers.createForServers(cluster.getServers(), cacheDirectory);
+    return startLoad(new PlannedLoad(fleet, plans, TransactionType::getRate), scale);
+  }
+
+  /** Starts the workload with {@code rates} transactions a second of each type. */
+  RunningLoad startLoad(Fleet fleet, ToDoubleFunction<TransactionType> rates) {
+    return startLoad(new PlannedLoad(fleet, workload, (type, _) -> rates.applyAsDouble(type)), 1);
+  }
+
+  private RunningLoad startLoad(PlannedLoad load, double scale) {
     return new RunningLoad(
-        new LoadGenerator(driver, fleet, plans, fleet.getSize(), MAX_IN_FLIGHT, System.nanoTime()),
+        new LoadGenerator(List::of, load, load.getSize(), MAX_IN_FLIGHT, System.nanoTime()),
         scale,
         log);
   }
@@ -117,6 +140,13 @@ record Testbed(
     RunningLoad load = startLoad(fleet, plans, scale);
     Thread.sleep(duration);
     return load.stop();
+  }
+
+  static int countExitedServers(LocalCluster cluster) {
+    return (int)
+        cluster.getServerIndexes().stream()
+            .filter(index -> cluster.getProcess(index).isEmpty())
+            .count();
   }
 
   int countConnectedClients() {

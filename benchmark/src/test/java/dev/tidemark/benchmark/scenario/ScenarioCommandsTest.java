@@ -69,6 +69,40 @@ class ScenarioCommandsTest {
   }
 
   @Test
+  void batchJobsRunOneByOneBesideVandel() {
+    ScenarioReport report =
+        runScenario(new BatchCommand(), "--jobs=map,scan --threads=2 --job-size=0.02 --period=0.3");
+
+    assertThat(getFigure(report, "map: rate beside the fleet, %")).isPositive();
+    assertThat(getFigure(report, "scan: rate beside the fleet, %")).isPositive();
+  }
+
+  @Test
+  void batchJobsRunConcurrentlyBesidePublishing() {
+    ScenarioReport report =
+        runScenario(
+            new BatchCommand(),
+            "--workload=publishing --articles=100 --jobs=reindex,rewrite,upload --concurrent --threads=2 --job-size=0.02 --period=0.3");
+
+    for (String job : List.of("reindex", "rewrite", "upload")) {
+      assertThat(getFigure(report, job + ": rate beside the fleet, %")).isPositive();
+    }
+    assertThat(getFigure(report, "checked answers")).isPositive();
+  }
+
+  @Test
+  void overloadRunsEveryPhase() {
+    ScenarioReport report =
+        runScenario(new OverloadCommand(), "--score=0.05 --duration=1 --period=0.3");
+
+    assertThat(getFigure(report, "empty caches: failed transactions")).isZero();
+    assertThat(getFigure(report, "overload: commits, % of the peak")).isPositive();
+    assertThat(getFigure(report, "overload: servers' resident memory at the end, MiB"))
+        .isPositive();
+    assertThat(getFigure(report, "writes: commits a second")).isPositive();
+  }
+
+  @Test
   void clientsReturnToTheServerThatRestartedLast() {
     ScenarioReport report =
         runCommand(new RollingRestartCommand(), "--clients=40 --rebalance-interval=1s");
