@@ -41,6 +41,9 @@
     <errorprone.common>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:DefaultLocale:ERROR -Xep:DefaultCharset:ERROR -Xep:StringCaseLocaleUsage:ERROR -XepExcludedPaths:.*/generated-(test-)?sources/.*</errorprone.common>
     <errorprone.main>${errorprone.common} -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=dev.tidemark -XepOpt:NullAway:JSpecifyMode=true</errorprone.main>
     <errorprone.test>${errorprone.common} -Xep:NullAway:OFF</errorprone.test>
+    <!-- bin/test runs each module's tests in a Maven process of its own. -->
+    <tidemark.testedPackage>dev/tidemark</tidemark.testedPackage>
+    <forkCount>0.07C</forkCount>
   </properties>
 
   <dependencyManagement>
@@ -307,6 +310,9 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>-Xmx3g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <includes>
+            <include>${tidemark.testedPackage}/**/*Test.java</include>
+          </includes>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <junit.jupiter.execution.timeout.default>10m</junit.jupiter.execution.timeout.default>
@@ -345,6 +351,13 @@
         <errorprone.test>-proc:none</errorprone.test>
         <skipTests>true</skipTests>
       </properties>
+    </profile>
+    <!-- Compiles into a directory of its own, so that bin/test can analyse while the tests run. -->
+    <profile>
+      <id>analysis</id>
+      <build>
+        <directory>${project.basedir}/target/analysis</directory>
+      </build>
     </profile>
     <!-- Adds the comparison with other databases, which is no part of the product; peers/run uses it. -->
     <profile>

@@ -9,6 +9,10 @@
   </parent>
   <artifactId>tidemark-cli</artifactId>
 
+  <properties>
+    <forkCount>0.13C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tidemark</groupId>

@@ -9,6 +9,10 @@
   </parent>
   <artifactId>tidemark-operations</artifactId>
 
+  <properties>
+    <forkCount>0.19C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tidemark</groupId>

@@ -10,6 +10,7 @@ import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.objects.ObjectDatabase;
 import dev.tidemark.server.command.Json;
+import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.testkit.LocalCluster;
 import dev.tidemark.transport.Addresses;
 import dev.tidemark.transport.socket.FreePorts;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** An operator's session with a real three-server cluster. */
+@StartsProcesses
 class ClusterCommandTest {
   record Story(int revision) {}
 

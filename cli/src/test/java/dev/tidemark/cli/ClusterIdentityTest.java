@@ -17,6 +17,7 @@ import dev.tidemark.client.UnavailableException;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.node.ServerStatus;
+import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.testkit.EmbeddedServer;
 import dev.tidemark.testkit.LocalCluster;
 import dev.tidemark.transport.control.ControlClient;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Clients and commands meet a restored copy of their database, or another database. */
+@StartsProcesses
 class ClusterIdentityTest {
   private static final long ROOT = TidemarkClient.ROOT_OID;
 

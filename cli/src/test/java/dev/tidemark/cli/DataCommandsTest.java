@@ -13,6 +13,7 @@ import dev.tidemark.protocol.Tids;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.Json;
 import dev.tidemark.server.node.ClusterDirectory;
+import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.testkit.EmbeddedServer;
 import dev.tidemark.testkit.LocalCluster;
 import dev.tidemark.transport.socket.FreePorts;
@@ -37,6 +38,7 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Backup, restore, export, import, verify and inspect against server processes. */
+@StartsProcesses
 class DataCommandsTest {
   private static final int OBJECT_COUNT = 40;
 

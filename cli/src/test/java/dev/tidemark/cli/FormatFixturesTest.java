@@ -21,6 +21,7 @@ import dev.tidemark.objects.ObjectDatabase;
 import dev.tidemark.objects.ObjectSnapshot;
 import dev.tidemark.objects.ObjectTransaction;
 import dev.tidemark.protocol.Tids;
+import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.testkit.LocalCluster;
 import java.io.IOException;
 import java.io.Reader;
@@ -45,6 +46,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Opens what each release wrote with {@link FixtureWriter}. A fixture is never rewritten. */
 @ParameterizedClass
 @MethodSource("listFixtures")
+@StartsProcesses
 class FormatFixturesTest {
   private static final String RELEASE_WITHOUT_INDEXES = "4bc15b7";
 

@@ -2,6 +2,7 @@ package dev.tidemark.examples;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.testkit.EmbeddedServer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Compiles and runs the documents' Java snippets, and compares the output with their comments. */
+@StartsProcesses
 class DocumentationTest {
   private static final String DOCUMENTED_ADDRESS = "127.0.0.1:7400";
   private static final Pattern JAVA_SNIPPET = Pattern.compile("```java\n(.*?)```", Pattern.DOTALL);

@@ -3,6 +3,7 @@ package dev.tidemark.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.testing.StartsProcesses;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** The heap that a {@code clear} needs does not grow with the unknown fields that it removes. */
+@StartsProcesses
 class BulkRemovalMemoryTest {
   record Item(int quantity, String note) {}
 

@@ -10,6 +10,7 @@ import dev.tidemark.operations.transfer.ExportCommand;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.server.command.Commands;
+import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.testkit.EmbeddedServer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Data commands, each in a process whose heap is smaller than the objects that it transfers. */
+@StartsProcesses
 class SmallHeapTest {
   @TempDir Path directory;
 

@@ -11,6 +11,7 @@ import dev.tidemark.protocol.Message.AllocateOids;
 import dev.tidemark.protocol.Message.OidBlock;
 import dev.tidemark.server.config.CertificateAuthority;
 import dev.tidemark.server.node.ServerStatus;
+import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.transport.Addresses;
 import dev.tidemark.transport.control.ControlClient;
 import dev.tidemark.transport.control.ControlException;
@@ -45,6 +46,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Certificates and roles on every port of a real three-server cluster. */
+@StartsProcesses
 class AccessControlTest {
   enum Port {
     CLIENT,

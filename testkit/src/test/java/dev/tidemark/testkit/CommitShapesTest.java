@@ -7,6 +7,7 @@ import dev.tidemark.client.NodeCache;
 import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
+import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.tree.TreeEntry;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -27,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Shrinks commits of many shapes until a server with the smallest heap admits them, and requires
  * that it then saves them. The property {@code tidemark.shapes.seed} selects other entry sizes.
  */
+@StartsProcesses
 class CommitShapesTest {
   private static final long SEED = Long.getLong("tidemark.shapes.seed", 1);
   private static final int MIB = 1 << 20;

@@ -18,6 +18,7 @@ import dev.tidemark.protocol.wire.FrameReader;
 import dev.tidemark.protocol.wire.FrameWriter;
 import dev.tidemark.protocol.wire.Frames;
 import dev.tidemark.protocol.wire.ReassemblyBudget;
+import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.transport.Addresses;
 import dev.tidemark.transport.control.ControlClient;
 import dev.tidemark.transport.socket.FreePorts;
@@ -56,6 +57,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * A TLS server with the smallest heap survives peers without a certificate or with the read role.
  */
+@StartsProcesses
 class HeapBudgetsTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 

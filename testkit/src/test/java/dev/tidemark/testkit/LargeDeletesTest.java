@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
+import dev.tidemark.testing.StartsProcesses;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The primary reads the objects that a vote replaces, although their size is not in its cost. */
+@StartsProcesses
 class LargeDeletesTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final byte[] TYPED_OBJECT_PREFIX = HexFormat.of().parseHex("d9d9f78301");

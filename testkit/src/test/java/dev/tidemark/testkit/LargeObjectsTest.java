@@ -8,6 +8,7 @@ import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.ControlHello;
 import dev.tidemark.protocol.Message.Load;
+import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.ConnectionHandler;
 import dev.tidemark.transport.socket.SocketTransport;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Objects of the largest size, on a server whose heap holds only a few of them. */
+@StartsProcesses
 class LargeObjectsTest {
   private static final int READER_COUNT = 20;
   private static final Duration TIMEOUT = Duration.ofMinutes(2);

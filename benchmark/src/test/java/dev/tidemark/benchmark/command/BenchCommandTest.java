@@ -10,6 +10,7 @@ import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.server.command.Commands;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.Json;
+import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.testkit.EmbeddedServer;
 import dev.tidemark.testkit.checker.Violation;
 import java.io.PrintWriter;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@StartsProcesses
 final class BenchCommandTest {
   private final EmbeddedServer server = EmbeddedServer.start();
   private final String servers = "--servers=" + server.getAddress();

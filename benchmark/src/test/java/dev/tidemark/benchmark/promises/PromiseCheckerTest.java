@@ -17,6 +17,7 @@ import dev.tidemark.benchmark.promises.PromiseChecker.Faults;
 import dev.tidemark.benchmark.promises.PromiseChecker.Period;
 import dev.tidemark.benchmark.promises.PromiseChecker.Rule;
 import dev.tidemark.client.ObjectVersion;
+import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.testkit.EmbeddedServer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,6 +33,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import picocli.CommandLine;
 
+@StartsProcesses
 class PromiseCheckerTest {
   private static final long SECOND = 1_000_000;
   private static final long OPEN = ObjectVersion.OPEN;

@@ -9,6 +9,7 @@ import dev.tidemark.client.Transaction;
 import dev.tidemark.server.command.Commands;
 import dev.tidemark.server.command.Json;
 import dev.tidemark.server.node.ServerStatus;
+import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.testkit.LocalCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs each scenario at a tiny size, and checks that it really meets its failure. */
+@StartsProcesses
 class ScenarioCommandsTest {
   private static final String COMMON_OPTIONS =
       " --objects=5000 --scale=0.02 --warm-up=1 --format=json";

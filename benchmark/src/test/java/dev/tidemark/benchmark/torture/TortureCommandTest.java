@@ -6,6 +6,7 @@ import dev.tidemark.benchmark.torture.TortureCommand.TortureReport;
 import dev.tidemark.benchmark.workload.ContendedWorkload;
 import dev.tidemark.server.command.Commands;
 import dev.tidemark.server.command.Json;
+import dev.tidemark.testing.StartsProcesses;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
@@ -15,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real server processes under load. */
+@StartsProcesses
 final class TortureCommandTest {
   @ParameterizedTest
   @ValueSource(strings = {"kill-primary", "kill-all"})

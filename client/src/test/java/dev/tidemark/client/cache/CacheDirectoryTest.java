@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.Version;
+import dev.tidemark.testing.StartsProcesses;
 import java.io.BufferedReader;
 import java.io.File;
 import java.io.IOException;
@@ -37,6 +38,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real files and processes. */
+@StartsProcesses
 class CacheDirectoryTest {
   private static final CacheLimits LIMITS = new CacheLimits(8 << 20, 10_000, 1 << 20);
   private static final int DATA_BYTES = 1000;

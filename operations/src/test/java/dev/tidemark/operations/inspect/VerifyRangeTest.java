@@ -6,6 +6,7 @@ import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.operations.CommandOutcome;
 import dev.tidemark.server.admin.RangeVerifier;
 import dev.tidemark.server.command.Json;
+import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.testkit.EmbeddedServer;
 import dev.tidemark.testkit.LocalCluster;
 import dev.tidemark.transport.control.ControlClient;
@@ -16,6 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@StartsProcesses
 class VerifyRangeTest {
   @Test
   void rangeOfLargeObjectsEndsEarlyAndContinuesWithoutGap() {

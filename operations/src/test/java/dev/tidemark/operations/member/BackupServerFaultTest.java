@@ -18,6 +18,7 @@ import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.server.command.Commands;
 import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.node.ServerStatus;
+import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.testkit.LocalCluster;
 import dev.tidemark.testkit.LocalClusterBuilder;
 import dev.tidemark.transport.control.ControlClient;
@@ -35,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The first listed server has a fault, and the other two are well. */
+@StartsProcesses
 class BackupServerFaultTest {
   @TempDir Path directory;
   @TempDir Path backup;

@@ -8,6 +8,7 @@ import dev.tidemark.base.io.FileTrees;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.testkit.LocalCluster;
 import dev.tidemark.testkit.LocalClusterBuilder;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A store copy that cannot succeed must not stop the purge of the voters' logs. */
+@StartsProcesses
 class CopyRetentionTest {
   private static final int RECEIVER_ID = 3;
 

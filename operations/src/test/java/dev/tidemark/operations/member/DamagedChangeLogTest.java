@@ -9,6 +9,7 @@ import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.server.node.StateDirectory;
 import dev.tidemark.storage.StoreFiles;
+import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.testkit.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,6 +22,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@StartsProcesses
 class DamagedChangeLogTest {
   /** The TIDs of one cluster differ by multiples of this. Other values need no change record. */
   private static final int TID_STEP = 8;

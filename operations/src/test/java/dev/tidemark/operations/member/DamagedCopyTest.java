@@ -21,6 +21,7 @@ import dev.tidemark.storage.ChangeLogFiles;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.StoreFiles;
 import dev.tidemark.storage.segment.SegmentObjectStore;
+import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.testkit.LocalCluster;
 import dev.tidemark.transport.control.ControlClient;
 import java.io.IOException;
@@ -36,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Store copies from a damaged primary to server 2. */
+@StartsProcesses
 class DamagedCopyTest {
   @TempDir Path directory;
 

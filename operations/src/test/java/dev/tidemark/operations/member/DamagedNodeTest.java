@@ -16,6 +16,7 @@ import dev.tidemark.operations.backup.BackupCommand;
 import dev.tidemark.operations.backup.RestoreCommand;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.testing.ExpectedFailure;
+import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.testkit.EmbeddedServer;
 import dev.tidemark.testkit.LocalCluster;
 import dev.tidemark.tree.TreeEntry;
@@ -35,6 +36,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A standalone server with a map whose leaf of {@link #DAMAGED_KEY} is damaged. */
+@StartsProcesses
 class DamagedNodeTest {
   private static final int FIRST_KEY = 10_000;
   private static final int DAMAGED_KEY = 20_000;

@@ -20,6 +20,7 @@ import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.node.ClusterDirectory;
 import dev.tidemark.server.node.ServerStatus;
 import dev.tidemark.storage.MirroredFiles;
+import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.testkit.EmbeddedServer;
 import dev.tidemark.testkit.LocalCluster;
 import dev.tidemark.transport.control.ControlClient;
@@ -37,6 +38,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@StartsProcesses
 class DiskFaultTest {
   private static final int OBJECT_BYTES = 1 << 20;
 

@@ -15,6 +15,7 @@ import dev.tidemark.operations.inspect.ChangesCommand;
 import dev.tidemark.operations.inspect.InspectCommand;
 import dev.tidemark.operations.transfer.ExportCommand;
 import dev.tidemark.server.node.StateDirectory;
+import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.testkit.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A commit that only one server holds stays recoverable. */
+@StartsProcesses
 class DivergedMemberTest {
   @TempDir Path directory;
   @TempDir Path snapshots;

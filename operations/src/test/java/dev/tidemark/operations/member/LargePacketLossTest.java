@@ -6,6 +6,7 @@ import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.testkit.LocalCluster;
 import dev.tidemark.testkit.LocalCluster.PortKind;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A proxy before the primary's client port stalls each connection at its first large segment. */
+@StartsProcesses
 class LargePacketLossTest {
   private static final int MAX_SEGMENT_BYTES = 1200;
 

@@ -8,6 +8,7 @@ import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.node.ClusterDirectory;
+import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.testkit.EmbeddedServer;
 import dev.tidemark.testkit.LocalCluster;
 import java.io.IOException;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Another program deletes, moves or replaces the files of a running server. */
+@StartsProcesses
 class LostFilesTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final String CHECKPOINT_INTERVAL = "storage.checkpoint_interval";

@@ -11,6 +11,7 @@ import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.node.DirectoryLock;
 import dev.tidemark.server.node.InitCommand;
 import dev.tidemark.server.node.ServerStatus;
+import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.testkit.LocalCluster;
 import dev.tidemark.transport.control.ControlException;
 import dev.tidemark.transport.socket.FreePorts;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine.Command;
 
 /** Member commands that fail, overlap or get the wrong directory. */
+@StartsProcesses
 class MemberChangeTest {
   /** Removes server 3 with a request that the primary refuses, because it repeats ID 0. */
   @Command(name = "refused-removal")

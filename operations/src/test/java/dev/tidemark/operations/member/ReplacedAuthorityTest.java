@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.config.CertificateAuthority;
+import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.testkit.LocalCluster;
 import dev.tidemark.transport.tls.Role;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@StartsProcesses
 class ReplacedAuthorityTest {
   @Test
   void addRefusesAnAuthorityThatTheClusterDoesNotTrust(@TempDir Path directory) throws IOException {

@@ -11,6 +11,7 @@ import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.node.ServerStatus;
 import dev.tidemark.testing.ExpectedFailure;
+import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.testkit.LocalCluster;
 import dev.tidemark.transport.socket.FreePorts;
 import java.io.IOException;
@@ -29,6 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test recovers server 0 of three. */
+@StartsProcesses
 class SupersededServersTest {
   private static final String SECOND_CLUSTER = "a superseded server serves";
   private static final String RETIREMENT = "'tidemark member recover' replaced its cluster";
