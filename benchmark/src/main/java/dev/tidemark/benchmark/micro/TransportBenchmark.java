@@ -10,6 +10,7 @@ import dev.tidemark.protocol.Version;
 import dev.tidemark.server.config.CertificateAuthority;
 import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.ConnectionHandler;
+import dev.tidemark.transport.socket.PortAccess;
 import dev.tidemark.transport.socket.ServerTransport;
 import dev.tidemark.transport.tls.Role;
 import dev.tidemark.transport.tls.TlsCredentials;
@@ -22,6 +23,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +55,7 @@ public final class TransportBenchmark {
           server
               .listen(
                   "127.0.0.1:0",
-                  credentials,
+                  new PortAccess(UUID.randomUUID(), credentials, /* insecure= */ false),
                   connectionCount,
                   connection -> new Responder(reply, replyCount).attach(connection))
               .getPort();

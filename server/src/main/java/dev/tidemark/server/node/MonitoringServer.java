@@ -3,14 +3,18 @@ package dev.tidemark.server.node;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsExchange;
 import com.sun.net.httpserver.HttpsParameters;
 import com.sun.net.httpserver.HttpsServer;
 import dev.tidemark.server.ServerCore;
 import dev.tidemark.transport.Addresses;
+import dev.tidemark.transport.socket.PortAccess;
+import dev.tidemark.transport.tls.Role;
 import dev.tidemark.transport.tls.TlsCredentials;
 import java.io.IOException;
 import java.net.BindException;
 import java.nio.charset.StandardCharsets;
+import java.security.cert.CertificateException;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLParameters;
@@ -19,8 +23,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Serves {@code /metrics}, {@code /health/live} and {@code /health/ready} over HTTP. With TLS it
- * requires a certificate of any role. Each request runs on a virtual thread.
+ * Serves {@code /metrics}, {@code /health/live} and {@code /health/ready} over HTTP, to those who
+ * may use the client port. Each request runs on a virtual thread.
  */
 final class MonitoringServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(MonitoringServer.class);
@@ -34,17 +38,17 @@ final class MonitoringServer implements AutoCloseable {
 
   private record Response(int statusCode, String body) {}
 
+  private final PortAccess access;
   private final HttpServer server;
   private final ServerMetrics metrics;
   private final Supplier<ServerCore> core;
 
   MonitoringServer(
-      String address,
-      @Nullable TlsCredentials credentials,
-      Supplier<ServerStatus> status,
-      Supplier<ServerCore> core)
+      String address, PortAccess access, Supplier<ServerStatus> status, Supplier<ServerCore> core)
       throws IOException {
     this.core = core;
+    this.access = access;
+    TlsCredentials credentials = access.credentials();
     server = credentials == null ? HttpServer.create() : createHttpsServer(credentials);
     try {
       server.bind(Addresses.resolve(address), 0);
@@ -73,16 +77,19 @@ final class MonitoringServer implements AutoCloseable {
 
   private void handleRequest(HttpExchange exchange) throws IOException {
     try (exchange) {
+      String refusal = findRefusal(exchange);
       Response response =
-          switch (exchange.getRequestURI().getPath()) {
-            case "/metrics" -> new Response(200, metrics.scrapeText());
-            case "/health/live" -> new Response(200, "live\n");
-            case "/health/ready" ->
-                core.get().isServing()
-                    ? new Response(200, "ready\n")
-                    : new Response(503, "not serving\n");
-            default -> new Response(404, "Expected /metrics, /health/live or /health/ready\n");
-          };
+          refusal != null
+              ? new Response(403, refusal + "\n")
+              : switch (exchange.getRequestURI().getPath()) {
+                case "/metrics" -> new Response(200, metrics.scrapeText());
+                case "/health/live" -> new Response(200, "live\n");
+                case "/health/ready" ->
+                    core.get().isServing()
+                        ? new Response(200, "ready\n")
+                        : new Response(503, "not serving\n");
+                default -> new Response(404, "Expected /metrics, /health/live or /health/ready\n");
+              };
       byte[] body = response.body().getBytes(StandardCharsets.UTF_8);
       exchange.getResponseHeaders().set("Content-Type", PLAIN_TEXT);
       boolean headersOnly = exchange.getRequestMethod().equals("HEAD");
@@ -90,6 +97,21 @@ final class MonitoringServer implements AutoCloseable {
       if (!headersOnly) {
         exchange.getResponseBody().write(body);
       }
+    }
+  }
+
+  /** Checks each request, because a connection can outlast its certificate. */
+  private @Nullable String findRefusal(HttpExchange exchange) throws IOException {
+    TlsCredentials credentials = access.credentials();
+    if (credentials == null) {
+      return access.findUserRefusal(exchange.getLocalAddress(), exchange.getRemoteAddress());
+    }
+    try {
+      credentials.checkClient(((HttpsExchange) exchange).getSSLSession(), Role.READ);
+      return null;
+    } catch (CertificateException refused) {
+      exchange.getResponseHeaders().set("Connection", "close");
+      return "The certificate is no longer valid: " + refused.getMessage();
     }
   }
 

@@ -18,9 +18,9 @@ import dev.tidemark.storage.segment.SpaceReserve;
 import dev.tidemark.transport.Addresses;
 import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.ConnectionHandler;
+import dev.tidemark.transport.socket.PortAccess;
 import dev.tidemark.transport.socket.ServerTransport;
 import dev.tidemark.transport.socket.SocketListener;
-import dev.tidemark.transport.tls.Role;
 import dev.tidemark.transport.tls.TlsCredentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -28,9 +28,7 @@ import java.lang.management.ManagementFactory;
 import java.net.BindException;
 import java.net.ServerSocket;
 import java.nio.file.Path;
-import java.security.KeyException;
 import java.time.Duration;
-import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -86,10 +84,16 @@ public final class TidemarkServer implements AutoCloseable {
   private TidemarkServer(ServerConfig config, Interceptor interceptor) throws IOException {
     config.checkListenAddresses();
     TlsCredentials credentials = loadCredentials(config);
+    PortAccess access =
+        new PortAccess(
+            config.get(Settings.DATABASE_ID), credentials, config.get(Settings.INSECURE));
     try {
       DataDirectory directory = resources.add(DataDirectory.open(config));
       if (credentials != null && directory.getClusterKind() != ClusterKind.STANDALONE) {
-        requireReplicationKey(config, credentials);
+        checkCertificate(
+            () ->
+                credentials.requireMemberCertificate(
+                    Addresses.parse(config.getSelf().clientAddress())));
       }
       spaceWaits = FullDisks.registerDirectory(directory.getPath(), Libc.listDiskFullMessages());
       resources.add(spaceWaits);
@@ -114,7 +118,7 @@ public final class TidemarkServer implements AutoCloseable {
           () ->
               clientTransport.listen(
                   config.getListenAddress(),
-                  credentials,
+                  access,
                   getConnectionLimit(config),
                   connection -> DeferredHandler.accept(connection, acceptor));
       // Clients that have no other server gather during recovery and share the first barrier. Later
@@ -161,7 +165,7 @@ public final class TidemarkServer implements AutoCloseable {
       resources.add(earlyListener == null ? listen.get() : earlyListener);
       if (metricsAddress != null) {
         resources.add(
-            new MonitoringServer(metricsAddress, credentials, status::getStatus, this::getCore));
+            new MonitoringServer(metricsAddress, access, status::getStatus, this::getCore));
       }
     } catch (IOException | RuntimeException startFailure) {
       resources.close();
@@ -212,32 +216,17 @@ public final class TidemarkServer implements AutoCloseable {
   private static @Nullable TlsCredentials loadCredentials(ServerConfig config) {
     Path directory = config.findCertificateDirectory().orElse(null);
     TlsCredentials credentials = ConnectionOptions.loadCredentials(directory);
-    if (credentials != null && credentials.getRole() != Role.SERVER) {
-      throw new CommandException(
-          ExitCode.USAGE,
-          "The certificate in "
-              + directory
-              + " has the role "
-              + credentials.getRole()
-              + "; expected SERVER");
-    }
-    if (credentials != null && credentials.getExpiry().isBefore(Instant.now())) {
-      throw new CommandException(
-          ExitCode.USAGE,
-          "The certificate in " + directory + " expired at " + credentials.getExpiry());
+    if (credentials != null) {
+      checkCertificate(credentials::requireServerCertificate);
     }
     return credentials;
   }
 
-  private static void requireReplicationKey(ServerConfig config, TlsCredentials credentials) {
+  private static void checkCertificate(Runnable check) {
     try {
-      credentials.requireReplicationKey();
-    } catch (KeyException refused) {
-      throw new CommandException(
-          ExitCode.USAGE,
-          "Cannot use the certificates in %s: %s"
-              .formatted(config.findCertificateDirectory().orElseThrow(), refused.getMessage()),
-          refused);
+      check.run();
+    } catch (IllegalArgumentException refused) {
+      throw new CommandException(ExitCode.USAGE, String.valueOf(refused.getMessage()), refused);
     }
   }
 

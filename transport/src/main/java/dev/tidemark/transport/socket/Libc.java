@@ -48,6 +48,7 @@ final class Libc {
     EPOLL_CREATE1,
     EPOLL_CTL,
     EPOLL_WAIT,
+    GETEUID,
     SCHED_YIELD;
 
     private final MemorySegment address =

@@ -138,14 +138,16 @@ public final class ServerTransport implements Connector, AutoCloseable {
   }
 
   /**
-   * Like {@link #listen(String, Function)}, with mutual TLS unless {@code credentials} is null.
-   * Connections beyond {@code maxConnections} are refused, unless they come from other members.
+   * Like {@link #listen(String, Function)}, for those whom {@code access} permits, if it is not
+   * null. Connections beyond {@code maxConnections} are refused, unless they come from other
+   * members.
    */
   public SocketListener listen(
       String address,
-      @Nullable TlsCredentials credentials,
+      @Nullable PortAccess access,
       int maxConnections,
       Function<Connection, ConnectionHandler> acceptor) {
+    TlsCredentials credentials = access == null ? null : access.credentials();
     Admission regular =
         new Admission(
             new Semaphore(maxConnections),
@@ -161,12 +163,21 @@ public final class ServerTransport implements Connector, AutoCloseable {
                 new ExcessHandler(
                     connection, maxConnections, () -> permit.tryExchange(memberPermits), acceptor),
             ExcessHandler.TIMEOUT);
+    Semaphore refusalPermits = new Semaphore(MAX_EXCESS_CONNECTIONS);
     SocketListener listener =
         new SocketListener(
             address,
             threadName + "-accept",
             channel -> {
-              if (!tryAdmit(channel, regular) && !tryAdmit(channel, excess)) {
+              String refusal =
+                  access == null
+                      ? null
+                      : access.findUserRefusal(getLocalAddress(channel), getRemoteAddress(channel));
+              boolean admitted =
+                  refusal == null
+                      ? tryAdmit(channel, regular) || tryAdmit(channel, excess)
+                      : tryAdmit(channel, createRefusal(refusalPermits, refusal));
+              if (!admitted) {
                 closeChannel(channel);
               }
             });
@@ -193,8 +204,7 @@ public final class ServerTransport implements Connector, AutoCloseable {
       return false;
     }
     ServerEventLoop loop = getNextLoop();
-    String remoteAddress =
-        Addresses.format((InetSocketAddress) channel.socket().getRemoteSocketAddress());
+    String remoteAddress = Addresses.format(getRemoteAddress(channel));
     Permit permit = new Permit(admission.permits());
     SocketConnection connection =
         new SocketConnection(
@@ -209,6 +219,7 @@ public final class ServerTransport implements Connector, AutoCloseable {
             admission.stallTimeout());
     connection.setBudget(Objects.requireNonNull(bufferBudgets.get(loop)));
     TlsCredentials credentials = admission.credentials();
+    connection.setCredentials(credentials);
     try {
       // The certificate files can block, so they stay off the event loop.
       var engine = credentials == null ? null : credentials.createServerEngine();
@@ -218,6 +229,22 @@ public final class ServerTransport implements Connector, AutoCloseable {
       permit.releasePermit(); // The transport or the connection is already closed.
     }
     return true;
+  }
+
+  private static Admission createRefusal(Semaphore permits, String reason) {
+    return new Admission(
+        permits,
+        null,
+        (connection, _) -> new RefusalHandler(connection, reason),
+        ExcessHandler.TIMEOUT);
+  }
+
+  private static InetSocketAddress getLocalAddress(SocketChannel channel) {
+    return (InetSocketAddress) channel.socket().getLocalSocketAddress();
+  }
+
+  private static InetSocketAddress getRemoteAddress(SocketChannel channel) {
+    return (InetSocketAddress) channel.socket().getRemoteSocketAddress();
   }
 
   private static void closeChannel(SocketChannel channel) {

@@ -15,6 +15,7 @@ import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.ConnectionHandler;
 import dev.tidemark.transport.tls.CertificateRoles;
 import dev.tidemark.transport.tls.Role;
+import dev.tidemark.transport.tls.TlsCredentials;
 import dev.tidemark.transport.tls.TlsStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -78,6 +79,7 @@ public final class SocketConnection implements Connection {
 
   private volatile @Nullable PolledSocket socket;
   private @Nullable TlsStream tls;
+  private @Nullable TlsCredentials credentials;
   private @Nullable ConnectionHandler handler;
   private BufferBudget.@Nullable Account account;
   private Role remoteRole = Role.READ;
@@ -137,6 +139,11 @@ public final class SocketConnection implements Connection {
   /** Charges this connection's memory to {@code budget}. Call it before {@link #start}. */
   void setBudget(BufferBudget budget) {
     account = budget.openAccount(new Buffers());
+  }
+
+  /** Sets the credentials that keep checking the remote certificate after the handshake. */
+  void setCredentials(@Nullable TlsCredentials credentials) {
+    this.credentials = credentials;
   }
 
   /** Takes over a connected socket that has no interest set, with TLS unless the engine is null. */
@@ -414,7 +421,7 @@ public final class SocketConnection implements Connection {
 
   private void deliverMessages() throws SSLPeerUnverifiedException, CertificateException {
     if (!preambleReceived && closeReason == null && Preamble.read(input)) {
-      remoteRole = tls == null ? Role.SERVER : CertificateRoles.getRemoteRole(tls.getSession());
+      remoteRole = tls == null ? Role.SERVER : authenticatePeer(tls.getEngine());
       preambleReceived = true;
       createHandler();
       flush();
@@ -430,6 +437,17 @@ public final class SocketConnection implements Connection {
     if (!input.hasRemaining() && input.capacity() > MAX_RETAINED_INPUT_BYTES) {
       input = ByteBuffer.allocate(MAX_RETAINED_INPUT_BYTES).flip();
     }
+  }
+
+  /** The close is transient, because a new connection may present a renewed certificate. */
+  private Role authenticatePeer(SSLEngine engine)
+      throws SSLPeerUnverifiedException, CertificateException {
+    Objects.requireNonNull(credentials)
+        .watchPeer(
+            engine,
+            Objects.requireNonNull(socket)::isOpen,
+            reason -> scheduler.execute(() -> closeWithGoodbye(ErrorCode.UNAVAILABLE, reason)));
+    return CertificateRoles.getRemoteRole(engine.getSession());
   }
 
   /** No readiness event covers the input that TLS has buffered. */

@@ -72,6 +72,7 @@ final class SocketDialer {
   /** Starts to connect. The name lookup and the certificate files use {@code blockingExecutor}. */
   Connection dial(
       @Nullable TlsCredentials credentials, HostResolver resolver, Executor blockingExecutor) {
+    connection.setCredentials(credentials);
     try {
       InetSocketAddress target = Addresses.parse(connection.getRemoteAddress());
       InetAddress literal = parseLiteral(target.getHostString());

@@ -1,17 +1,19 @@
 package dev.tidemark.transport.tls;
 
+import dev.tidemark.transport.tls.TlsMaterial.PemFiles;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyException;
+import java.security.cert.CertificateException;
 import java.time.Instant;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
-import javax.net.ssl.KeyManager;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
-import javax.net.ssl.SSLParameters;
-import javax.net.ssl.TrustManager;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 import javax.net.ssl.X509ExtendedKeyManager;
 import javax.net.ssl.X509ExtendedTrustManager;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +23,8 @@ import org.slf4j.LoggerFactory;
 /**
  * One identity for mutual TLS, read from a directory with {@value #AUTHORITIES_FILE}, {@value
  * #CERTIFICATE_FILE} and {@value #KEY_FILE}. Each handshake uses the files as they were at most a
- * second earlier; while they are unreadable or inconsistent, the last valid ones stay in use.
- * Thread-safe.
+ * second earlier. While the certificate and its key are unusable, the last usable ones stay in use;
+ * the authorities change regardless. Thread-safe.
  */
 public final class TlsCredentials {
   public static final String AUTHORITIES_FILE = "ca.crt";
@@ -32,15 +34,18 @@ public final class TlsCredentials {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(TlsCredentials.class);
   private static final long RELOAD_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final List<String> CIPHER_SUITES =
-      List.of("TLS_AES_128_GCM_SHA256", "TLS_AES_256_GCM_SHA384");
+
+  private interface MaterialCheck {
+    void checkMaterial(TlsMaterial material) throws GeneralSecurityException;
+  }
 
   private final Path directory;
+  private final PeerMonitor peerMonitor = new PeerMonitor(() -> getMaterial().trustManager());
   private TlsMaterial material;
   private long lastReloadNanos = System.nanoTime();
   private String lastReloadError = "";
   private @Nullable SSLContext engineContext;
-  private boolean replicationKeyRequired;
+  private MaterialCheck requirement = _ -> {};
 
   private TlsCredentials(Path directory, TlsMaterial material) {
     this.directory = directory;
@@ -57,19 +62,46 @@ public final class TlsCredentials {
     try {
       return new TlsCredentials(directory, TlsMaterial.parse(TlsMaterial.readFiles(directory)));
     } catch (IOException | GeneralSecurityException failure) {
-      throw new IllegalArgumentException(
-          "Cannot use the certificates in " + directory + ": " + failure.getMessage(), failure);
+      throw createUnusableError(directory, failure);
     }
   }
 
   /**
-   * Makes reloads keep the previous files if the replication port cannot use the new key.
+   * Requires an unexpired certificate with the server role, now and at each reload.
    *
-   * @throws KeyException if it cannot use the current key
+   * @throws IllegalArgumentException if the current one is not
    */
-  public synchronized void requireReplicationKey() throws KeyException {
-    material.checkReplicationKey();
-    replicationKeyRequired = true;
+  public void requireServerCertificate() {
+    setRequirement(ServerCertificateChecks::checkServer);
+  }
+
+  /**
+   * Requires, now and at each reload, a certificate that other members accept from the member at
+   * {@code clientAddress}, both as their server and as their client.
+   *
+   * @throws IllegalArgumentException if they would refuse the current one
+   */
+  public void requireMemberCertificate(InetSocketAddress clientAddress) {
+    setRequirement(candidate -> ServerCertificateChecks.checkMember(candidate, clientAddress));
+  }
+
+  /**
+   * Watches a connection after its handshake, for as long as {@code isOpen} is true. Within two
+   * seconds of the expiry of its remote certificate, or of the removal of that one's authority,
+   * {@code closeAction} gets the reason. Both run on another thread.
+   */
+  public void watchPeer(SSLEngine engine, BooleanSupplier isOpen, Consumer<String> closeAction)
+      throws SSLPeerUnverifiedException {
+    PeerCertificate peer =
+        PeerCertificate.getFromSession(engine.getSession(), engine.getUseClientMode());
+    peerMonitor.addConnection(peer, isOpen, closeAction);
+  }
+
+  /** Checks the client of an accepted session against the present time and authorities. */
+  public void checkClient(SSLSession session, Role minimumRole)
+      throws SSLPeerUnverifiedException, CertificateException {
+    PeerCertificate.getFromSession(session, /* server= */ false)
+        .checkTrusted(getTrustManager(minimumRole));
   }
 
   /** Returns the role in this identity's own certificate. */
@@ -96,24 +128,26 @@ public final class TlsCredentials {
 
   /** Returns the engine for a connection to {@code host}, whose name it verifies. */
   public SSLEngine createClientEngine(String host, int port) {
-    SSLEngine engine = getEngineContext().createSSLEngine(host, port);
-    engine.setUseClientMode(true);
-    SSLParameters parameters = engine.getSSLParameters();
-    parameters.setProtocols(new String[] {PROTOCOL});
-    parameters.setCipherSuites(CIPHER_SUITES.toArray(String[]::new));
-    parameters.setEndpointIdentificationAlgorithm("HTTPS");
-    engine.setSSLParameters(parameters);
-    return engine;
+    return TlsEngines.createClientEngine(getEngineContext(), host, port);
   }
 
   /** Returns the engine for an accepted connection, which requires a certificate. */
   public SSLEngine createServerEngine() {
-    SSLEngine engine = getEngineContext().createSSLEngine();
-    engine.setUseClientMode(false);
-    engine.setEnabledProtocols(new String[] {PROTOCOL});
-    engine.setEnabledCipherSuites(CIPHER_SUITES.toArray(String[]::new));
-    engine.setNeedClientAuth(true);
-    return engine;
+    return TlsEngines.createServerEngine(getEngineContext());
+  }
+
+  /** Returns a context for the JDK's own servers and clients. */
+  public SSLContext createJdkContext() {
+    return TlsEngines.createContext(this::getMaterial, Role.READ);
+  }
+
+  private synchronized void setRequirement(MaterialCheck check) {
+    try {
+      check.checkMaterial(material);
+    } catch (GeneralSecurityException failure) {
+      throw createUnusableError(directory, failure);
+    }
+    requirement = check;
   }
 
   private synchronized SSLContext getEngineContext() {
@@ -122,22 +156,6 @@ public final class TlsCredentials {
       engineContext = createJdkContext();
     }
     return engineContext;
-  }
-
-  /** Returns a context for the JDK's own servers and clients. */
-  public SSLContext createJdkContext() {
-    try {
-      SSLContext context = SSLContext.getInstance(PROTOCOL);
-      context.init(
-          new KeyManager[] {getKeyManager()},
-          new TrustManager[] {getTrustManager(Role.READ)},
-          null);
-      // A resumed session skips the trust manager, and so would outlast its authority.
-      context.getServerSessionContext().setSessionTimeout(1);
-      return context;
-    } catch (GeneralSecurityException failure) {
-      throw new IllegalStateException(PROTOCOL + " is not available", failure);
-    }
   }
 
   private synchronized TlsMaterial getMaterial() {
@@ -151,17 +169,11 @@ public final class TlsCredentials {
     }
     lastReloadNanos = System.nanoTime();
     try {
-      TlsMaterial.PemFiles files = TlsMaterial.readFiles(directory);
-      if (!files.equals(material.files())) {
-        TlsMaterial reloaded = TlsMaterial.parse(files);
-        if (replicationKeyRequired) {
-          reloaded.checkReplicationKey();
-        }
-        material = reloaded;
-        // A new context forgets the sessions that the old authorities admitted.
-        engineContext = null;
-        LOGGER.info("Reloaded the certificates in {}", directory);
-      }
+      // First the authorities alone, so that an unusable certificate cannot delay a withdrawal.
+      PemFiles previous = material.files();
+      String authorities = TlsMaterial.readFile(directory, AUTHORITIES_FILE);
+      replaceMaterial(new PemFiles(authorities, previous.certificate(), previous.key()), _ -> {});
+      replaceMaterial(TlsMaterial.readFiles(directory), requirement);
       lastReloadError = "";
     } catch (IOException | GeneralSecurityException failure) {
       if (!lastReloadError.equals(failure.toString())) {
@@ -169,5 +181,22 @@ public final class TlsCredentials {
         LOGGER.warn("Keeping the previous certificates of {}: {}", directory, failure.getMessage());
       }
     }
+  }
+
+  private void replaceMaterial(PemFiles files, MaterialCheck check)
+      throws IOException, GeneralSecurityException {
+    if (!files.equals(material.files())) {
+      TlsMaterial reloaded = TlsMaterial.parse(files);
+      check.checkMaterial(reloaded);
+      material = reloaded;
+      // A new context forgets the sessions that the old authorities admitted.
+      engineContext = null;
+      LOGGER.info("Reloaded the certificates in {}", directory);
+    }
+  }
+
+  private static IllegalArgumentException createUnusableError(Path directory, Exception cause) {
+    return new IllegalArgumentException(
+        "Cannot use the certificates in " + directory + ": " + cause.getMessage(), cause);
   }
 }

@@ -12,7 +12,6 @@ import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.X509Certificate;
-import java.security.interfaces.ECKey;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedTrustManager;
 
@@ -61,27 +60,7 @@ record TlsMaterial(
         (X509ExtendedTrustManager) factory.getTrustManagers()[0]);
   }
 
-  /**
-   * BoringSSL, which serves the replication port, neither offers nor accepts P-521 or EdDSA
-   * signatures.
-   */
-  void checkReplicationKey() throws KeyException {
-    if (key instanceof ECKey ecKey && ecKey.getParams().getOrder().bitLength() > 384) {
-      throw new KeyException(
-          "replication does not support the curve of "
-              + TlsCredentials.KEY_FILE
-              + "; expected P-256, P-384 or an RSA key");
-    }
-    for (X509Certificate certificate : chain) {
-      if (certificate.getSigAlgName().startsWith("Ed")) {
-        throw new KeyException(
-            "replication does not support the %s signature in %s; expected an authority with an EC or RSA key"
-                .formatted(certificate.getSigAlgName(), TlsCredentials.CERTIFICATE_FILE));
-      }
-    }
-  }
-
-  private static String readFile(Path directory, String name) throws IOException {
+  static String readFile(Path directory, String name) throws IOException {
     if (!Files.isReadable(directory.resolve(name))) {
       throw new IOException(name + " is missing or not readable");
     }

@@ -9,7 +9,6 @@ import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLEngineResult.HandshakeStatus;
 import javax.net.ssl.SSLEngineResult.Status;
 import javax.net.ssl.SSLException;
-import javax.net.ssl.SSLSession;
 
 /**
  * TLS over a non-blocking channel. Reads and writes both advance the handshake, and neither blocks.
@@ -58,8 +57,8 @@ public final class TlsStream implements ByteChannel {
     decryptedInput = ByteBuffers.trimBuffer(decryptedInput);
   }
 
-  public SSLSession getSession() {
-    return engine.getSession();
+  public SSLEngine getEngine() {
+    return engine;
   }
 
   /** Returns whether encrypted bytes wait for room in the channel; {@link #write} sends them. */

@@ -1,0 +1,36 @@
+package dev.tidemark.transport.socket;
+
+import dev.tidemark.transport.tls.TlsCredentials;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who may use a server's ports: the holders of certificates; without {@code credentials}, the
+ * server's own user and root; or anyone, if it is {@code insecure}.
+ */
+public record PortAccess(UUID databaseId, @Nullable TlsCredentials credentials, boolean insecure) {
+  private static final int ROOT_USER_ID = 0;
+
+  /** Returns why the user at the remote end of a connection is refused, or null. */
+  public @Nullable String findUserRefusal(InetSocketAddress local, InetSocketAddress remote) {
+    if (credentials != null || insecure) {
+      return null;
+    }
+    int serverUserId = SocketOwners.getProcessUserId();
+    String finding;
+    try {
+      int userId = SocketOwners.getOwner(remote, local);
+      if (userId == serverUserId || userId == ROOT_USER_ID) {
+        return null;
+      }
+      finding = "this connection is of user " + Integer.toUnsignedString(userId);
+    } catch (IOException failure) {
+      finding = "this connection's user is unknown: " + failure.getMessage();
+    }
+    return ("Without certificates, the server accepts only its own user (%s) and root, but %s."
+            + " Other users need a cluster with certificates ('tidemark init --tls')")
+        .formatted(Integer.toUnsignedString(serverUserId), finding);
+  }
+}

@@ -1,0 +1,58 @@
+package dev.tidemark.transport.tls;
+
+import java.security.GeneralSecurityException;
+import java.util.List;
+import java.util.function.Supplier;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.TrustManager;
+
+/** Creates the JDK's TLS contexts and engines with this product's parameters. */
+final class TlsEngines {
+  private static final List<String> CIPHER_SUITES =
+      List.of("TLS_AES_128_GCM_SHA256", "TLS_AES_256_GCM_SHA384");
+
+  private TlsEngines() {}
+
+  static SSLContext createContext(Supplier<TlsMaterial> source, Role minimumClientRole) {
+    try {
+      SSLContext context = SSLContext.getInstance(TlsCredentials.PROTOCOL);
+      context.init(
+          new KeyManager[] {new ReloadingKeyManager(source)},
+          new TrustManager[] {new RoleTrustManager(source, minimumClientRole)},
+          null);
+      // A resumed session skips the trust manager, and so would outlast its authority.
+      context.getServerSessionContext().setSessionTimeout(1);
+      return context;
+    } catch (GeneralSecurityException failure) {
+      throw new IllegalStateException(TlsCredentials.PROTOCOL + " is not available", failure);
+    }
+  }
+
+  static SSLEngine createClientEngine(SSLContext context, String host, int port) {
+    SSLEngine engine = context.createSSLEngine(host, port);
+    engine.setUseClientMode(true);
+    SSLParameters parameters = createParameters(engine);
+    parameters.setEndpointIdentificationAlgorithm("HTTPS");
+    engine.setSSLParameters(parameters);
+    return engine;
+  }
+
+  static SSLEngine createServerEngine(SSLContext context) {
+    SSLEngine engine = context.createSSLEngine();
+    engine.setUseClientMode(false);
+    SSLParameters parameters = createParameters(engine);
+    parameters.setNeedClientAuth(true);
+    engine.setSSLParameters(parameters);
+    return engine;
+  }
+
+  private static SSLParameters createParameters(SSLEngine engine) {
+    SSLParameters parameters = engine.getSSLParameters();
+    parameters.setProtocols(new String[] {TlsCredentials.PROTOCOL});
+    parameters.setCipherSuites(CIPHER_SUITES.toArray(String[]::new));
+    return parameters;
+  }
+}
