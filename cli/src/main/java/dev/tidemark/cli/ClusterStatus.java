@@ -30,6 +30,7 @@ record ClusterStatus(
     boolean healthy,
     @Nullable String primary,
     long lastTid,
+    int formatLevel,
     List<Server> servers,
     List<Client> clients) {
   /**
@@ -55,6 +56,7 @@ record ClusterStatus(
    */
   record Client(
       String name,
+      String version,
       String address,
       String server,
       long watermark,
@@ -136,7 +138,8 @@ record ClusterStatus(
                     .thenComparingLong(Client::snapshotAgeMillis)
                     .reversed())
             .toList();
-    return new ClusterStatus(healthy, primary, newest.lastTid(), servers, clients);
+    return new ClusterStatus(
+        healthy, primary, newest.lastTid(), newest.formatLevel(), servers, clients);
   }
 
   private static Server describeServer(Answer answer, ServerStatus newest) {
@@ -211,6 +214,7 @@ record ClusterStatus(
               client ->
                   new Client(
                       client.name(),
+                      client.version(),
                       client.address(),
                       server,
                       client.watermark(),

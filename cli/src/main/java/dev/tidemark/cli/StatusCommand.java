@@ -24,7 +24,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "status",
     description =
-        "Show the servers' roles, lag and disks, and the clients. Exits with 3 if there is no primary.")
+        "Show the servers' roles, lag, disks and versions, and the clients. Exits with 3 if there is no primary.")
 // Picocli sets the fields.
 @SuppressWarnings("NullAway.Init")
 final class StatusCommand implements Callable<Integer> {
@@ -62,13 +62,14 @@ final class StatusCommand implements Callable<Integer> {
   private String formatStatus(ClusterStatus status) {
     List<String> sections = new ArrayList<>();
     sections.add(
-        "%s; last transaction %s (%s)"
+        "%s; last transaction %s (%s); format level %s"
             .formatted(
                 status.healthy() ? "Healthy" : "Degraded",
                 status.lastTid(),
                 Instant.EPOCH
                     .plus(status.lastTid(), ChronoUnit.MICROS)
-                    .truncatedTo(ChronoUnit.SECONDS)));
+                    .truncatedTo(ChronoUnit.SECONDS),
+                status.formatLevel()));
     sections.add(formatServers(status.servers()));
     status.servers().stream()
         .flatMap(server -> Stream.ofNullable(server.error()))
@@ -92,7 +93,8 @@ final class StatusCommand implements Callable<Integer> {
             "STORE",
             "HISTORY",
             "DISK FREE",
-            "UPTIME");
+            "UPTIME",
+            "VERSION");
     for (ClusterStatus.Server server : servers) {
       ServerStatus status = server.status();
       if (status == null) {
@@ -100,6 +102,7 @@ final class StatusCommand implements Callable<Integer> {
             server.address(),
             server.role(),
             server.memberId(),
+            null,
             null,
             null,
             null,
@@ -120,7 +123,10 @@ final class StatusCommand implements Callable<Integer> {
                 + ", "
                 + Units.formatDuration(Duration.ofSeconds(status.historySeconds())),
             Units.formatBytes(status.freeDiskBytes()),
-            Units.formatDuration(Duration.ofSeconds(status.uptimeSeconds())));
+            Units.formatDuration(Duration.ofSeconds(status.uptimeSeconds())),
+            status.maxFormatLevel() > status.formatLevel()
+                ? "%s (up to level %s)".formatted(status.version(), status.maxFormatLevel())
+                : status.version());
       }
     }
     return table.toString();
@@ -142,7 +148,8 @@ final class StatusCommand implements Callable<Integer> {
   private String formatClients(List<ClusterStatus.Client> clients) {
     int rowCount = allClients ? clients.size() : Math.min(clients.size(), DEFAULT_CLIENT_ROWS);
     Table table =
-        new Table("CLIENT", "ADDRESS", "SERVER", "LAG", "OLDEST SNAPSHOT", "SNAPSHOT AGE");
+        new Table(
+            "CLIENT", "ADDRESS", "SERVER", "LAG", "OLDEST SNAPSHOT", "SNAPSHOT AGE", "VERSION");
     for (ClusterStatus.Client client : clients.subList(0, rowCount)) {
       table.addRow(
           client.name(),
@@ -150,7 +157,8 @@ final class StatusCommand implements Callable<Integer> {
           client.server(),
           Units.formatDuration(Duration.ofMillis(client.lagMillis())),
           client.oldestSnapshotTid(),
-          Units.formatDuration(Duration.ofMillis(client.snapshotAgeMillis())));
+          Units.formatDuration(Duration.ofMillis(client.snapshotAgeMillis())),
+          client.version());
     }
     return table
         + (rowCount == clients.size()

@@ -16,7 +16,9 @@ class ClusterStatusTest {
       new ServerStatus(
           0,
           new UUID(1, 1),
-          "0.3.0",
+          "0.4.0",
+          3,
+          3,
           1,
           /* primary= */ true,
           /* serving= */ true,

@@ -20,6 +20,7 @@ import dev.tidemark.server.session.SuccessorTable;
 import dev.tidemark.server.state.ChangeTail;
 import dev.tidemark.server.state.Command;
 import dev.tidemark.server.state.Entry;
+import dev.tidemark.server.state.FormatGate;
 import dev.tidemark.server.state.MapEvaluator;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.server.state.StateMachine;
@@ -51,6 +52,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ServerCore {
   private final ServerEnvironment environment;
+  private final FormatGate formatGate;
   private final GuardedScheduler scheduler;
   private final ServerCounters counters = new ServerCounters();
   private final ConflictStatistics conflicts = new ConflictStatistics();
@@ -69,14 +71,24 @@ public final class ServerCore {
   private volatile boolean draining;
   private volatile @Nullable Member leader;
 
+  /** Creates a server that has no data directory, as in a simulation. */
+  public ServerCore(
+      ServerSettings settings, ServerEnvironment environment, ReplicatedState checkpoint) {
+    this(settings, environment, checkpoint, FormatGate.UNMARKED);
+  }
+
   /**
    * Creates a server at {@code checkpoint}. The log must deliver the entries after its position.
    *
    * @throws DamagedRecordException if the store or the change log ends before the checkpoint
    */
   public ServerCore(
-      ServerSettings settings, ServerEnvironment environment, ReplicatedState checkpoint) {
+      ServerSettings settings,
+      ServerEnvironment environment,
+      ReplicatedState checkpoint,
+      FormatGate formatGate) {
     this.environment = environment;
+    this.formatGate = formatGate;
     scheduler = new GuardedScheduler(environment.commitScheduler(), environment.failureHandler());
     MapEvaluator evaluator = new MapEvaluator(environment.store());
     stateMachine =
@@ -85,6 +97,7 @@ public final class ServerCore {
             environment.store(),
             environment.changeLog(),
             evaluator,
+            formatGate,
             ChangeTail.computeCapacity(settings.changeTailBytes(), settings.heapBytes()),
             counters,
             this::onEntryApplied);
@@ -292,7 +305,7 @@ public final class ServerCore {
             commitContext.settings().heapBytes(),
             commitContext.clock().getWallMicros(),
             commitContext.clock().getClusterMicros(),
-            0));
+            formatGate.maxLevel()));
   }
 
   private List<Integer> listVoterIds() {

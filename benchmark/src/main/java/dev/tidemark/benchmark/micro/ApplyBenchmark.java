@@ -12,6 +12,7 @@ import dev.tidemark.server.ServerCounters;
 import dev.tidemark.server.state.Command;
 import dev.tidemark.server.state.Entry;
 import dev.tidemark.server.state.EntryCodec;
+import dev.tidemark.server.state.FormatGate;
 import dev.tidemark.server.state.MapEvaluator;
 import dev.tidemark.server.state.NodeCachingStore;
 import dev.tidemark.server.state.ReplicatedState;
@@ -64,6 +65,7 @@ public final class ApplyBenchmark {
             store,
             changeLog,
             new MapEvaluator(store),
+            FormatGate.UNMARKED,
             8 << 20,
             new ServerCounters(),
             (_, _) -> {});

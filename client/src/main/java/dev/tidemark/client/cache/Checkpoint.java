@@ -36,7 +36,10 @@ import org.jspecify.annotations.Nullable;
 record Checkpoint(
     HistoryPosition position, LogLayout layout, int entryCount, List<LogState> logStates) {
   /** "TMC" and the version of the formats of both cache files. */
-  private static final int FORMAT = 0x544d4301;
+  private static final int FORMAT = 0x544d4302;
+
+  /** Has the same layout, but its readers do not know the object kinds of release 0.4. */
+  private static final int FIRST_FORMAT = 0x544d4301;
 
   private static final int MAX_BLOCK_BYTES = 1 << 24;
   private static final int ENTRIES_PER_BLOCK = 4096;
@@ -81,7 +84,8 @@ record Checkpoint(
       throws IOException {
     DataInputStream input = new DataInputStream(stream);
     CRC32C crc = new CRC32C();
-    if (input.readInt() != FORMAT) {
+    int format = input.readInt();
+    if (format < FIRST_FORMAT || format > FORMAT) {
       return null;
     }
     ByteBuffer header = readBlock(input, crc);

@@ -111,7 +111,8 @@ public final class Archive implements AutoCloseable {
   }
 
   /**
-   * Reads a manifest of {@code currentFormat}, or of version 1, which has no checksum.
+   * Reads a manifest of {@code currentFormat}, or of an earlier version. Version 1 has no checksum,
+   * and version 2 differs only in what the listed files may contain.
    *
    * @param migration adds the current fields to a manifest of version 1
    */
@@ -123,19 +124,19 @@ public final class Archive implements AutoCloseable {
       }
       JsonNode checksum = manifest.remove(CHECKSUM_FIELD);
       String format = manifest.path("format").asString("");
-      if (checksum == null
-          ? format.equals(currentFormat)
-          : checksum.asLong(-1) != computeChecksum(manifest)) {
+      String formatPrefix = currentFormat.substring(0, currentFormat.indexOf('/') + 1);
+      boolean hasCurrentFields = format.equals(currentFormat) || format.equals(formatPrefix + 2);
+      if (checksum == null ? hasCurrentFields : checksum.asLong(-1) != computeChecksum(manifest)) {
         throw createDamageError(MANIFEST, "it fails its checksum");
       }
-      if (format.equals(currentFormat.replaceFirst("/\\d+$", "/1"))) {
-        migration.accept(manifest.put("format", currentFormat));
-      } else if (!format.equals(currentFormat)) {
+      if (format.equals(formatPrefix + 1)) {
+        migration.accept(manifest);
+      } else if (!hasCurrentFields) {
         throw new CommandException(
             ExitCode.USAGE,
             "%s has the format '%s'; expected '%s'".formatted(directory, format, currentFormat));
       }
-      return JSON.treeToValue(manifest, type);
+      return JSON.treeToValue(manifest.put("format", currentFormat), type);
     } catch (JacksonException invalid) {
       throw createDamageError(MANIFEST, invalid.getOriginalMessage());
     }

@@ -32,7 +32,7 @@ public record BackupManifest(
     HistoryPosition position,
     long nextOid,
     long updateTimeMicros) {
-  public static final String FORMAT = "tidemark-backup/2";
+  public static final String FORMAT = "tidemark-backup/3";
   static final String BASE_DIRECTORY = "base";
 
   /** Rejects increments that do not lead to {@code position} without a gap. */

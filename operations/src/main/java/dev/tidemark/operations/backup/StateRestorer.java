@@ -16,6 +16,9 @@ import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.node.StateDirectory;
 import dev.tidemark.server.state.DataEnd;
+import dev.tidemark.server.state.FormatLevelException;
+import dev.tidemark.server.state.FormatLevels;
+import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.Patch;
 import dev.tidemark.storage.segment.SegmentObjectStore;
@@ -52,6 +55,8 @@ final class StateRestorer {
 
   void restoreInto(StateDirectory state) throws IOException {
     copyObjectFiles(state);
+    ReplicatedState checkpoint = getBase().readCheckpoint(manifest.position().databaseId());
+    FormatLevelException.checkLevel("The backup", checkpoint.getFormatLevel(), FormatLevels.MAX);
     long lastCommitTid;
     try (SegmentObjectStore store = SegmentObjectStore.open(state.getObjectsDirectory())) {
       if (targetTid < store.getLastTid()) {
@@ -63,7 +68,7 @@ final class StateRestorer {
       lastCommitTid = store.getLastTid();
     }
     state.startNewCluster(
-        getBase().readCheckpoint(manifest.position().databaseId()),
+        checkpoint,
         new DataEnd(
             targetTid,
             lastCommitTid,

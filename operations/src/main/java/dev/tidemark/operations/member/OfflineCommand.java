@@ -10,6 +10,7 @@ import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.node.DataDirectory;
 import dev.tidemark.server.node.ServerStatus;
+import dev.tidemark.server.state.FormatLevels;
 import dev.tidemark.transport.control.ControlClient;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -51,6 +52,7 @@ abstract class OfflineCommand implements Callable<Integer> {
       checkPeers(config, config.getMembers());
       String message;
       try {
+        directory.getFormatGate().enterLevel(FormatLevels.MIN);
         message = execute(config, directory);
       } finally {
         PrivateFiles.adoptFilesOfRoot(directory.getPath());

@@ -14,7 +14,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public record ExportManifest(
     String format, HistoryPosition position, long nextOid, List<Part> parts) {
-  public static final String FORMAT = "tidemark-export/2";
+  public static final String FORMAT = "tidemark-export/3";
   private static final int VERSION_1_OIDS_PER_PART = 32_768;
 
   /** The objects from the preceding part's {@code endOid}, or 0, to below this {@code endOid}. */

@@ -166,8 +166,8 @@ class InterruptedRecoveryTest {
     Path identityFile = source.resolve("server-0/data/identity.toml");
     String identity = Files.readString(identityFile);
 
-    Files.writeString(identityFile, identity.replace("format_version = 2", "format_version = 3"));
-    runRecover().assertFailure(ExitCode.USAGE, "has format_version = 3");
+    Files.writeString(identityFile, identity.replace("format_version = 3", "format_version = 4"));
+    runRecover().assertFailure(ExitCode.USAGE, "has format level 4");
 
     Files.writeString(identityFile, identity);
     Files.writeString(configFile, ancestorConfig);

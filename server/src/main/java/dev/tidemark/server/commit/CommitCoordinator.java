@@ -58,6 +58,7 @@ final class CommitCoordinator implements PrimaryEndpoint {
   private final OidBudget oidBudget = new OidBudget();
   private final Map<Integer, Long> loggedHeapBytesByMemberId = new HashMap<>();
   private final IndexPageBudget indexPageBudget;
+  private final FormatLevelReports formatLevels = new FormatLevelReports();
   private final Votes votes;
   private final HorizonPolicy horizonPolicy;
   private boolean ready;
@@ -201,6 +202,7 @@ final class CommitCoordinator implements PrimaryEndpoint {
   private void logBarrier(Barrier barrier) {
     long nowNanos = scheduler.getNanos();
     recordHeap(barrier.memberId(), barrier.heapBytes());
+    formatLevels.recordReport(barrier.memberId(), barrier.maxFormatLevel(), nowNanos);
     horizonPolicy.pin(barrier.oldestSnapshotTid(), nowNanos);
     diskBudget.recordReport(barrier.memberId(), barrier.availableBytes(), nowNanos);
     context
@@ -239,6 +241,10 @@ final class CommitCoordinator implements PrimaryEndpoint {
             nowNanos);
     long commitFloorTid = timeline.getTidBefore(context.settings().commitIdLifetime());
     proposer.propose(new Command.Tick(elapsedMillis, horizonTid, commitFloorTid), null);
+    int commonLevel = formatLevels.findCommonLevel(environment.log().getMembers(), nowNanos);
+    if (commonLevel > context.state().get().getFormatLevel()) {
+      proposer.propose(new Command.RaiseFormatLevel(commonLevel), null);
+    }
     scheduler.schedule(TICK_NANOS, this::tick);
   }
 

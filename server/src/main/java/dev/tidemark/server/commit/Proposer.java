@@ -10,6 +10,7 @@ import dev.tidemark.replication.ReplicatedLog;
 import dev.tidemark.server.state.Command;
 import dev.tidemark.server.state.Entry;
 import dev.tidemark.server.state.EntryCodec;
+import dev.tidemark.server.state.FormatLevels;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.server.state.TidResidue;
 import dev.tidemark.server.state.WritesEncoder;
@@ -82,8 +83,10 @@ final class Proposer {
     this.lastAssignedTid = state.getLastTid();
   }
 
+  /** Proposes the commands that precede all others of this term. */
   void proposeEpoch(UUID epochId, long restoredTid, Completion completion) {
-    enqueue(() -> new Command.StartEpoch(assignTid(), epochId, restoredTid), completion);
+    enqueue(() -> new Command.StartEpoch(assignTid(), epochId, restoredTid), null);
+    propose(new Command.RaiseFormatLevel(FormatLevels.MIN), completion);
   }
 
   /** Sets the TID that commits must exceed, which is known once the epoch is applied. */

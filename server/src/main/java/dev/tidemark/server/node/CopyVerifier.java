@@ -11,6 +11,7 @@ import dev.tidemark.server.copy.CopyRepair;
 import dev.tidemark.server.copy.RemoteRepairSource;
 import dev.tidemark.server.copy.RepairRequest;
 import dev.tidemark.server.copy.RepairSource;
+import dev.tidemark.server.state.FormatLevelException;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.ChangeLogFiles;
 import dev.tidemark.storage.DamagedRecordException;
@@ -48,7 +49,7 @@ final class CopyVerifier implements CopyReceiver.Verifier {
     LOGGER.info("Verifying the copy");
     StateDirectory copy = new StateDirectory(directory);
     ReplicatedState ownState = replica.get().getCore().getState();
-    ReplicatedState checkpoint = copy.readCheckpoint(node.config().get(Settings.DATABASE_ID));
+    ReplicatedState checkpoint = readCheckpoint(copy);
     if (!checkpoint.continuesState(ownState)) {
       DivergedLogException failure = new DivergedLogException(ownState.getPosition().index());
       node.failureHandler().accept(failure);
@@ -62,6 +63,18 @@ final class CopyVerifier implements CopyReceiver.Verifier {
       repairObjects(copy, report.damagedOids(), peers, cancellationCheck);
     }
     return Math.max(changeDamageTid, report.historyDamageTid());
+  }
+
+  /** Stops this server if it cannot read the copy, since every other source has the same level. */
+  private ReplicatedState readCheckpoint(StateDirectory copy) throws IOException {
+    try {
+      ReplicatedState checkpoint = copy.readCheckpoint(node.config().get(Settings.DATABASE_ID));
+      node.directory().getFormatGate().enterLevel(checkpoint.getFormatLevel());
+      return checkpoint;
+    } catch (FormatLevelException failure) {
+      node.failureHandler().accept(failure);
+      throw failure;
+    }
   }
 
   private void repairObjects(

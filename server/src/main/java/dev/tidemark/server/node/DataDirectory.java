@@ -13,6 +13,8 @@ import dev.tidemark.server.config.PrivateFiles;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.copy.CopyDirectories;
+import dev.tidemark.server.state.FormatGate;
+import dev.tidemark.server.state.FormatLevels;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.DamagedRecordException;
 import java.io.IOException;
@@ -28,7 +30,7 @@ import java.util.stream.Stream;
  * One server's files, locked while this object is open.
  *
  * <pre>
- * identity.toml   format version, database, member and cluster kind; see {@link DirectoryIdentity}
+ * identity.toml   format level, database, member and cluster kind; see {@link DirectoryIdentity}
  * bootstrap       exists from init until a founding member's first start
  * log/            the replicated log
  * state/          objects/, changes/ and checkpoint; a store copy replaces it as a whole
@@ -51,10 +53,13 @@ public final class DataDirectory implements AutoCloseable {
 
   private final Path path;
   private final DirectoryLock lock;
+  private final FormatGate formatGate;
 
   private volatile DirectoryIdentity identity;
 
-  private DataDirectory(Path path, DirectoryLock lock, DirectoryIdentity identity) {
+  private DataDirectory(
+      Path path, DirectoryLock lock, DirectoryIdentity identity, int maxFormatLevel) {
+    this.formatGate = new FormatGate(maxFormatLevel, this::recordFormatLevel);
     this.path = path;
     this.lock = lock;
     this.identity = identity;
@@ -71,14 +76,19 @@ public final class DataDirectory implements AutoCloseable {
   /**
    * Locks the directory and checks that it belongs to {@code config}. An empty directory, such as a
    * replaced disk, is accepted only if there are other members from which to fill it. A directory
-   * of release 0.1 is upgraded.
+   * of an earlier release is upgraded, so that release refuses it from then on.
    */
   public static DataDirectory open(ServerConfig config) throws IOException {
-    DataDirectory directory = openForRecovery(config);
+    return open(config, FormatLevels.MAX);
+  }
+
+  static DataDirectory open(ServerConfig config, int maxFormatLevel) throws IOException {
+    DataDirectory directory = lockDirectory(config, maxFormatLevel);
     try {
       directory.identity.checkNotRetired(directory.path);
       directory.upgradeIdentity(config);
       directory.checkHasInitialState();
+      directory.getFormatGate().enterLevel(FormatLevels.MIN);
       return directory;
     } catch (IOException | RuntimeException failure) {
       directory.close();
@@ -88,6 +98,11 @@ public final class DataDirectory implements AutoCloseable {
 
   /** Like {@link #open}, but upgrades nothing, and accepts a directory that may not be served. */
   public static DataDirectory openForRecovery(ServerConfig config) throws IOException {
+    return lockDirectory(config, FormatLevels.MAX);
+  }
+
+  private static DataDirectory lockDirectory(ServerConfig config, int maxFormatLevel)
+      throws IOException {
     Path path = config.getDataDirectory();
     if (!Files.isDirectory(path)) {
       throw new CommandException(
@@ -98,9 +113,9 @@ public final class DataDirectory implements AutoCloseable {
     }
     DirectoryLock lock = DirectoryLock.acquire(path);
     try {
-      DirectoryIdentity identity = loadIdentity(config);
+      DirectoryIdentity identity = loadIdentity(config, maxFormatLevel);
       PrivateFiles.createDirectory(path);
-      return new DataDirectory(path, lock, identity);
+      return new DataDirectory(path, lock, identity, maxFormatLevel);
     } catch (IOException | RuntimeException failure) {
       lock.close();
       throw failure;
@@ -108,16 +123,17 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   /** A damaged file may have recorded a retirement, so its directory counts as retired. */
-  private static DirectoryIdentity loadIdentity(ServerConfig config) throws IOException {
+  private static DirectoryIdentity loadIdentity(ServerConfig config, int maxFormatLevel)
+      throws IOException {
     Path path = config.getDataDirectory();
     try {
       if (!Files.exists(path.resolve(DirectoryIdentity.FILE_NAME))) {
         checkCanJoin(config);
         DirectoryIdentity.create(config, ClusterKind.REPLICATED).writeTo(path);
       }
-      return DirectoryIdentity.read(config);
+      return DirectoryIdentity.read(config, maxFormatLevel);
     } catch (CommandException | UncheckedIOException failure) {
-      if (DirectoryIdentity.hasNewerFormat(path) || !matchesCheckpointAndLog(config)) {
+      if (!matchesCheckpointAndLog(config)) {
         throw failure;
       }
       return DirectoryIdentity.create(config, null)
@@ -166,8 +182,29 @@ public final class DataDirectory implements AutoCloseable {
     }
   }
 
+  /**
+   * Returns the gate that marks this directory with each level before it has data of that level.
+   */
+  public FormatGate getFormatGate() {
+    return formatGate;
+  }
+
+  /**
+   * A directory without a kind has a damaged identity or one of release 0.1, which is not replaced
+   * here.
+   */
+  private synchronized void recordFormatLevel(int level) {
+    if (identity.kind() != null && level > identity.formatLevel()) {
+      try {
+        saveIdentity(identity.withFormatLevel(level));
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
+      }
+    }
+  }
+
   /** Makes every later start fail, with {@code reason} in its message. */
-  public void retire(String reason) throws IOException {
+  public synchronized void retire(String reason) throws IOException {
     saveIdentity(identity.withRetirement(reason));
   }
 

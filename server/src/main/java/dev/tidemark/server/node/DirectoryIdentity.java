@@ -8,8 +8,9 @@ import dev.tidemark.server.config.PrivateFiles;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Setting;
 import dev.tidemark.server.config.Settings;
+import dev.tidemark.server.state.FormatLevelException;
+import dev.tidemark.server.state.FormatLevels;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -21,10 +22,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The file that says whose data a directory holds, and whether it may be served.
  *
+ * @param formatLevel the highest level whose formats the directory may contain
  * @param kind null in a directory of release 0.1, whose format has none
  * @param retirementReason why no server may start on the directory again, or null if one may
  */
 public record DirectoryIdentity(
+    int formatLevel,
     UUID databaseId,
     UUID clusterId,
     int memberId,
@@ -32,8 +35,7 @@ public record DirectoryIdentity(
     @Nullable String retirementReason) {
   static final String FILE_NAME = "identity.toml";
 
-  private static final String FORMAT_VERSION = "2";
-  private static final String FORMAT_VERSION_WITHOUT_KIND = "1";
+  private static final int LEVEL_WITHOUT_KIND = 1;
   private static final String FORMAT_KEY = "format_version";
   private static final String CLUSTER_KEY = "cluster_id";
   private static final String KIND_KEY = "cluster_kind";
@@ -41,6 +43,7 @@ public record DirectoryIdentity(
 
   static DirectoryIdentity create(ServerConfig config, @Nullable ClusterKind kind) {
     return new DirectoryIdentity(
+        FormatLevels.MIN,
         config.get(Settings.DATABASE_ID),
         config.getClusterId(),
         config.get(Settings.MEMBER_ID),
@@ -49,13 +52,15 @@ public record DirectoryIdentity(
   }
 
   /** Reads the identity of the data directory of {@code config}, and checks that they agree. */
-  static DirectoryIdentity read(ServerConfig config) {
+  static DirectoryIdentity read(ServerConfig config, int maxFormatLevel) {
     Path directory = config.getDataDirectory();
     Map<String, String> stored = ConfigFile.read(directory.resolve(FILE_NAME)).settings();
-    boolean needsUpgrade = FORMAT_VERSION_WITHOUT_KIND.equals(stored.get(FORMAT_KEY));
-    if (!needsUpgrade) {
-      checkValue(directory, stored, FORMAT_KEY, FORMAT_VERSION);
+    if (!stored.getOrDefault(FORMAT_KEY, "").matches("[1-9]\\d{0,8}")) {
+      checkValue(directory, stored, FORMAT_KEY, Integer.toString(maxFormatLevel));
     }
+    int formatLevel = Integer.parseInt(stored.get(FORMAT_KEY));
+    FormatLevelException.checkLevel("The data directory " + directory, formatLevel, maxFormatLevel);
+    boolean needsUpgrade = formatLevel == LEVEL_WITHOUT_KIND;
     UUID databaseId = config.get(Settings.DATABASE_ID);
     int memberId = config.get(Settings.MEMBER_ID);
     checkValue(directory, stored, Settings.DATABASE_ID.name(), databaseId.toString());
@@ -74,22 +79,16 @@ public record DirectoryIdentity(
       }
     }
     return new DirectoryIdentity(
-        databaseId, config.getClusterId(), memberId, kind, retirementReason);
+        formatLevel, databaseId, config.getClusterId(), memberId, kind, retirementReason);
   }
 
-  /** Returns whether the file in {@code directory} is readable and has a later format version. */
-  static boolean hasNewerFormat(Path directory) {
-    try {
-      Map<String, String> stored = ConfigFile.read(directory.resolve(FILE_NAME)).settings();
-      return Integer.parseInt(stored.getOrDefault(FORMAT_KEY, FORMAT_VERSION))
-          > Integer.parseInt(FORMAT_VERSION);
-    } catch (CommandException | UncheckedIOException | NumberFormatException _) {
-      return false;
-    }
+  DirectoryIdentity withFormatLevel(int level) {
+    return new DirectoryIdentity(level, databaseId, clusterId, memberId, kind, retirementReason);
   }
 
   DirectoryIdentity withRetirement(String reason) {
-    return new DirectoryIdentity(databaseId, clusterId, memberId, kind, reason);
+    return new DirectoryIdentity(
+        Math.max(formatLevel, FormatLevels.MIN), databaseId, clusterId, memberId, kind, reason);
   }
 
   /** Refuses {@code directory} if it is retired. */
@@ -104,7 +103,7 @@ public record DirectoryIdentity(
 
   void writeTo(Path directory) throws IOException {
     Map<String, String> values = new HashMap<>();
-    values.put(FORMAT_KEY, FORMAT_VERSION);
+    values.put(FORMAT_KEY, Integer.toString(formatLevel));
     values.put(Settings.DATABASE_ID.name(), databaseId.toString());
     values.put(Settings.MEMBER_ID.name(), Integer.toString(memberId));
     values.put(CLUSTER_KEY, clusterId.toString());

@@ -12,6 +12,7 @@ import dev.tidemark.server.copy.RemoteRepairSource;
 import dev.tidemark.server.copy.RepairRequest;
 import dev.tidemark.server.copy.RepairingStore;
 import dev.tidemark.server.copy.Scrubber;
+import dev.tidemark.server.state.FormatGate;
 import dev.tidemark.server.state.NodeCachingStore;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.ChangeLog;
@@ -46,6 +47,8 @@ public final class Replica implements AutoCloseable {
     try {
       DurableFiles.createDirectories(state.path());
       ReplicatedState checkpoint = state.readCheckpoint(config.get(Settings.DATABASE_ID));
+      FormatGate formatGate = node.directory().getFormatGate();
+      formatGate.enterLevel(checkpoint.getFormatLevel());
       // Opening the store discards its records after the manifest, which only the log can restore.
       node.directory().checkStandaloneLog(config, checkpoint);
       state.repairCheckpoint();
@@ -88,7 +91,7 @@ public final class Replica implements AutoCloseable {
               new SecureRandom(),
               node.adminCommands(),
               node.failureHandler());
-      core = new ServerCore(config.createServerSettings(), environment, checkpoint);
+      core = new ServerCore(config.createServerSettings(), environment, checkpoint, formatGate);
       resources.add(() -> core.close().join());
       core.start();
       resources

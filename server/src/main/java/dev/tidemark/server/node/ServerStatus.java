@@ -17,6 +17,8 @@ import java.util.function.Function;
 /**
  * One server's answer to the command {@value #COMMAND}, as JSON.
  *
+ * @param formatLevel the cluster's level, as far as it has applied the log
+ * @param maxFormatLevel the highest level that its release supports
  * @param serving whether it has recently confirmed that it is current, and takes clients
  * @param verified whether it counts toward quorums and needs no store copy
  * @param degraded whether it asks its clients to move
@@ -29,6 +31,8 @@ public record ServerStatus(
     int memberId,
     UUID databaseId,
     String version,
+    int formatLevel,
+    int maxFormatLevel,
     long uptimeSeconds,
     boolean primary,
     boolean serving,

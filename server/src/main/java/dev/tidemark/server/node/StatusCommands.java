@@ -46,6 +46,8 @@ final class StatusCommands {
         node.config().getSelf().id(),
         state.getDatabaseId(),
         ProductVersion.CURRENT,
+        state.getFormatLevel(),
+        node.directory().getFormatGate().maxLevel(),
         TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos),
         core.isPrimary(),
         core.isServing(),

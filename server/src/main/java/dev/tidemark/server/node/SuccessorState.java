@@ -15,6 +15,7 @@ import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.state.CommitEvaluator;
 import dev.tidemark.server.state.DataEnd;
+import dev.tidemark.server.state.FormatGate;
 import dev.tidemark.server.state.MapEvaluator;
 import dev.tidemark.server.state.NodeCachingStore;
 import dev.tidemark.server.state.ReplicatedState;
@@ -193,6 +194,7 @@ public final class SuccessorState {
             store,
             changeLog,
             evaluator,
+            FormatGate.UNMARKED,
             ServerSettings.DEFAULTS.changeTailBytes(),
             new ServerCounters(),
             (_, _) -> {});

@@ -18,7 +18,7 @@ import java.util.zip.CRC32C;
  * The stored form of a {@link ReplicatedState}.
  *
  * <pre>
- * crc32c:4 (of all that follows)  version:4  databaseId:16  position:16  seven counters:56
+ * crc32c:4 (of all that follows)  version:4  formatLevel:4  databaseId:16  position:16  seven counters:56
  * count:4 (id:16 previousTid:8 startTid:8 restored:1) ...   epochs
  * count:4 commitId:24 ...                                   fences
  * count:4 (ageMillis:8 tid:8) ...                           timeline
@@ -28,11 +28,12 @@ import java.util.zip.CRC32C;
  * lastUnalignedTid:8
  * </pre>
  *
- * Version 1 ends after the timeline. Only it has the {@code restored} flag. Servers of version 0.2
- * ignore and omit what follows the ancestors.
+ * Version 1 ends after the timeline. Only it has the {@code restored} flag. Version 2 has no {@code
+ * formatLevel}, and may end after the ancestors. A later version must keep the first three fields.
  */
 public final class CheckpointCodec {
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
+  private static final int VERSION_WITHOUT_LEVEL = 2;
   private static final int FIRST_VERSION = 1;
   private static final int FIXED_BYTES = 108;
 
@@ -43,13 +44,13 @@ public final class CheckpointCodec {
     ByteBuffer out =
         ByteBuffer.allocate(
             FIXED_BYTES
-                + 28
+                + 32
                 + 48 * state.identity.ancestors().size()
                 + 32 * state.epochs.size()
                 + 24 * state.fences.size()
                 + 16 * samples.size()
                 + 12 * state.heapBytesByMemberId.size());
-    out.putInt(0).putInt(VERSION);
+    out.putInt(0).putInt(VERSION).putInt(state.formatLevel);
     EntryCodec.putUuid(out, state.getDatabaseId());
     out.putLong(state.position.term()).putLong(state.position.index());
     out.putLong(state.term).putLong(state.nextSequence);
@@ -81,11 +82,16 @@ public final class CheckpointCodec {
       throw new DamagedRecordException("The checkpoint fails its checksum");
     }
     int version = in.getInt();
+    int formatLevel = version > VERSION_WITHOUT_LEVEL ? in.getInt() : FormatLevels.INITIAL;
+    if (version > VERSION) {
+      FormatLevelException.checkLevel("The checkpoint", formatLevel, FormatLevels.MAX);
+    }
     if (version < FIRST_VERSION || version > VERSION) {
       throw new IllegalStateException(
           "The checkpoint has format version " + version + "; this server reads up to " + VERSION);
     }
     ReplicatedState state = ReplicatedState.createEmpty(EntryCodec.getUuid(in));
+    state.formatLevel = formatLevel;
     state.position = new LogPosition(in.getLong(), in.getLong());
     state.term = in.getLong();
     state.nextSequence = in.getLong();

@@ -48,6 +48,9 @@ public sealed interface Command {
   /** Records a member's heap size, which later primaries need while that member is down. */
   record RecordHeap(int memberId, long heapBytes) implements Command {}
 
+  /** Allows the formats of {@code level} in later entries. A lower level changes nothing. */
+  record RaiseFormatLevel(int level) implements Command {}
+
   /** Advances the database's age, and the floors that follow from it. */
   record Tick(long elapsedMillis, long horizonTid, long commitFloorTid) implements Command {}
 }

@@ -18,8 +18,8 @@ import java.util.UUID;
  * record:  length:4  {@link CommitRecord}
  * </pre>
  *
- * <p>A commit ends with its record, except in version 1. A {@link Command.RecordHeap} has the form
- * of a {@link Command.Confirm} for a negative member ID, which a server of version 0.2 ignores.
+ * <p>A commit ends with its record, except in version 1. Release 0.3 wrote a {@link
+ * Command.RecordHeap} as a {@link Command.Confirm} for a negative member ID.
  */
 public final class EntryCodec {
   static final int WRITE_HEADER_BYTES = Long.BYTES + Integer.BYTES;
@@ -38,8 +38,13 @@ public final class EntryCodec {
   private static final byte CONFIRM = 7;
   private static final byte TICK = 8;
   private static final byte ALLOCATE_OIDS = 9;
+  private static final byte RECORD_HEAP = 10;
+  private static final byte RAISE_FORMAT_LEVEL = 11;
 
-  /** The {@code memberId} that stands for the heap of member 0. The others descend from it. */
+  /**
+   * In release 0.3, the {@code memberId} that stood for the heap of member 0. The others descend
+   * from it.
+   */
   private static final int FIRST_HEAP_ID = -2;
 
   private EntryCodec() {}
@@ -82,6 +87,7 @@ public final class EntryCodec {
               Long.BYTES + COMMIT_ID_BYTES + getSize(commit.record());
           case Command.Fence _ -> COMMIT_ID_BYTES;
           case Command.IssueOids _ -> Long.BYTES;
+          case Command.RaiseFormatLevel _ -> Integer.BYTES;
           case Command.Confirm _, Command.RecordHeap _, Command.AllocateOids _ ->
               Integer.BYTES + Long.BYTES;
         };
@@ -123,7 +129,8 @@ public final class EntryCodec {
       case Command.Confirm(int memberId, long nonce) ->
           out.put(CONFIRM).putInt(memberId).putLong(nonce);
       case Command.RecordHeap(int memberId, long heapBytes) ->
-          out.put(CONFIRM).putInt(FIRST_HEAP_ID - memberId).putLong(heapBytes);
+          out.put(RECORD_HEAP).putInt(memberId).putLong(heapBytes);
+      case Command.RaiseFormatLevel(int level) -> out.put(RAISE_FORMAT_LEVEL).putInt(level);
       case Command.Tick(long elapsedMillis, long horizonTid, long commitFloorTid) ->
           out.put(TICK).putLong(elapsedMillis).putLong(horizonTid).putLong(commitFloorTid);
     }
@@ -147,6 +154,8 @@ public final class EntryCodec {
             ? new Command.Confirm(id, in.getLong())
             : new Command.RecordHeap(FIRST_HEAP_ID - id, in.getLong());
       }
+      case RECORD_HEAP -> new Command.RecordHeap(in.getInt(), in.getLong());
+      case RAISE_FORMAT_LEVEL -> new Command.RaiseFormatLevel(in.getInt());
       case TICK -> new Command.Tick(in.getLong(), in.getLong(), in.getLong());
       default -> throw new IllegalStateException("Unknown log command type " + type);
     };

@@ -32,6 +32,7 @@ public final class ReplicatedState {
   /** The term of the last accepted entry, and the sequence number that its successor must have. */
   long term = -1;
 
+  int formatLevel = FormatLevels.INITIAL;
   long nextSequence;
   long lastTid;
   long lastCommitTid;
@@ -98,6 +99,7 @@ public final class ReplicatedState {
     ReplicatedState copy = new ReplicatedState(identity);
     copy.position = position;
     copy.term = term;
+    copy.formatLevel = formatLevel;
     copy.nextSequence = nextSequence;
     copy.lastTid = lastTid;
     copy.lastCommitTid = lastCommitTid;
@@ -115,6 +117,10 @@ public final class ReplicatedState {
   /** Returns the heap size that each present or former member reported last. */
   public Map<Integer, Long> getHeapBytesByMemberId() {
     return heapBytesByMemberId;
+  }
+
+  public int getFormatLevel() {
+    return formatLevel;
   }
 
   public UUID getDatabaseId() {

@@ -45,6 +45,7 @@ public final class StateMachine {
   private final ObjectStore store;
   private final ChangeLog changeLog;
   private final CommitEvaluator evaluator;
+  private final FormatGate formatGate;
   private final ChangeTail tail;
   private final ServerCounters counters;
   private final Listener listener;
@@ -61,6 +62,7 @@ public final class StateMachine {
       ObjectStore store,
       ChangeLog changeLog,
       CommitEvaluator evaluator,
+      FormatGate formatGate,
       int tailBytes,
       ServerCounters counters,
       Listener listener) {
@@ -69,6 +71,7 @@ public final class StateMachine {
     this.store = store;
     this.changeLog = changeLog;
     this.evaluator = evaluator;
+    this.formatGate = formatGate;
     this.tail = new ChangeTail(checkpoint.lastTid, tailBytes);
     this.counters = counters;
     this.listener = listener;
@@ -183,6 +186,10 @@ public final class StateMachine {
         }
       }
       case Command.Confirm _ -> {}
+      case Command.RaiseFormatLevel(int level) -> {
+        formatGate.enterLevel(level);
+        next.formatLevel = Math.max(next.formatLevel, level);
+      }
       case Command.RecordHeap(int memberId, long heapBytes) -> {
         next.heapBytesByMemberId = new TreeMap<>(next.heapBytesByMemberId);
         next.heapBytesByMemberId.put(memberId, heapBytes);

@@ -67,9 +67,20 @@ class DataDirectoryTest {
     ServerConfig config = initializeCluster(1);
     Path identity = config.getDataDirectory().resolve("identity.toml");
     Files.writeString(
-        identity, Files.readString(identity).replace("format_version = 2", "format_version = 3"));
-    assertThatThrownBy(() -> DataDirectory.open(config))
-        .hasMessageContaining("has format_version = 3");
+        identity, Files.readString(identity).replace("format_version = 3", "format_version = 4"));
+    assertThatThrownBy(() -> DataDirectory.open(config)).hasMessageContaining("has format level 4");
+  }
+
+  @Test
+  void directoryOfRelease03IsMarkedWhenItIsOpened() throws IOException {
+    ServerConfig config = initializeCluster(1);
+    Path identity = config.getDataDirectory().resolve("identity.toml");
+    Files.writeString(
+        identity, Files.readString(identity).replace("format_version = 3", "format_version = 2"));
+
+    DataDirectory.open(config).close();
+
+    assertThat(identity).content().contains("format_version = 3");
   }
 
   @Test

@@ -36,7 +36,7 @@ class DirectoryUpgradeTest {
     assertThat(upgradeDirectory(voters)).isEqualTo(ClusterKind.STANDALONE);
     assertThat(directory.resolve("data/identity.toml"))
         .content()
-        .contains("format_version = 2", "standalone");
+        .contains("format_version = 3", "standalone");
   }
 
   @Test

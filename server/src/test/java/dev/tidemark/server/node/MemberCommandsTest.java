@@ -21,6 +21,8 @@ class MemberCommandsTest {
         memberId,
         new UUID(1, 1),
         "test",
+        3,
+        3,
         0,
         primary,
         /* serving= */ true,

@@ -183,7 +183,14 @@ class StateMachineTest {
 
   private StateMachine open(ReplicatedState state) {
     return new StateMachine(
-        state, store, changeLog, evaluator, 1024, new ServerCounters(), (_, _) -> {});
+        state,
+        store,
+        changeLog,
+        evaluator,
+        FormatGate.UNMARKED,
+        1024,
+        new ServerCounters(),
+        (_, _) -> {});
   }
 
   private void apply(long term, long sequence, Command... commands) {

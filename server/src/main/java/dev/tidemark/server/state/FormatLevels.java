@@ -1,0 +1,21 @@
+package dev.tidemark.server.state;
+
+/**
+ * The levels of the stored formats. A cluster writes the formats of a level only after it has
+ * applied a {@link Command.RaiseFormatLevel} to it.
+ */
+public final class FormatLevels {
+  /** The level of a state whose log has no such command: that of releases up to 0.3. */
+  public static final int INITIAL = 2;
+
+  /**
+   * The level whose formats this release writes without a check. Every primary logs it before its
+   * first commit, and needs no report for it, because members without it cannot connect.
+   */
+  public static final int MIN = 3;
+
+  /** The highest level that this release reads. */
+  public static final int MAX = 3;
+
+  private FormatLevels() {}
+}
