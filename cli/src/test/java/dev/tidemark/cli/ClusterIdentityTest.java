@@ -66,6 +66,36 @@ class ClusterIdentityTest {
   }
 
   @Test
+  void restartedClientRefusesTheAncestorOfItsCachesCluster() {
+    String address = FreePorts.findAddress();
+    // Without checkpoints, the cache directory is as a crash would leave it.
+    TidemarkClientBuilder builder =
+        createBuilder(address)
+            .cacheDirectory(directory.resolve("cache"))
+            .cacheCheckpointInterval(Duration.ZERO);
+    try (EmbeddedServer original = startServer("original", address);
+        TidemarkClient client = builder.connect()) {
+      storeRoot(client, 1);
+      createBackup(address);
+    }
+    restoreBackup("restored");
+    try (EmbeddedServer restored = startServer("restored", address);
+        TidemarkClient client = builder.connect()) {
+      storeRoot(client, 2);
+    }
+
+    try (EmbeddedServer original = startServer("original", address)) {
+      assertThatThrownBy(() -> builder.unavailableTimeout(Duration.ofSeconds(3)).connect().close())
+          .isInstanceOf(UnavailableException.class)
+          .hasMessageContaining("empty cache directory");
+      try (TidemarkClient client =
+          createBuilder(address).cacheDirectory(directory.resolve("empty")).connect()) {
+        assertThat(loadRoot(client)).isEqualTo(1);
+      }
+    }
+  }
+
+  @Test
   void tidsOfAnAncestorThatKeepsCommittingAreRefused() {
     String originalAddress = FreePorts.findAddress();
     String restoredAddress = FreePorts.findAddress();

@@ -7,7 +7,7 @@ import java.lang.foreign.MemorySegment;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The two files of a cache, used by one thread at a time. The cache verifies all that it reads, so
+ * The files of a cache, each used by one thread at a time. The cache verifies all that it reads, so
  * after a crash any part of any write may be missing.
  */
 public interface CacheFiles extends AutoCloseable {
@@ -36,6 +36,12 @@ public interface CacheFiles extends AutoCloseable {
   void replaceCheckpoint(CheckpointWriter writer) throws IOException;
 
   void deleteCheckpoint() throws IOException;
+
+  /** Returns the text that names the cache's cluster, or an empty string. */
+  String readLineage() throws IOException;
+
+  /** Replaces that text atomically, without a sync. */
+  void replaceLineage(String text) throws IOException;
 
   @Override
   void close() throws IOException;

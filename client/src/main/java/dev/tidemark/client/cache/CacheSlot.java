@@ -28,12 +28,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One locked subdirectory {@code slot-N} of a cache directory, with the files of its {@link
- * SlotLock}, {@code records} and {@code checkpoint}. Only the owner may access them.
+ * SlotLock}, {@code records}, {@code checkpoint} and {@code cluster}. Only the owner may access
+ * them.
  */
 final class CacheSlot implements CacheFiles {
   private static final Logger LOG = LoggerFactory.getLogger(CacheSlot.class);
   private static final Pattern SLOT_NAME = Pattern.compile("slot-[0-9]+");
   private static final String CHECKPOINT_NAME = "checkpoint";
+  private static final String LINEAGE_NAME = "cluster";
   private static final int STREAM_BUFFER_BYTES = 1 << 16;
 
   private final Path directory;
@@ -177,6 +179,20 @@ final class CacheSlot implements CacheFiles {
   @Override
   public void deleteCheckpoint() throws IOException {
     Files.deleteIfExists(directory.resolve(CHECKPOINT_NAME));
+  }
+
+  @Override
+  public String readLineage() throws IOException {
+    Path path = directory.resolve(LINEAGE_NAME);
+    return Files.exists(path) ? Files.readString(path) : "";
+  }
+
+  @Override
+  public void replaceLineage(String text) throws IOException {
+    Path temporaryPath = directory.resolve(LINEAGE_NAME + ".tmp");
+    openPrivateFile(temporaryPath).close();
+    Files.writeString(temporaryPath, text);
+    Files.move(temporaryPath, directory.resolve(LINEAGE_NAME), StandardCopyOption.ATOMIC_MOVE);
   }
 
   @Override

@@ -1,6 +1,8 @@
 package dev.tidemark.client.cache;
 
 import dev.tidemark.base.Invariant;
+import dev.tidemark.protocol.ClusterIdentity;
+import dev.tidemark.protocol.ClusterLineage;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.Limits;
@@ -47,6 +49,7 @@ final class LogStructuredCache implements ObjectCache {
   private final RangeIndex index;
   private final RecordStore store;
   private final @Nullable HistoryPosition recoveredPosition;
+  private final LineageRecord lineage;
   private final AtomicLong damagedRecordCount = new AtomicLong();
   private final AtomicInteger queuedCheckpointCount = new AtomicInteger();
   private final AtomicBoolean closed = new AtomicBoolean();
@@ -74,6 +77,7 @@ final class LogStructuredCache implements ObjectCache {
     Checkpoint checkpoint =
         files == null ? null : readCheckpoint(files, layout, index, sketch, background);
     recoveredPosition = checkpoint == null ? null : checkpoint.position();
+    lineage = new LineageRecord(files, recoveredPosition, background);
     List<LogState> states =
         checkpoint == null ? List.of(LogState.EMPTY, LogState.EMPTY) : checkpoint.logStates();
     LogFile mainFile = null;
@@ -238,6 +242,16 @@ final class LogStructuredCache implements ObjectCache {
   @Override
   public @Nullable HistoryPosition getRecoveredPosition() {
     return recoveredPosition;
+  }
+
+  @Override
+  public @Nullable ClusterLineage findLineage() {
+    return lineage.findLineage();
+  }
+
+  @Override
+  public void recordCluster(ClusterIdentity cluster) {
+    lineage.recordCluster(cluster);
   }
 
   @Override

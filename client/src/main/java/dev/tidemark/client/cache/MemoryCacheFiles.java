@@ -20,6 +20,7 @@ public final class MemoryCacheFiles implements CacheFiles {
 
   private byte @Nullable [] checkpoint;
   private byte @Nullable [] previousCheckpoint;
+  private String lineage = "";
   private boolean full;
 
   /** Makes every write fail, or succeed again. */
@@ -34,6 +35,7 @@ public final class MemoryCacheFiles implements CacheFiles {
     copy.durableRecords = durableRecords;
     copy.checkpoint = checkpoint;
     copy.previousCheckpoint = previousCheckpoint;
+    copy.lineage = lineage;
     return copy;
   }
 
@@ -95,6 +97,17 @@ public final class MemoryCacheFiles implements CacheFiles {
   public void deleteCheckpoint() {
     previousCheckpoint = checkpoint;
     checkpoint = null;
+  }
+
+  @Override
+  public String readLineage() {
+    return lineage;
+  }
+
+  @Override
+  public void replaceLineage(String text) throws IOException {
+    checkSpace();
+    lineage = text;
   }
 
   @Override

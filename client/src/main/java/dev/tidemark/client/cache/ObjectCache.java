@@ -1,5 +1,7 @@
 package dev.tidemark.client.cache;
 
+import dev.tidemark.protocol.ClusterIdentity;
+import dev.tidemark.protocol.ClusterLineage;
 import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.Version;
 import java.util.concurrent.CompletableFuture;
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * that its history is still current.
  *
  * <p><b>All other methods</b> belong to one writer thread, the connection's event loop, and none of
- * them but {@link #close} waits for the disk.
+ * them but {@link #recordCluster} and {@link #close} waits for the disk.
  */
 public interface ObjectCache extends AutoCloseable {
   /** The result of {@link #getStartTid} for a miss. */
@@ -78,6 +80,12 @@ public interface ObjectCache extends AutoCloseable {
 
   /** Returns the position of the checkpoint from which this cache was opened, or null. */
   @Nullable HistoryPosition getRecoveredPosition();
+
+  /** Returns the cluster that this or an earlier process used last with this cache, or null. */
+  @Nullable ClusterLineage findLineage();
+
+  /** Notes the cluster in use. After a restore or a recovery, that writes one small file. */
+  void recordCluster(ClusterIdentity cluster);
 
   /**
    * Stores the index in the background. Every invalidation up to {@code position} must have been

@@ -1,9 +1,10 @@
 package dev.tidemark.client.core;
 
+import dev.tidemark.client.cache.ObjectCache;
 import dev.tidemark.protocol.ClusterIdentity;
+import dev.tidemark.protocol.ClusterLineage;
 import dev.tidemark.protocol.Message.Identity;
 import dev.tidemark.transport.discovery.ClusterTally;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -11,13 +12,15 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides which servers a client may use. The first accepted welcome binds it to one cluster, and a
  * server of any other is an unusable address. It moves to another cluster of its database only if
- * its own is unreachable and the other answers at a majority of the configured addresses. Confined
- * to the session's scheduler.
+ * its own is unreachable and the other answers at a majority of the configured addresses. It never
+ * uses an ancestor of its cache's cluster, also after a restart. Confined to the session's
+ * scheduler.
  */
 final class ClusterBinding {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterBinding.class);
 
   private final SessionOptions options;
+  private final ObjectCache cache;
   private final boolean singleAddress;
   private @Nullable ClusterIdentity boundCluster;
 
@@ -27,9 +30,14 @@ final class ClusterBinding {
   private boolean successorSeen;
   private @Nullable String lastRefusal;
 
-  ClusterBinding(SessionOptions options) {
+  ClusterBinding(SessionOptions options, ObjectCache cache) {
+    this.cache = cache;
     this.options = options;
-    this.singleAddress = new ClusterTally(options.servers()).getAddresses().size() == 1;
+    this.singleAddress = createTally().getAddresses().size() == 1;
+  }
+
+  ClusterTally createTally() {
+    return new ClusterTally(options.servers(), cache.findLineage());
   }
 
   /** Starts a round of connection attempts, and returns whether a survey must precede it. */
@@ -41,13 +49,13 @@ final class ClusterBinding {
   }
 
   /** Takes a survey's result, and returns whether there is a cluster to connect to. */
-  boolean acceptSurvey(ClusterTally tally, @Nullable UUID cachedDatabaseId) {
+  boolean acceptSurvey(ClusterTally tally) {
     if (boundCluster != null) {
       ClusterIdentity majority = tally.findMajority();
       chosenCluster = majority != null && isSuccessor(majority) ? majority : null;
       return true;
     }
-    switch (tally.chooseCluster(cachedDatabaseId)) {
+    switch (tally.chooseCluster()) {
       case ClusterTally.Chosen(ClusterIdentity cluster) -> {
         chosenCluster = cluster;
         lastRefusal = null;
@@ -67,10 +75,19 @@ final class ClusterBinding {
       return false;
     }
     ClusterIdentity cluster = server.cluster();
+    ClusterLineage lineage = cache.findLineage();
+    if (lineage != null && lineage.descendsFrom(cluster)) {
+      recordRefusal(
+          "%s leads to %s, but %s"
+              .formatted(
+                  address, cluster.formatName(), ClusterTally.describeAncestorRefusal(lineage)));
+      return false;
+    }
     if (isBoundTo(cluster)
         || cluster.equals(chosenCluster)
         || (boundCluster == null && singleAddress)) {
       boundCluster = cluster;
+      cache.recordCluster(cluster);
       chosenCluster = null;
       successorSeen = false;
       lastRefusal = null;
@@ -98,13 +115,10 @@ final class ClusterBinding {
     return lastRefusal;
   }
 
-  /** An ancestor holds a history that the bound cluster has abandoned, so it never qualifies. */
+  /** The tally and {@link #acceptServer} have already excluded the bound cluster's ancestors. */
   private boolean isSuccessor(ClusterIdentity cluster) {
     ClusterIdentity own = boundCluster;
-    return own != null
-        && cluster.databaseId().equals(own.databaseId())
-        && !cluster.equals(own)
-        && !own.descendsFrom(cluster.clusterId());
+    return own != null && cluster.databaseId().equals(own.databaseId()) && !cluster.equals(own);
   }
 
   private void recordRefusal(String reason) {

@@ -65,7 +65,7 @@ final class LinkManager {
     this.lease = session.lease;
     this.connector = connector;
     this.servers = new ServerSelector(options, session.random);
-    this.binding = new ClusterBinding(options);
+    this.binding = new ClusterBinding(options, session.cache);
     this.handshake = new Handshake(session, binding);
     this.rebalancer = new Rebalancer(session, servers, binding, connector);
   }
@@ -235,7 +235,7 @@ final class LinkManager {
   void connect() {
     if (servers.isRoundComplete() && binding.startRound()) {
       ClusterSurvey survey =
-          new ClusterSurvey(options.servers(), session.scheduler, this::onSurveyEnded);
+          new ClusterSurvey(binding.createTally(), session.scheduler, this::onSurveyEnded);
       state = new Surveying(survey);
       survey.start(connector, options.unavailableTimeout());
     } else {
@@ -252,7 +252,7 @@ final class LinkManager {
 
   private void connectAfterSurvey(ClusterTally tally) {
     state = new Disconnected();
-    if (binding.acceptSurvey(tally, watermark.getDatabaseId())) {
+    if (binding.acceptSurvey(tally)) {
       openLink();
     } else {
       scheduleConnect();

@@ -26,7 +26,7 @@ final class ClusterChooser {
     synchronized (this) {
       // Callers that waited for a survey share its result, also if no server answered.
       if (clusterId == null && surveyCount == earlierSurveyCount) {
-        switch (runSurvey(options).chooseCluster(null)) {
+        switch (runSurvey(options).chooseCluster()) {
           case ClusterTally.Chosen(ClusterIdentity cluster) -> clusterId = cluster.clusterId();
           case ClusterTally.Rejected(String reason) ->
               throw new CommandException(ExitCode.UNAVAILABLE, "--servers: " + reason);
@@ -44,7 +44,8 @@ final class ClusterChooser {
       Scheduler scheduler = transport.createScheduler();
       Connector connector = transport.createConnector(credentials);
       CompletableFuture<ClusterTally> result = new CompletableFuture<>();
-      ClusterSurvey survey = new ClusterSurvey(addresses, scheduler, result::complete);
+      ClusterSurvey survey =
+          new ClusterSurvey(new ClusterTally(addresses, null), scheduler, result::complete);
       scheduler.execute(() -> survey.start(connector, options.getTimeout()));
       return result.join();
     }

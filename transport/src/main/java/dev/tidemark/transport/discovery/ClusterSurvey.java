@@ -30,11 +30,14 @@ public final class ClusterSurvey {
   private final List<Connection> connections = new ArrayList<>();
   private boolean ended;
 
-  /** Creates a survey that passes its tally to {@code resultHandler} once, unless cancelled. */
+  /**
+   * Creates a survey that fills {@code tally} and passes it to {@code resultHandler} once, unless
+   * cancelled.
+   */
   public ClusterSurvey(
-      List<String> addresses, Scheduler scheduler, Consumer<ClusterTally> resultHandler) {
+      ClusterTally tally, Scheduler scheduler, Consumer<ClusterTally> resultHandler) {
     this.scheduler = scheduler;
-    this.tally = new ClusterTally(addresses);
+    this.tally = tally;
     this.resultHandler = resultHandler;
   }
 

@@ -1,11 +1,11 @@
 package dev.tidemark.transport.discovery;
 
 import dev.tidemark.protocol.ClusterIdentity;
+import dev.tidemark.protocol.ClusterLineage;
 import dev.tidemark.protocol.Message.Identity;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -26,11 +26,14 @@ public final class ClusterTally {
   public record Unanswered(String reason) implements Choice {}
 
   private final List<String> addresses;
+  private final @Nullable ClusterLineage ownCluster;
   private final Map<String, Identity> answers = new LinkedHashMap<>();
   private final Map<String, String> memberAddressByAddress = new LinkedHashMap<>();
   private final Map<String, String> failures = new LinkedHashMap<>();
 
-  public ClusterTally(List<String> addresses) {
+  /** {@code ownCluster} is the cluster that the caller's cache belongs to, if it has one. */
+  public ClusterTally(List<String> addresses, @Nullable ClusterLineage ownCluster) {
+    this.ownCluster = ownCluster;
     this.addresses = addresses.stream().distinct().toList();
   }
 
@@ -72,11 +75,9 @@ public final class ClusterTally {
    * addresses. The only one that answered may instead have all of its members among them, and at
    * least two, because some addresses may have been reused. Even then it needs half of the
    * addresses if there is evidence of another cluster that is down: it is a copy, or the cache is
-   * of another database.
-   *
-   * @param cachedDatabaseId the database of the caller's cache, or null if it has none
+   * of another database. Failing that, the cache's own cluster needs only one address.
    */
-  public Choice chooseCluster(@Nullable UUID cachedDatabaseId) {
+  public Choice chooseCluster() {
     if (answers.isEmpty()) {
       return new Unanswered(describeAddresses());
     }
@@ -85,7 +86,7 @@ public final class ClusterTally {
       long supportCount = countSupport(cluster);
       boolean suspect =
           !cluster.ancestors().isEmpty()
-              || (cachedDatabaseId != null && !cachedDatabaseId.equals(cluster.databaseId()));
+              || (ownCluster != null && !ownCluster.databaseId().equals(cluster.databaseId()));
       boolean allMembersListed = supportCount >= Math.max(2, countMembers(cluster));
       if (2 * supportCount > addressCount
           || (listClusters().size() == 1
@@ -94,6 +95,26 @@ public final class ClusterTally {
         return new Chosen(cluster);
       }
     }
+    return listUsableClusters().stream()
+        .filter(this::isOwnCluster)
+        .findFirst()
+        .<Choice>map(Chosen::new)
+        .orElseGet(this::createRejection);
+  }
+
+  /** Explains why a client of {@code ownCluster} does not use one of its ancestors. */
+  public static String describeAncestorRefusal(ClusterLineage ownCluster) {
+    return ("a restore or a recovery has replaced it with cluster %s, which this client's cache belongs to."
+            + " To return to the abandoned history, restart the client with an empty cache directory")
+        .formatted(ownCluster.clusterId());
+  }
+
+  private Rejected createRejection() {
+    if (ownCluster != null && listClusters().stream().anyMatch(ownCluster::descendsFrom)) {
+      return new Rejected(
+          "An ancestor answers (%s), but %s"
+              .formatted(describeAddresses(), describeAncestorRefusal(ownCluster)));
+    }
     return new Rejected(
         (answers.values().stream().allMatch(Identity::standalone)
                 ? "A standalone server cannot be one of several addresses"
@@ -101,6 +122,10 @@ public final class ClusterTally {
             + " ("
             + describeAddresses()
             + "). List only the current servers of one cluster");
+  }
+
+  private boolean isOwnCluster(ClusterIdentity cluster) {
+    return ownCluster != null && ownCluster.clusterId().equals(cluster.clusterId());
   }
 
   /** Counts the addresses at which a cluster answered, and the silent ones that only it lists. */
@@ -138,6 +163,7 @@ public final class ClusterTally {
     return answers.values().stream()
         .filter(answer -> !answer.standalone() || addresses.size() == 1)
         .map(Identity::cluster)
+        .filter(cluster -> ownCluster == null || !ownCluster.descendsFrom(cluster))
         .distinct()
         .toList();
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.protocol.ClusterIdentity;
 import dev.tidemark.protocol.ClusterIdentity.Ancestor;
+import dev.tidemark.protocol.ClusterLineage;
 import dev.tidemark.protocol.Message.Identity;
 import dev.tidemark.protocol.OidRange;
 import dev.tidemark.testing.ExpectedFailure;
@@ -34,26 +35,26 @@ class ClusterTallyTest {
 
   @Test
   void majorityDecidesBeforeTheOtherAddressesAnswer() {
-    ClusterTally tally = new ClusterTally(List.of("0", "1", "2"));
+    ClusterTally tally = new ClusterTally(List.of("0", "1", "2"), null);
     tally.recordAnswer("0", OWN);
     assertThat(tally.isDecided()).isFalse();
     tally.recordAnswer("1", OWN);
 
     assertThat(tally.isDecided()).isTrue();
-    assertThat(tally.chooseCluster(null)).isEqualTo(new Chosen(OWN.cluster()));
+    assertThat(tally.chooseCluster()).isEqualTo(new Chosen(OWN.cluster()));
   }
 
   @Test
   void silentMemberCountsForANewClientButNotForFollowingARestore() {
     ClusterTally tally = createTally(null, OWN, OWN, FOREIGN);
 
-    assertThat(tally.chooseCluster(null)).isEqualTo(new Chosen(OWN.cluster()));
+    assertThat(tally.chooseCluster()).isEqualTo(new Chosen(OWN.cluster()));
     assertThat(tally.findMajority()).isNull();
   }
 
   @Test
   void tieIsRejectedWithBothClusters() {
-    assertThat(createTally(OWN, COPY).chooseCluster(null))
+    assertThat(createTally(OWN, COPY).chooseCluster())
         .isInstanceOfSatisfying(
             Rejected.class,
             rejected ->
@@ -66,20 +67,19 @@ class ClusterTallyTest {
   void oneOfSeveralAddressesNeverSelectsACluster() {
     for (Identity other :
         List.of(FOREIGN, COPY, new Identity(FOREIGN.cluster(), false, List.of("x")))) {
-      assertThat(createTally(null, null, null, other).chooseCluster(null))
-          .isInstanceOf(Rejected.class);
-      assertThat(createTally(null, other).chooseCluster(null)).isInstanceOf(Rejected.class);
+      assertThat(createTally(null, null, null, other).chooseCluster()).isInstanceOf(Rejected.class);
+      assertThat(createTally(null, other).chooseCluster()).isInstanceOf(Rejected.class);
     }
-    assertThat(createTally(null, OWN).chooseCluster(null)).isEqualTo(new Chosen(OWN.cluster()));
+    assertThat(createTally(null, OWN).chooseCluster()).isEqualTo(new Chosen(OWN.cluster()));
   }
 
   @Test
   void foreignClusterAtTwoOfFiveAddressesIsRejected() {
     Identity foreign = new Identity(FOREIGN.cluster(), false, List.of("3", "4", "x"));
-    assertThat(createTally(null, null, null, foreign, foreign).chooseCluster(null))
+    assertThat(createTally(null, null, null, foreign, foreign).chooseCluster())
         .as("a foreign cluster at two of five addresses")
         .isInstanceOf(Rejected.class);
-    assertThat(createTally(null, null, FOREIGN, FOREIGN).chooseCluster(null))
+    assertThat(createTally(null, null, FOREIGN, FOREIGN).chooseCluster())
         .as("a foreign cluster at two of four addresses")
         .isInstanceOf(Rejected.class);
   }
@@ -87,7 +87,7 @@ class ClusterTallyTest {
   @Test
   @ExpectedFailure(bug = 11, message = "a foreign cluster at two of three addresses")
   void foreignClusterAtTwoOfThreeAddressesIsRejected() {
-    assertThat(createTally(null, FOREIGN, FOREIGN).chooseCluster(null))
+    assertThat(createTally(null, FOREIGN, FOREIGN).chooseCluster())
         .as("a foreign cluster at two of three addresses")
         .isInstanceOf(Rejected.class);
   }
@@ -95,14 +95,34 @@ class ClusterTallyTest {
   @Test
   void soleClusterInTheMinorityIsChosenOnlyWithoutEvidenceOfAnother() {
     ClusterTally tally = createTally(OWN, null, null, null, null, null, null);
-    assertThat(tally.chooseCluster(null)).isEqualTo(new Chosen(OWN.cluster()));
-    assertThat(tally.chooseCluster(FOREIGN.cluster().databaseId())).isInstanceOf(Rejected.class);
-    assertThat(createTally(null, null, null, COPY, COPY).chooseCluster(null))
+    assertThat(tally.chooseCluster()).isEqualTo(new Chosen(OWN.cluster()));
+    assertThat(
+            createTallyWithCache(FOREIGN, OWN, null, null, null, null, null, null).chooseCluster())
+        .isInstanceOf(Rejected.class);
+    assertThat(createTally(null, null, null, COPY, COPY).chooseCluster())
         .isInstanceOf(Rejected.class);
     Identity listedCopy = new Identity(COPY.cluster(), false, List.of("0", "1", "2"));
-    assertThat(createTally(listedCopy, null, null, null, null, null, null).chooseCluster(null))
+    assertThat(createTally(listedCopy, null, null, null, null, null, null).chooseCluster())
         .isInstanceOf(Rejected.class);
-    assertThat(createTally(listedCopy, null, null, null, null, null).chooseCluster(null))
+    assertThat(createTally(listedCopy, null, null, null, null, null).chooseCluster())
+        .isEqualTo(new Chosen(COPY.cluster()));
+  }
+
+  @Test
+  void ancestorOfTheCachesClusterIsNeverChosen() {
+    assertThat(createTallyWithCache(COPY, OWN, OWN, OWN).chooseCluster())
+        .isInstanceOfSatisfying(
+            Rejected.class,
+            rejected -> assertThat(rejected.reason()).contains("empty cache directory"));
+    assertThat(createTallyWithCache(COPY, OWN, OWN, COPY).chooseCluster())
+        .isEqualTo(new Chosen(COPY.cluster()));
+  }
+
+  @Test
+  void cachesClusterYieldsOnlyToAMajority() {
+    assertThat(createTallyWithCache(OWN, COPY, null, null, null, OWN, null, null).chooseCluster())
+        .isEqualTo(new Chosen(OWN.cluster()));
+    assertThat(createTallyWithCache(OWN, COPY, COPY, OWN).chooseCluster())
         .isEqualTo(new Chosen(COPY.cluster()));
   }
 
@@ -113,7 +133,7 @@ class ClusterTallyTest {
     tally.recordMemberAddress("2", "x");
 
     assertThat(tally.findMajority()).isNull();
-    assertThat(tally.chooseCluster(null))
+    assertThat(tally.chooseCluster())
         .isInstanceOfSatisfying(
             Rejected.class,
             rejected -> assertThat(rejected.reason()).contains("2: the same server as 1"));
@@ -125,7 +145,7 @@ class ClusterTallyTest {
         createTally(null, null, new Identity(FOREIGN.cluster(), false, List.of("1", "x", "y")));
     tally.recordMemberAddress("2", "1");
 
-    assertThat(tally.chooseCluster(null)).isInstanceOf(Rejected.class);
+    assertThat(tally.chooseCluster()).isInstanceOf(Rejected.class);
   }
 
   @Test
@@ -143,27 +163,32 @@ class ClusterTallyTest {
     tally.recordMemberAddress("0", "x");
     tally.recordMemberAddress("1", "x");
 
-    assertThat(tally.chooseCluster(null)).isInstanceOf(Rejected.class);
+    assertThat(tally.chooseCluster()).isInstanceOf(Rejected.class);
   }
 
   @Test
   void standaloneServerMustBeTheOnlyAddress() {
-    assertThat(createTally(STANDALONE).chooseCluster(null))
-        .isEqualTo(new Chosen(STANDALONE.cluster()));
-    assertThat(createTally(STANDALONE, null).chooseCluster(null)).isInstanceOf(Rejected.class);
+    assertThat(createTally(STANDALONE).chooseCluster()).isEqualTo(new Chosen(STANDALONE.cluster()));
+    assertThat(createTally(STANDALONE, null).chooseCluster()).isInstanceOf(Rejected.class);
     assertThat(createTally(STANDALONE, STANDALONE).findMajority()).isNull();
   }
 
   @Test
   void failuresAreReportedByAddress() {
-    assertThat(createTally(null, null).chooseCluster(null))
+    assertThat(createTally(null, null).chooseCluster())
         .isEqualTo(new Unanswered("0: refused; 1: refused"));
   }
 
   /** The addresses are the indexes of {@code answers}; null is a failed connection. */
   private static ClusterTally createTally(Identity... answers) {
+    return createTallyWithCache(null, answers);
+  }
+
+  private static ClusterTally createTallyWithCache(Identity cached, Identity... answers) {
     ClusterTally tally =
-        new ClusterTally(IntStream.range(0, answers.length).mapToObj(String::valueOf).toList());
+        new ClusterTally(
+            IntStream.range(0, answers.length).mapToObj(String::valueOf).toList(),
+            cached == null ? null : ClusterLineage.createFrom(cached.cluster()));
     for (int index = 0; index < answers.length; index++) {
       if (answers[index] == null) {
         tally.recordFailure(String.valueOf(index), "refused");
