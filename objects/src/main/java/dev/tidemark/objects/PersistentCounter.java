@@ -4,14 +4,16 @@ import dev.tidemark.client.MapHandle;
 import dev.tidemark.client.MapWriter;
 import dev.tidemark.tree.NodeLimits;
 import dev.tidemark.tree.TreeEntry;
+import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
 /**
  * A sum that concurrent transactions add to without conflicting. Store it in a record's field.
  *
- * <p>It is a map with one entry, to which the servers apply each addition. The sum wraps around
- * like a {@code long}.
+ * <p>It is a map with one entry, to which the servers apply each addition. The sum has 128 bits, so
+ * it never wraps around.
  *
  * @param directory the root of that map; only this class reads it
  */
@@ -40,18 +42,20 @@ public record PersistentCounter(Ref<Directory> directory) {
     }
   }
 
+  /**
+   * Returns the sum.
+   *
+   * @throws ArithmeticException while it does not fit a {@code long}
+   */
   public long get(ObjectSnapshot snapshot) {
     try (var _ = snapshot.enterCall()) {
       if (isMap(snapshot)) {
         return TreeEntry.getCount(snapshot.openMap(getHandle()).findEntry(KEY));
       }
-      Directory stored = snapshot.get(directory);
-      long sum = stored.base();
-      long[] cellOids = stored.claims().stream().mapToLong(claim -> claim.cell().oid()).toArray();
-      for (Decoded cell : snapshot.findAllDecoded(cellOids)) {
-        sum += cell == null ? 0 : ((Cell) cell.value()).value();
-      }
-      return sum;
+      return listSummands(snapshot).stream()
+          .map(BigInteger::valueOf)
+          .reduce(BigInteger.ZERO, BigInteger::add)
+          .longValueExact();
     }
   }
 
@@ -63,18 +67,29 @@ public record PersistentCounter(Ref<Directory> directory) {
     }
   }
 
+  /** Returns the base and the cells of a counter of version 0.1. */
+  private List<Long> listSummands(ObjectSnapshot snapshot) {
+    Directory stored = snapshot.get(directory);
+    List<Long> summands = new ArrayList<>(List.of(stored.base()));
+    long[] cellOids = stored.claims().stream().mapToLong(claim -> claim.cell().oid()).toArray();
+    for (Decoded cell : snapshot.findAllDecoded(cellOids)) {
+      summands.add(cell == null ? 0 : ((Cell) cell.value()).value());
+    }
+    return summands;
+  }
+
   private MapWriter prepareMap(ObjectTransaction transaction) {
     MapWriter map = transaction.openMap(getHandle());
     if (!isMap(transaction)) {
       transaction.runOrDoom(
           () -> {
-            long sum = get(transaction);
+            List<Long> summands = listSummands(transaction);
             for (Claim claim : transaction.get(directory).claims()) {
               Optional<Cell> cell = transaction.find(claim.cell());
               cell.ifPresent(_ -> transaction.delete(claim.cell()));
             }
             transaction.unwrap().replaceWithMap(getHandle());
-            map.add(KEY, sum);
+            summands.forEach(summand -> map.add(KEY, summand));
             return true;
           });
     }

@@ -53,6 +53,21 @@ class PersistentCounterTest {
   }
 
   @Test
+  void sumOutsideALongIsRefusedAndLosesNoAddition() {
+    addWithoutRetry(database, Long.MAX_VALUE);
+    addWithoutRetry(database, 2);
+    assertThatThrownBy(this::getValue)
+        .isInstanceOf(ArithmeticException.class)
+        .hasMessageContaining("9223372036854775809");
+
+    database.run(tx -> counter.add(tx, Long.MIN_VALUE).add(tx, Long.MIN_VALUE).add(tx, -2));
+    assertThatThrownBy(this::getValue).hasMessageContaining("-9223372036854775809");
+
+    addWithoutRetry(database, Long.MAX_VALUE);
+    assertThat(getValue()).isEqualTo(-2);
+  }
+
+  @Test
   void abortsAddNothing() {
     for (int round = 0; round < 5; round++) {
       database.run(

@@ -51,8 +51,7 @@ public record Patch(long oid, long baseTid, byte[] data, int startOffset, int en
     ByteBuffer sequence =
         ByteBuffer.allocate(patches.stream().mapToInt(Patch::getOperationBytes).sum());
     patches.forEach(patch -> patch.writeOperations(sequence));
-    return NodeEnvelopes.applyOperations(
-        patches.getFirst().oid, baseEnvelope, KeyOperations.combineSequence(sequence.array()));
+    return NodeEnvelopes.applySequence(patches.getFirst().oid, baseEnvelope, sequence.array());
   }
 
   /** Returns the whole envelope, from the previous version in {@code store}. */

@@ -4,8 +4,11 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +28,17 @@ public record KeyOperations(byte[] data, int[] offsets) {
     PUT,
     /** Its entry has only a key. Removing an absent key still counts as a write of it. */
     REMOVE,
-    /** Adds its entry's count to the stored one, and wraps around like a {@code long}. */
-    ADD
+    /** Adds 8 bytes modulo 2^64. Only the logs, patches and backups of 0.3 and older have it. */
+    WRAPPING_ADD,
+    /**
+     * Adds its entry's {@link Count} to the stored one. The result may be 8 bytes longer than
+     * either.
+     */
+    ADD;
+
+    public boolean isAddition() {
+      return this == ADD || this == WRAPPING_ADD;
+    }
   }
 
   /** One operation, decoded. */
@@ -36,8 +48,24 @@ public record KeyOperations(byte[] data, int[] offsets) {
       return switch (kind) {
         case PUT -> entry;
         case REMOVE -> null;
-        case ADD -> addCounts(stored, entry);
+        case WRAPPING_ADD ->
+            TreeEntry.ofCounter(entry.key(), readWrappingCount(stored) + readWrappingCount(entry));
+        case ADD -> Count.fromEntry(stored).add(Count.fromEntry(entry)).toEntry(entry.key());
       };
+    }
+
+    public static Operation createAddition(byte[] key, long delta) {
+      return new Operation(Kind.ADD, Count.fromLong(delta).toEntry(key));
+    }
+
+    /** Returns one operation with the effect of this one and then {@code addition}. */
+    Operation combineWith(Operation addition) {
+      return new Operation(
+          kind.isAddition() ? kind : Kind.PUT, Objects.requireNonNull(addition.applyTo(entry)));
+    }
+
+    private static long readWrappingCount(@Nullable TreeEntry entry) {
+      return entry != null && entry.value().length == Long.BYTES ? TreeEntry.getCount(entry) : 0;
     }
   }
 
@@ -62,18 +90,41 @@ public record KeyOperations(byte[] data, int[] offsets) {
   }
 
   /**
-   * Returns operations with the effect of {@code sequence}, which holds checked operations on any
-   * keys in the order of their application.
+   * Returns the steps that have the effect of {@code sequence}, which holds checked operations on
+   * any keys in the order of their application. There is one step, unless the sequence has both
+   * kinds of addition: whether a sum wrapped depends on the stored one, so they do not combine.
    */
-  public static KeyOperations combineSequence(byte[] sequence) {
+  static List<KeyOperations> combineSequence(byte[] sequence) {
     int[] starts = TreeEntry.findOffsets(sequence, 1);
+    List<KeyOperations> steps = new ArrayList<>(1);
+    Kind additionKind = null;
+    int firstIndex = 0;
+    for (int index = 0; index < starts.length - 1; index++) {
+      Kind kind = KINDS[sequence[starts[index]]];
+      if (kind.isAddition()) {
+        if (additionKind != null && kind != additionKind) {
+          steps.add(combineStep(sequence, Arrays.copyOfRange(starts, firstIndex, index + 1)));
+          firstIndex = index;
+        }
+        additionKind = kind;
+      }
+    }
+    steps.add(
+        combineStep(
+            sequence,
+            firstIndex == 0 ? starts : Arrays.copyOfRange(starts, firstIndex, starts.length)));
+    return steps;
+  }
+
+  /** {@code starts} ends with the end of the last operation. */
+  private static KeyOperations combineStep(byte[] sequence, int[] starts) {
     int count = starts.length - 1;
+    ByteBuffer output = ByteBuffer.allocate(starts[count] - starts[0]);
     IntArrays.mergeSort(
         starts,
         0,
         count,
         (first, second) -> TreeEntry.compareKeys(sequence, first + 1, sequence, second + 1));
-    ByteBuffer output = ByteBuffer.allocate(sequence.length);
     int[] offsets = new int[count + 1];
     int outputCount = 0;
     for (int index = 0; index < count; index++) {
@@ -84,11 +135,11 @@ public record KeyOperations(byte[] data, int[] offsets) {
       if (sameKey) {
         output.position(offsets[--outputCount]);
       }
-      if (sameKey && KINDS[sequence[start]] == Kind.ADD) {
-        Kind earlierKind = KINDS[output.get(output.position())];
-        TreeEntry earlier = TreeEntry.read(output.array(), output.position() + 1);
-        addCounts(earlier, TreeEntry.read(sequence, start + 1))
-            .write(output.put(encodeKind(earlierKind == Kind.ADD ? Kind.ADD : Kind.PUT)));
+      if (sameKey && KINDS[sequence[start]].isAddition()) {
+        Operation combined =
+            readOperation(output.array(), output.position())
+                .combineWith(readOperation(sequence, start));
+        combined.entry().write(output.put(encodeKind(combined.kind())));
       } else {
         output.put(sequence, start, TreeEntry.getEndOffset(sequence, start + 1) - start);
       }
@@ -247,8 +298,10 @@ public record KeyOperations(byte[] data, int[] offsets) {
   void checkOperations(int maxNodeBytes) {
     for (int index = 0; index < getCount(); index++) {
       int offset = offsets[index] + 1;
-      if (Byte.toUnsignedInt(data[offset - 1]) >= KINDS.length) {
-        throw new IllegalArgumentException("Operation " + index + " has an unknown kind");
+      if (Byte.toUnsignedInt(data[offset - 1]) >= KINDS.length
+          || getKind(index) == Kind.WRAPPING_ADD) {
+        throw new IllegalArgumentException(
+            "Operation " + index + " has an unknown or obsolete kind");
       }
       NodeLimits.checkStoredEntry(data, offset, maxNodeBytes);
       if (index > 0 && TreeEntry.compareKeys(data, offsets[index - 1] + 1, data, offset) >= 0) {
@@ -256,9 +309,12 @@ public record KeyOperations(byte[] data, int[] offsets) {
       }
       Kind kind = getKind(index);
       int payloadBytes = offsets[index + 1] - getKeyOffset(index) - getKeyLength(index);
+      boolean hasValidSize =
+          kind == Kind.ADD
+              ? payloadBytes == Long.BYTES || payloadBytes == Count.WIDE_BYTES
+              : payloadBytes == 0;
       if (kind != Kind.PUT
-          && (payloadBytes != (kind == Kind.ADD ? Long.BYTES : 0)
-              || TreeEntry.viewReferences(data, offset).hasRemaining())) {
+          && (!hasValidSize || TreeEntry.viewReferences(data, offset).hasRemaining())) {
         throw new IllegalArgumentException("Operation " + index + " is a malformed " + kind);
       }
     }
@@ -268,9 +324,12 @@ public record KeyOperations(byte[] data, int[] offsets) {
     output.put(data, offsets[index] + 1, getSizeBytes(index, index + 1) - 1);
   }
 
-  static TreeEntry addCounts(@Nullable TreeEntry stored, TreeEntry addition) {
-    return TreeEntry.ofCounter(
-        addition.key(), TreeEntry.getCount(stored) + TreeEntry.getCount(addition));
+  Operation getOperation(int index) {
+    return readOperation(data, offsets[index]);
+  }
+
+  private static Operation readOperation(byte[] data, int offset) {
+    return new Operation(KINDS[data[offset]], TreeEntry.read(data, offset + 1));
   }
 
   @SuppressWarnings("EnumOrdinal") // The order is part of the format.

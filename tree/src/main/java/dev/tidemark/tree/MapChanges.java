@@ -144,14 +144,12 @@ public final class MapChanges {
   }
 
   public void add(byte[] key, long delta) {
-    TreeEntry addition = TreeEntry.ofCounter(key, delta);
-    Operation earlier = operations.get(key);
-    addOperation(
-        earlier == null
-            ? new Operation(Kind.ADD, addition)
-            : new Operation(
-                earlier.kind() == Kind.ADD ? Kind.ADD : Kind.PUT,
-                KeyOperations.addCounts(earlier.applyTo(null), addition)));
+    combineAddition(Operation.createAddition(key, delta));
+  }
+
+  void combineAddition(Operation addition) {
+    Operation earlier = operations.get(addition.entry().key());
+    addOperation(earlier == null ? addition : earlier.combineWith(addition));
   }
 
   /** Makes the commit conflict if a key in {@code interval} is written after the snapshot. */

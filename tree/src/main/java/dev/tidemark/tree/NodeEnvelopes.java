@@ -26,10 +26,10 @@ public final class NodeEnvelopes {
     return Envelope.encode(kind, NodeCodec.encode(node), references, true);
   }
 
-  /** Returns the envelope of a node below a root after {@code operations}. */
-  public static byte[] applyOperations(long oid, byte[] envelope, KeyOperations operations) {
+  /** Returns the envelope of a node below a root after {@link TreeNode#applySequence}. */
+  public static byte[] applySequence(long oid, byte[] envelope, byte[] sequence) {
     byte[] plain = Compression.expand(envelope);
-    TreeNode node = decodeNode(oid, plain).applyOperations(operations, 0, operations.getCount());
+    TreeNode node = decodeNode(oid, plain).applySequence(sequence);
     return encodeNode(oid, node, getRootOid(plain), Envelope.getKind(plain).isUncached());
   }
 

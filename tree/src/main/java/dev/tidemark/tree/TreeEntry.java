@@ -44,11 +44,14 @@ public record TreeEntry(byte[] key, byte[] value, long[] referencedOids) {
     return new TreeEntry(lowKey, NO_VALUE, new long[] {childOid});
   }
 
-  /** Returns a counter's value. An absent entry, or one whose value is not 8 bytes, counts as 0. */
+  /**
+   * Returns a counter's sum. An absent entry, or one whose value has neither 8 nor 16 bytes, counts
+   * as 0.
+   *
+   * @throws ArithmeticException if the sum does not fit a {@code long}
+   */
   public static long getCount(@Nullable TreeEntry entry) {
-    return entry == null || entry.value.length != Long.BYTES
-        ? 0
-        : ByteBuffer.wrap(entry.value).getLong();
+    return Count.fromEntry(entry).toLongExact();
   }
 
   /** Returns what an operation names as the entry that it read; 0 stands for an absent one. */

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -109,8 +110,12 @@ public record TreeNode(
         sizeBytes -= offsets[found + 1] - offsets[found];
         entryCount--;
       }
-      if (operations.getKind(operation) != KeyOperations.Kind.REMOVE) {
-        sizeBytes += operations.getSizeBytes(operation, operation + 1) - 1;
+      KeyOperations.Kind kind = operations.getKind(operation);
+      if (kind != KeyOperations.Kind.REMOVE) {
+        sizeBytes +=
+            kind == KeyOperations.Kind.ADD
+                ? applyAddition(operations, operation, found).getSizeBytes()
+                : operations.getSizeBytes(operation, operation + 1) - 1;
         entryCount++;
       }
     }
@@ -123,14 +128,26 @@ public record TreeNode(
       switch (operations.getKind(operation)) {
         case PUT -> operations.copyEntry(operation, builder.startEntry());
         case REMOVE -> {}
-        case ADD ->
-            KeyOperations.addCounts(
-                    found >= 0 ? getEntry(found) : null, operations.getEntry(operation))
-                .write(builder.startEntry());
+        case ADD, WRAPPING_ADD ->
+            applyAddition(operations, operation, found).write(builder.startEntry());
       }
     }
     builder.copyEntries(this, copiedCount, getEntryCount());
     return builder.buildNode(level, lowKey, highKey);
+  }
+
+  /** Returns this node after encoded operations on any keys, in the order of {@code sequence}. */
+  public TreeNode applySequence(byte[] sequence) {
+    TreeNode node = this;
+    for (KeyOperations step : KeyOperations.combineSequence(sequence)) {
+      node = node.applyOperations(step, 0, step.getCount());
+    }
+    return node;
+  }
+
+  private TreeEntry applyAddition(KeyOperations operations, int operation, int searchResult) {
+    TreeEntry stored = searchResult >= 0 ? getEntry(searchResult) : null;
+    return Objects.requireNonNull(operations.getOperation(operation).applyTo(stored));
   }
 
   /**

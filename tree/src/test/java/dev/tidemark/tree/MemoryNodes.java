@@ -20,8 +20,13 @@ final class MemoryNodes implements NodeStore {
   private long nextOid = ROOT_OID + 1;
 
   void applyWrite(MapWrite write) {
+    replayWrite(MapWrite.decodeChecked(ByteBuffer.wrap(write.encode())));
+  }
+
+  /** Applies a write from a log, which may have operations that a vote no longer may. */
+  void replayWrite(MapWrite write) {
     writtenOids.clear();
-    TreeUpdate.applyWrite(this, ROOT_OID, MapWrite.decodeChecked(ByteBuffer.wrap(write.encode())));
+    TreeUpdate.applyWrite(this, ROOT_OID, write);
   }
 
   /** Checks the tree, and that it contains every stored node. */

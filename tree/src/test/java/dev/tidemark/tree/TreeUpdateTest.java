@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class TreeUpdateTest {
   private final MemoryNodes nodes = new MemoryNodes();
   private final NavigableMap<byte[], TreeEntry> model = new TreeMap<>(Arrays::compareUnsigned);
+  private KeyOperations.Kind additionKind = KeyOperations.Kind.ADD;
 
   @ParameterizedTest
   @CsvSource({"1, 256, 3", "2, 256, 400", "3, 512, 40", "4, 4096, 1500"})
@@ -43,13 +44,15 @@ class TreeUpdateTest {
     assertThat(nodes.nodes).isEmpty();
   }
 
-  /** A log that an earlier release wrote must give the same nodes, so this value never changes. */
-  @Test
-  void theSameOperationsAlwaysGiveTheSameNodes() {
+  /** A log that an earlier release wrote must give the same nodes, so these values never change. */
+  @ParameterizedTest
+  @CsvSource({"WRAPPING_ADD, 1101906018", "ADD, 92590749"})
+  void theSameOperationsAlwaysGiveTheSameNodes(KeyOperations.Kind kind, long expectedChecksum) {
+    additionKind = kind;
     Random random = new Random(5);
     CRC32C crc = new CRC32C();
     for (int commit = 0; commit < 200; commit++) {
-      nodes.applyWrite(runRandomOperations(random, 256, 100, commit).createWrite(false));
+      nodes.replayWrite(runRandomOperations(random, 256, 100, commit).createWrite(false));
       new TreeMap<>(nodes.nodes)
           .forEach(
               (oid, data) -> {
@@ -57,7 +60,7 @@ class TreeUpdateTest {
                 crc.update(data);
               });
     }
-    assertThat(crc.getValue()).isEqualTo(1101906018L);
+    assertThat(crc.getValue()).isEqualTo(expectedChecksum);
   }
 
   @Test
@@ -140,8 +143,9 @@ class TreeUpdateTest {
       } else if (random.nextInt(5) == 0) {
         key = nearFits ? nearKey : key;
         long delta = random.nextLong();
-        changes.add(key, delta);
-        model.put(key, TreeEntry.ofCounter(key, TreeEntry.getCount(model.get(key)) + delta));
+        changes.combineAddition(
+            new KeyOperations.Operation(additionKind, TreeEntry.ofCounter(key, delta)));
+        model.put(key, Count.fromEntry(model.get(key)).add(Count.fromLong(delta)).toEntry(key));
       } else {
         byte[] value = new byte[random.nextInt(maxNodeBytes / 4 - key.length - 11)];
         random.nextBytes(value);

@@ -149,7 +149,9 @@ final class CachedNode {
     minSizeBytes = lowBytes;
     maxSizeBytes = highBytes;
     for (int index = start; index < end; index++) {
-      maxEntryBytes = Math.max(maxEntryBytes, operations.getSizeBytes(index, index + 1));
+      int growthBytes = operations.getKind(index) == KeyOperations.Kind.ADD ? Long.BYTES : 0;
+      maxEntryBytes =
+          Math.max(maxEntryBytes, operations.getSizeBytes(index, index + 1) + growthBytes);
     }
     byte[] buffer = patches;
     if (endOffset > buffer.length) {
@@ -241,8 +243,7 @@ final class CachedNode {
         offset += PATCH_HEADER_BYTES + getLength(buffer, offset)) {
       sequence.put(buffer, offset + PATCH_HEADER_BYTES, getLength(buffer, offset));
     }
-    KeyOperations operations = KeyOperations.combineSequence(sequence.array());
-    return base.applyOperations(operations, 0, operations.getCount());
+    return base.applySequence(sequence.array());
   }
 
   byte[] encodeEnvelope(TreeNode node) {

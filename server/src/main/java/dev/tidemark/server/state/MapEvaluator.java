@@ -115,7 +115,7 @@ public final class MapEvaluator implements CommitEvaluator {
   private static boolean hasOnlyAdditions(MapWrite write) {
     KeyOperations operations = write.operations();
     for (int index = 0; index < operations.getCount(); index++) {
-      if (operations.getKind(index) != KeyOperations.Kind.ADD) {
+      if (!operations.getKind(index).isAddition()) {
         return false;
       }
     }

@@ -423,9 +423,10 @@ final class PatchChainTest {
     byte[] value = new byte[random.nextInt(12)];
     random.nextBytes(value);
     Operation operation =
-        switch (random.nextInt(4)) {
+        switch (random.nextInt(5)) {
           case 0 -> new Operation(Kind.REMOVE, TreeEntry.ofKey(key));
-          case 1 -> new Operation(Kind.ADD, TreeEntry.ofCounter(key, random.nextLong()));
+          case 1 -> new Operation(Kind.WRAPPING_ADD, TreeEntry.ofCounter(key, random.nextLong()));
+          case 2 -> Operation.createAddition(key, random.nextLong());
           default ->
               new Operation(Kind.PUT, new TreeEntry(key, value, new long[] {random.nextInt(999)}));
         };
