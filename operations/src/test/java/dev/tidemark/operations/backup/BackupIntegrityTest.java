@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -68,6 +69,24 @@ class BackupIntegrityTest {
       Files.write(path, content);
     }
     runBackup().assertSuccess();
+  }
+
+  @Test
+  void restoreRefusesATruncationOfAnyFileThatItNeeds() throws IOException {
+    createBaseAndIncrement();
+    List<String> names = new ArrayList<>(List.of("manifest.json"));
+    readManifest().listFiles().forEach(file -> names.add(file.name()));
+    names.removeIf(name -> name.matches("base/(?!objects/|checkpoint).*"));
+    for (String name : names) {
+      Path path = backup.resolve(name);
+      byte[] content = Files.readAllBytes(path);
+      if (content.length > 0) {
+        Files.write(path, Arrays.copyOf(content, content.length - 1));
+        runRestore().assertFailure(ExitCode.CORRUPTION, name, "damaged");
+        Files.write(path, content);
+      }
+    }
+    runRestore().assertSuccess();
   }
 
   @Test

@@ -32,6 +32,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -114,6 +115,26 @@ class TransferTest {
           .map(ObjectVersion::referencesComplete)
           .containsExactly(true, false, true);
     }
+  }
+
+  @Test
+  void importRefusesATruncationOfAnyFileAndStoresNothing() throws IOException {
+    createObjects(100);
+    runExport().assertSuccess();
+    List<String> names = new ArrayList<>(List.of("manifest.json"));
+    try (Archive archive = Archive.openForReading(getExport())) {
+      ExportManifest.readFrom(archive).parts().forEach(part -> names.add(part.file().name()));
+    }
+    for (String name : names) {
+      Path path = getExport().resolve(name);
+      byte[] content = Files.readAllBytes(path);
+      for (int length : new int[] {0, content.length / 2, content.length - 1}) {
+        Files.write(path, Arrays.copyOf(content, length));
+        runImport().assertFailure(ExitCode.CORRUPTION, name, "damaged");
+      }
+      Files.write(path, content);
+    }
+    runImport().assertSuccess("Imported 100 objects");
   }
 
   @Test
