@@ -3,6 +3,7 @@ package dev.tidemark.cli;
 import static dev.tidemark.cli.CommandResult.runCommand;
 import static dev.tidemark.cli.CommandResult.runProcess;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.transport.socket.FreePorts;
@@ -20,6 +21,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+import picocli.CommandLine.Model.OptionSpec;
 
 @Timeout(300)
 class CommandLineTest {
@@ -47,6 +50,38 @@ class CommandLineTest {
         runCommand("status", "--servers", address),
         ExitCode.UNAVAILABLE,
         "Cannot connect to " + address);
+  }
+
+  @Test
+  void everyPathOptionRefusesAUrl() {
+    assertThat(checkPathOptions(Main.createCommandLine())).isGreaterThan(20);
+    assertOneMessage(
+        runCommand(
+            "init",
+            "--directory",
+            root,
+            "--servers",
+            "127.0.0.1:1",
+            "--set",
+            "data_directory=s3://127.0.0.1/data"),
+        ExitCode.USAGE,
+        "not the URL");
+  }
+
+  /** Returns how many options it has checked in {@code command} and its subcommands. */
+  private static int checkPathOptions(CommandLine command) {
+    int optionCount = 0;
+    for (OptionSpec option : command.getCommandSpec().options()) {
+      if (List.of(option.auxiliaryTypes()).contains(Path.class)) {
+        assertThatThrownBy(() -> command.parseArgs(option.longestName(), "s3://127.0.0.1/data"))
+            .hasMessageContaining("not the URL");
+        optionCount++;
+      }
+    }
+    return optionCount
+        + command.getSubcommands().values().stream()
+            .mapToInt(CommandLineTest::checkPathOptions)
+            .sum();
   }
 
   @Test

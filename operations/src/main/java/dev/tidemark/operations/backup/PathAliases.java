@@ -1,5 +1,6 @@
 package dev.tidemark.operations.backup;
 
+import dev.tidemark.base.io.PathNames;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,7 +17,7 @@ final class PathAliases {
   /** Returns the paths below {@code directory} through which {@code path} is resolved. */
   static List<Path> listAliasesIn(Path directory, Path path) throws IOException {
     List<Path> aliases = new ArrayList<>();
-    Path current = path.toAbsolutePath().normalize();
+    Path current = normalizePath(path.toAbsolutePath());
     for (int linkCount = 0; linkCount <= MAX_LINK_COUNT && Files.exists(directory); linkCount++) {
       Path firstLink = null;
       for (Path prefix = current; prefix != null; prefix = prefix.getParent()) {
@@ -29,8 +30,12 @@ final class PathAliases {
         break;
       }
       Path linkTarget = firstLink.resolveSibling(Files.readSymbolicLink(firstLink));
-      current = linkTarget.resolve(firstLink.relativize(current)).normalize();
+      current = normalizePath(linkTarget.resolve(firstLink.relativize(current)));
     }
     return aliases;
+  }
+
+  private static Path normalizePath(Path path) throws IOException {
+    return PathNames.resolveLinksBeforeParents(path).normalize();
   }
 }

@@ -111,7 +111,15 @@ class RestoreTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"target-link/backup", "backup-link", "target-link/latest"})
+  @ValueSource(
+      strings = {
+        "target-link/backup",
+        "backup-link",
+        "target-link/latest",
+        "base-link/..",
+        "base-link/objects/../..",
+        "parent-link"
+      })
   void linkedBackupInTheTargetIsNotMovedAside(String inputName, @TempDir Path linkDirectory)
       throws IOException {
     backup = restored.resolve("backup");
@@ -119,6 +127,8 @@ class RestoreTest {
     Files.createSymbolicLink(linkDirectory.resolve("target-link"), restored);
     Files.createSymbolicLink(linkDirectory.resolve("backup-link"), backup);
     Files.createSymbolicLink(restored.resolve("latest"), Path.of("backup"));
+    Files.createSymbolicLink(linkDirectory.resolve("base-link"), backup.resolve("base"));
+    Files.createSymbolicLink(linkDirectory.resolve("parent-link"), Path.of("base-link/.."));
     backup = linkDirectory.resolve(inputName);
 
     runRestore("--force").assertSuccess();

@@ -1,8 +1,11 @@
 package dev.tidemark.server.command;
 
 import dev.tidemark.base.Units;
+import dev.tidemark.base.io.PathNames;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.Function;
@@ -52,6 +55,7 @@ public final class Commands {
         .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
         .setExecutionStrategy(Commands::executeAndCheckOutput)
         .registerConverter(Duration.class, text -> convertText(text, Units::parseDuration))
+        .registerConverter(Path.class, Commands::convertPath)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setParameterExceptionHandler((failure, _) -> reportUsageError(failure))
@@ -100,6 +104,16 @@ public final class Commands {
     UnmatchedArgumentException.printSuggestions(failure, errors);
     errors.println("See '" + commandLine.getCommandSpec().qualifiedName() + " --help'.");
     return ExitCode.USAGE.getCode();
+  }
+
+  private static Path convertPath(String text) {
+    try {
+      return PathNames.resolveLinksBeforeParents(
+          Path.of(convertText(text, PathNames::checkNotUrl)));
+    } catch (IOException failure) {
+      throw new TypeConversionException(
+          "cannot resolve a link in '%s': %s".formatted(text, failure));
+    }
   }
 
   private static <T> T convertText(String text, Function<String, T> parser) {

@@ -1,6 +1,7 @@
 package dev.tidemark.server.config;
 
 import dev.tidemark.base.Units;
+import dev.tidemark.base.io.PathNames;
 import dev.tidemark.transport.Addresses;
 import java.time.Duration;
 import java.util.Locale;
@@ -19,7 +20,10 @@ public record Setting<T>(
     String name, Class<T> type, Function<String, T> parser, @Nullable T defaultValue) {
   static Setting<String> createText(String name) {
     return new Setting<>(
-        name, String.class, text -> check(!text.isEmpty(), text, text, "a path"), null);
+        name,
+        String.class,
+        text -> check(!text.isEmpty(), PathNames.checkNotUrl(text), text, "a path"),
+        null);
   }
 
   static Setting<String> createAddress(String name) {
