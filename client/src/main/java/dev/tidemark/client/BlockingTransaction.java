@@ -5,6 +5,7 @@ import dev.tidemark.client.core.WritableSnapshot;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Limits;
+import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.TypedObjects;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.tree.NodeLimits;
@@ -144,6 +145,13 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
         snapshot.visitReplacedOids(writeGuard::recordUncheckedReplacement);
       }
       return writeGuard;
+    }
+  }
+
+  @Override
+  public void runProtectedWrites(ObjectKind kind, Runnable writes) {
+    try (var _ = enterCall()) {
+      snapshot.getProtectedWrites().runWrites(kind, writes);
     }
   }
 
@@ -458,7 +466,7 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
     }
   }
 
-  private static byte[] encode(byte[] data, References references) {
+  private byte[] encode(byte[] data, References references) {
     if (data.length > Limits.MAX_OBJECT_BYTES) {
       throw new IllegalArgumentException(
           "The object has "
@@ -467,7 +475,12 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
               + Limits.MAX_OBJECT_BYTES
               + " (64 MiB)");
     }
-    byte[] envelope = Envelope.encode(data, references.oids, references.complete);
+    byte[] envelope =
+        Envelope.encode(
+            snapshot.getProtectedWrites().getObjectKind(),
+            data,
+            references.oids,
+            references.complete);
     if (envelope.length > Limits.MAX_ENVELOPE_BYTES) {
       throw new IllegalArgumentException(
           "The object has %s bytes with its list of %s references; the limit is %s (80 MiB). Split it"

@@ -126,7 +126,7 @@ public final class MapWriter extends MapReader {
   /** Makes the commit conflict if a key of {@code interval} is written after the snapshot. */
   public void checkCurrent(KeyInterval interval) {
     try (var _ = transaction.enterCall()) {
-      prepareWrite().checkCurrent(interval.createCopy());
+      prepareCheck().checkCurrent(interval.createCopy());
     }
   }
 
@@ -151,6 +151,12 @@ public final class MapWriter extends MapReader {
   }
 
   private MapChanges prepareWrite() {
+    MapChanges existing = prepareCheck();
+    transaction.snapshot.getProtectedWrites().recordWrite(handle.rootOid(), existing.hasWrites());
+    return existing;
+  }
+
+  private MapChanges prepareCheck() {
     transaction.snapshot.checkMapWritable(changes);
     return getExistingMap();
   }

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param data the object's bytes, or null if it does not exist
  * @param referencesComplete whether {@code referencedOids} lists every reference; otherwise it is
  *     empty, and the writer did not state them
- * @param kind {@link ObjectKind#PLAIN}, unless it is a node of a map that the servers own
+ * @param kind {@link ObjectKind#PLAIN}, unless it is a node of a map that the servers own, or a
+ *     part of an indexed collection
  */
 public record ObjectVersion(
     long oid,

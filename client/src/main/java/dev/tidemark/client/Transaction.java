@@ -2,6 +2,7 @@ package dev.tidemark.client;
 
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Limits;
+import dev.tidemark.protocol.ObjectKind;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -108,6 +109,13 @@ public interface Transaction extends ReadTransaction {
    * none.
    */
   WriteGuard getOrCreateWriteGuard(Supplier<WriteGuard> factory);
+
+  /**
+   * For the typed layer and imports only. Runs {@code writes}, which may change the parts of
+   * indexed collections, and must keep their indexes exact. The objects that they store get {@code
+   * kind}.
+   */
+  void runProtectedWrites(ObjectKind kind, Runnable writes);
 
   /** Runs {@code hook} at the start of {@link #commit} or {@link #vote}. It may read and write. */
   Transaction beforeCommit(Runnable hook);

@@ -152,7 +152,7 @@ public final class Envelope {
 
   /** Returns the kind of an envelope, compressed or not. Any other bytes count as plain. */
   public static ObjectKind getKind(byte[] envelope) {
-    int code = envelope.length > Integer.BYTES ? envelope[Integer.BYTES] >> FORMAT_BITS : -1;
+    int code = envelope.length > Integer.BYTES ? getKindCode(envelope[Integer.BYTES]) : -1;
     return ObjectKind.isKnownCode(code) ? ObjectKind.fromCode(code) : ObjectKind.PLAIN;
   }
 
@@ -165,11 +165,15 @@ public final class Envelope {
     return type & ((1 << FORMAT_BITS) - 1);
   }
 
+  private static int getKindCode(byte type) {
+    return Byte.toUnsignedInt(type) >> FORMAT_BITS;
+  }
+
   private static boolean isKnownType(byte type) {
     int format = getFormat(type);
     return format >= FORMAT_PLAIN
         && format <= FORMAT_NO_REFERENCES
-        && ObjectKind.isKnownCode(type >> FORMAT_BITS);
+        && ObjectKind.isKnownCode(getKindCode(type));
   }
 
   static int computeChecksum(byte[] envelope) {

@@ -216,6 +216,8 @@ public sealed interface Message {
    *     order. It may include references that the objects already had, but omits one only if it is
    *     in the version that the write's {@code readTid} names, or if the vote stores its target
    * @param danglingAllowed whether a target may be absent
+   * @param protectedOids the objects and maps of {@code writes} that only the code that maintains
+   *     indexes has written, in strictly ascending order; see {@link ObjectKind#PROTECTED}
    * @param clientName stored in the {@link CommitRecord}, as are {@code label} and {@code metadata}
    * @param reservationId the reservation that this vote consumes, or 0
    * @param clientMicros the client's wall clock when it sent the vote, or 0. Tagged
@@ -228,13 +230,46 @@ public sealed interface Message {
       long[] checkedTids,
       long[] addedReferences,
       boolean danglingAllowed,
+      long[] protectedOids,
       String clientName,
       String label,
       byte[] metadata,
       long reservationId,
       boolean finish,
       long clientMicros)
-      implements PrimaryRequest, Bulk {}
+      implements PrimaryRequest, Bulk {
+    /** Creates a vote without protected writes. */
+    public Vote(
+        CommitId commitId,
+        long snapshotTid,
+        List<Write> writes,
+        long[] checkedOids,
+        long[] checkedTids,
+        long[] addedReferences,
+        boolean danglingAllowed,
+        String clientName,
+        String label,
+        byte[] metadata,
+        long reservationId,
+        boolean finish,
+        long clientMicros) {
+      this(
+          commitId,
+          snapshotTid,
+          writes,
+          checkedOids,
+          checkedTids,
+          addedReferences,
+          danglingAllowed,
+          AddedReferences.NONE,
+          clientName,
+          label,
+          metadata,
+          reservationId,
+          finish,
+          clientMicros);
+    }
+  }
 
   /** Restarts a vote's timeout. Answered by {@link Voted} if it is granted, or {@link Refused}. */
   record RenewVote(CommitId commitId) implements PrimaryRequest {}

@@ -15,7 +15,14 @@ public enum ObjectKind {
   UNCACHED_ROOT,
   UNCACHED_MAP_WRITE,
   /** Operations on the previous version of a leaf. Only backups hold them in an envelope. */
-  PATCH;
+  PATCH,
+  /**
+   * A part of an indexed collection: a member or the definitions. Only a vote that lists it in its
+   * {@code protectedOids} changes it (M7).
+   */
+  PROTECTED,
+  /** A {@link #PROTECTED} object that also protects the map whose root has the next OID. */
+  MAP_DESCRIPTOR;
 
   private static final ObjectKind[] KINDS = values();
 
@@ -24,6 +31,15 @@ public enum ObjectKind {
       return root ? UNCACHED_ROOT : UNCACHED_NODE;
     }
     return root ? ROOT : NODE;
+  }
+
+  /** Returns whether clients write it as a whole, which they cannot do with a node. */
+  public boolean isObject() {
+    return this == PLAIN || isProtected();
+  }
+
+  public boolean isProtected() {
+    return this == PROTECTED || this == MAP_DESCRIPTOR;
   }
 
   public boolean isRoot() {

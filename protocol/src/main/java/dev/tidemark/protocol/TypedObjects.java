@@ -109,6 +109,12 @@ public final class TypedObjects {
         .formatted(oid, collectionOid);
   }
 
+  /** Returns the reason for the refusal of a byte-level write of the protected {@code oid}. */
+  public static String describeBypass(long oid) {
+    return "Object %s is a member or another part of an indexed collection, whose indexes a byte-level write bypasses. Write or delete members through an ObjectTransaction"
+        .formatted(oid);
+  }
+
   /** Returns the key of the member {@code oid} in its collection's map of members. */
   public static byte[] encodeMemberKey(long oid) {
     int length = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(oid), Byte.SIZE);

@@ -48,6 +48,7 @@ public final class WritableSnapshot extends Snapshot {
   private final LongOpenHashSet snapshotCheckedOids = new LongOpenHashSet(0);
 
   private final MapWrites maps = new MapWrites();
+  private final ProtectedWrites protectedWrites = new ProtectedWrites();
   private long writtenBytes;
   private boolean serializable;
   private boolean danglingAllowed;
@@ -85,6 +86,7 @@ public final class WritableSnapshot extends Snapshot {
     if (previous == null) {
       checkObjectCount(writes.size() + 1L);
     }
+    protectedWrites.recordWrite(oid, previous != null);
     if (envelope == null && (condition == Write.CREATE || checkedTids.get(oid) == Write.CREATE)) {
       // Nothing remains to be written, but the object must still never have existed.
       checkCurrent(oid, mergeConditions(oid, Write.CREATE, condition));
@@ -96,6 +98,10 @@ public final class WritableSnapshot extends Snapshot {
     if (previous != null && previous.readTid() == AS_READ && condition != AS_READ) {
       snapshotCheckedOids.add(oid);
     }
+  }
+
+  public ProtectedWrites getProtectedWrites() {
+    return protectedWrites;
   }
 
   /** Returns the operations on a map. */
@@ -116,6 +122,7 @@ public final class WritableSnapshot extends Snapshot {
    */
   public void createMap(MapHandle handle, long readTid) {
     checkWritable();
+    protectedWrites.recordWrite(handle.rootOid(), getMapChanges(handle).hasWrites());
     maps.createMap(handle, readTid);
   }
 
@@ -365,6 +372,7 @@ public final class WritableSnapshot extends Snapshot {
             resolvedTids,
             addedReferences,
             danglingAllowed,
+            protectedWrites.listOids(writes::containsKey, mapWrites),
             commitIdObserver.andThen(attempts::recordAttempt),
             session.options.name(),
             label,

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param data null for a delete
  * @param referencesComplete false if {@code data} may refer to any object
- * @param kind the code of its {@link ObjectKind}. In an export every object is plain
+ * @param kind the code of its {@link ObjectKind}. An export holds nodes as plain objects
  */
 public record ArchivedObject(
     long oid,
@@ -57,8 +57,10 @@ public record ArchivedObject(
     return new ArchivedObject(
         version.oid(),
         version.data(),
-        ExportedRoots.appendKind(version.oid(), version.kind(), version.referencedOids()),
-        version.referencesComplete());
+        ReferenceList.wrapOids(
+            ExportedRoots.appendKind(version.oid(), version.kind(), version.referencedOids())),
+        version.referencesComplete(),
+        (version.kind().isObject() ? version.kind() : ObjectKind.PLAIN).getCode());
   }
 
   @JsonIgnore

@@ -13,12 +13,15 @@ import dev.tidemark.operations.archive.ArchivedObject;
 import dev.tidemark.operations.transfer.ImportTarget.Marker;
 import dev.tidemark.protocol.ImportMarker;
 import dev.tidemark.protocol.Limits;
+import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.OidGaps;
 import dev.tidemark.protocol.OidRange;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.Json;
+import dev.tidemark.tree.NodeCodec;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
@@ -54,6 +57,7 @@ final class Importer {
   private final Roaring64Bitmap presentOids = new Roaring64Bitmap();
   private final Roaring64Bitmap exportedOids = new Roaring64Bitmap();
   private final Roaring64Bitmap referencedOids = new Roaring64Bitmap();
+  private final Roaring64Bitmap protectedRootOids = new Roaring64Bitmap();
 
   Importer(TidemarkClient client, Archive archive, int concurrency) throws IOException {
     this.client = client;
@@ -132,6 +136,13 @@ final class Importer {
       if (object.references().streamOids().anyMatch(each -> each < 0 || each > Limits.MAX_OID)) {
         throw createInvalidObjectError(
             "object %s refers to an OID outside [0, %s]".formatted(oid, Limits.MAX_OID));
+      }
+      if (!ObjectKind.isKnownCode(object.kind())
+          || !ObjectKind.fromCode(object.kind()).isObject()) {
+        throw createInvalidObjectError("object %s has the kind %s".formatted(oid, object.kind()));
+      }
+      if (object.kind() == ObjectKind.MAP_DESCRIPTOR.getCode()) {
+        protectedRootOids.addLong(oid + 1);
       }
       exportedOids.addLong(oid);
       referencedOids.add(object.references().streamOids().toArray());
@@ -231,13 +242,28 @@ final class Importer {
     }
   }
 
-  private static void createObject(ArchivedObject object, Transaction transaction) {
-    transaction.create(
-        object.oid(),
-        requireData(object),
-        object.referencesComplete()
-            ? References.of(object.references().streamOids().toArray())
-            : References.UNKNOWN);
+  private void createObject(ArchivedObject object, Transaction transaction) {
+    byte[] data = requireData(object);
+    long[] oids = object.references().streamOids().toArray();
+    References references = object.referencesComplete() ? References.of(oids) : References.UNKNOWN;
+    ObjectKind kind =
+        isProtectedNode(data, oids) ? ObjectKind.PROTECTED : ObjectKind.fromCode(object.kind());
+    if (kind.isProtected()) {
+      transaction.runProtectedWrites(
+          kind, () -> transaction.create(object.oid(), data, references));
+    } else {
+      transaction.create(object.oid(), data, references);
+    }
+  }
+
+  /**
+   * The nodes of an index stay objects until the first operation on their map. The last reference
+   * of an exported node is its root.
+   */
+  private synchronized boolean isProtectedNode(byte[] data, long[] referencedOids) {
+    return referencedOids.length > 0
+        && protectedRootOids.contains(referencedOids[referencedOids.length - 1])
+        && NodeCodec.isNode(ByteBuffer.wrap(data));
   }
 
   /** Returns false if an interrupted run has already written {@code oids}. */

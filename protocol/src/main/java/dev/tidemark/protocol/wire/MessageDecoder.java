@@ -216,6 +216,7 @@ final class MessageDecoder {
         in.getParallelLongs(checkedOids),
         in.getLongs(2 * Limits.MAX_ADDED_REFERENCES),
         in.getBoolean(),
+        in.getLongs(MAX_ELEMENTS),
         in.getString(),
         in.getString(),
         in.getBytes(Limits.MAX_METADATA_BYTES),

@@ -255,6 +255,7 @@ final class MessageEncoder {
     encodeWrites(vote.writes(), out.putCommitId(vote.commitId()).putLong(vote.snapshotTid()));
     out.putLongs(vote.checkedOids()).putLongs(vote.checkedTids());
     out.putLongs(vote.addedReferences()).putBoolean(vote.danglingAllowed());
+    out.putLongs(vote.protectedOids());
     out.putString(vote.clientName()).putString(vote.label()).putBytes(vote.metadata());
     out.putLong(vote.reservationId()).putBoolean(vote.finish());
     TaggedFields.putLong(out, Tag.CLIENT_MICROS, vote.clientMicros(), 0);

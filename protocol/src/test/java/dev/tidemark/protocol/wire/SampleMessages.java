@@ -110,6 +110,7 @@ public final class SampleMessages {
             tids,
             oids,
             false,
+            oids,
             "client",
             "label",
             bytes,

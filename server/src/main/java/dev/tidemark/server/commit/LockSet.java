@@ -103,7 +103,7 @@ record LockSet(
       if (kind.isRoot()) {
         rootOids.add(oid);
       } else {
-        checksLowerNode |= kind != ObjectKind.PLAIN;
+        checksLowerNode |= !kind.isObject();
       }
     }
     if (checksLowerNode) {

@@ -58,7 +58,7 @@ final class MapHandover {
    */
   void verifyTree() {
     byte[] root = store.load(rootOid, CURRENT).envelope();
-    if (root == null || Envelope.getKind(root) != ObjectKind.PLAIN) {
+    if (root == null || !Envelope.getKind(root).isObject()) {
       return;
     }
     ObjectKind exportedKind =
@@ -121,7 +121,7 @@ final class MapHandover {
     }
     byte[] envelope = Objects.requireNonNull(version.envelope());
     ObjectKind kind = Envelope.getKind(envelope);
-    if (kind == ObjectKind.PLAIN) {
+    if (kind.isObject()) {
       plainTids.put(oid, version.startTid());
     } else if (kind != ObjectKind.getNodeKind(false, uncached)
         || NodeEnvelopes.getRootOid(envelope) != rootOid) {

@@ -8,7 +8,6 @@ import dev.tidemark.protocol.Message.PrimaryReply;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.Saved;
 import dev.tidemark.protocol.Message.Vote;
-import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ObjectStore;
@@ -56,7 +55,7 @@ final class MapHandovers {
       if (!waitersByRoot.containsKey(rootOid)) {
         if (map.write().action().isCreate()
             || store.getCurrentTid(rootOid) <= 0
-            || store.getCurrentKind(rootOid) != ObjectKind.PLAIN) {
+            || !store.getCurrentKind(rootOid).isObject()) {
           continue;
         }
         waitersByRoot.put(rootOid, new ArrayList<>());
@@ -123,6 +122,7 @@ final class MapHandovers {
             new long[0],
             AddedReferences.NONE,
             false,
+            writes.stream().mapToLong(Write::oid).toArray(),
             "",
             LABEL,
             new byte[0],

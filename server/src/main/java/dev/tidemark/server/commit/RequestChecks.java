@@ -7,7 +7,6 @@ import dev.tidemark.protocol.Message.AllocateOids;
 import dev.tidemark.protocol.Message.PrimaryRequest;
 import dev.tidemark.protocol.Message.Reserve;
 import dev.tidemark.protocol.Message.Vote;
-import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.tree.MalformedTreeException;
 import java.nio.BufferUnderflowException;
@@ -81,12 +80,16 @@ final class RequestChecks {
     if (vote.addedReferences().length > Limits.MAX_ADDED_REFERENCES) {
       return "A commit may add references to at most " + Limits.MAX_ADDED_REFERENCES + " objects";
     }
+    if (vote.protectedOids().length > vote.writes().size()) {
+      return "protectedOids is longer than writes";
+    }
     if (checkedOids.length != vote.checkedTids().length) {
       return "checkedOids and checkedTids differ in length";
     }
     long[] writtenOids = getOids(vote.writes());
     if (!isAscending(writtenOids)
         || !isAscending(checkedOids)
+        || !isAscending(vote.protectedOids())
         || !isAscending(vote.addedReferences())) {
       return "The OIDs of a vote must ascend strictly, from 0 to " + Limits.MAX_OID;
     }
@@ -109,7 +112,7 @@ final class RequestChecks {
       if (envelope == null) {
         continue;
       }
-      if (!write.isMapWrite() && Envelope.getKind(envelope) != ObjectKind.PLAIN) {
+      if (!write.isMapWrite() && !Envelope.getKind(envelope).isObject()) {
         return "Object " + write.oid() + " is sent as a node, which only servers write";
       } else if (!write.isMapWrite()
           && Compression.getExpandedBytes(envelope) > Limits.MAX_ENVELOPE_BYTES) {

@@ -7,11 +7,13 @@ import dev.tidemark.protocol.Message.PrimaryReply;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.ObjectKind;
+import dev.tidemark.protocol.TypedObjects;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.server.state.ImportGuard;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.ObjectStore;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,7 +82,10 @@ final class VoteValidation {
       }
     }
     for (Write write : footprint.objectWrites()) {
-      if (store.getCurrentKind(write.oid()) != ObjectKind.PLAIN) {
+      ObjectKind kind = store.getCurrentKind(write.oid());
+      if (kind.isProtected() && !isProtectedWrite(write.oid())) {
+        refusal = createProtectionRefusal(write.oid());
+      } else if (!kind.isObject()) {
         refusal =
             new Refused(
                 ErrorCode.INVALID_REQUEST,
@@ -127,6 +132,12 @@ final class VoteValidation {
       return new Refused(
           ErrorCode.OBJECT_DELETED, "Map " + rootOid + " was deleted at TID " + -rootTid);
     }
+    if (!map.write().isReadOnly()
+        && rootOid > 0
+        && store.getCurrentKind(rootOid - 1) == ObjectKind.MAP_DESCRIPTOR
+        && !isProtectedWrite(rootOid)) {
+      return createProtectionRefusal(rootOid);
+    }
     if (kind.isRoot() && kind.isUncached() != map.uncached()) {
       return new Refused(
           ErrorCode.INVALID_REQUEST,
@@ -136,6 +147,14 @@ final class VoteValidation {
     return kind.isRoot()
         ? null
         : new Refused(ErrorCode.INVALID_REQUEST, "Object " + rootOid + " is not the root of a map");
+  }
+
+  private boolean isProtectedWrite(long oid) {
+    return Arrays.binarySearch(vote.protectedOids(), oid) >= 0;
+  }
+
+  private static Refused createProtectionRefusal(long oid) {
+    return new Refused(ErrorCode.INVALID_REQUEST, TypedObjects.describeBypass(oid));
   }
 
   /** Returns whether the read is current, and otherwise adds a conflict. */

@@ -4,7 +4,6 @@ import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Conflict;
 import dev.tidemark.protocol.Message.Fetched;
 import dev.tidemark.protocol.Message.Reserved;
-import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.server.state.ImportGuard;
 import dev.tidemark.server.state.ReplicatedState;
@@ -45,7 +44,7 @@ final class ContendedVersions {
     try {
       for (int index = 0; index < Math.min(oids.length, MAX_OIDS); index++) {
         // A conflict in a map names its root, which says nothing about the key.
-        if (store.getCurrentKind(oids[index]) != ObjectKind.PLAIN) {
+        if (!store.getCurrentKind(oids[index]).isObject()) {
           continue;
         }
         Version version = store.loadIfResident(oids[index], publishedTid);

@@ -178,7 +178,7 @@ public final class NodeCachingStore extends ForwardingObjectStore {
   private static @Nullable CachedNode createEntry(Version version, TreeNode node) {
     byte[] envelope = Objects.requireNonNull(version.envelope());
     ObjectKind kind = Envelope.getKind(envelope);
-    if (kind == ObjectKind.PLAIN) {
+    if (kind.isObject()) {
       return null;
     }
     long rootOid = kind.isRoot() ? version.oid() : NodeEnvelopes.getRootOid(envelope);

@@ -1,7 +1,6 @@
 package dev.tidemark.storage.segment;
 
 import dev.tidemark.protocol.Envelope;
-import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.storage.DamagedRecordException;
@@ -116,7 +115,7 @@ public final class NodeMirroringStore extends ForwardingObjectStore {
   }
 
   static boolean isNode(byte @Nullable [] envelope) {
-    return envelope != null && Envelope.getKind(envelope) != ObjectKind.PLAIN;
+    return envelope != null && !Envelope.getKind(envelope).isObject();
   }
 
   @Override

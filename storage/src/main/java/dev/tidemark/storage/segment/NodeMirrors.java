@@ -1,7 +1,6 @@
 package dev.tidemark.storage.segment;
 
 import dev.tidemark.base.io.FileTrees;
-import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.storage.DamagedRecordException;
 import java.io.IOException;
@@ -112,7 +111,7 @@ public final class NodeMirrors {
   /** Returns null unless {@code oid} is an intact node at {@code checkpointTid}. */
   private static @Nullable Version findNode(
       SegmentObjectStore store, long oid, long checkpointTid) {
-    if (store.getCurrentKind(oid) == ObjectKind.PLAIN
+    if (store.getCurrentKind(oid).isObject()
         && Math.abs(store.getCurrentTid(oid)) <= checkpointTid) {
       return null;
     }

@@ -2,7 +2,6 @@ package dev.tidemark.storage.segment;
 
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
-import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.Patch;
@@ -76,8 +75,8 @@ final class ObjectDeltas {
     return currentTid > 0
         && tid - currentTid < TimeUnit.MICROSECONDS.convert(store.settings.maxChainAge())
         && RecordAddress.getChainLength(store.index.getAddress(oid)) < Patch.MAX_CHAIN_LENGTH
-        && Envelope.getKind(envelope) == ObjectKind.PLAIN
-        && store.index.getKind(oid) == ObjectKind.PLAIN
+        && Envelope.getKind(envelope).isObject()
+        && store.index.getKind(oid) == Envelope.getKind(envelope)
         && Compression.isCachedExpanded(envelope)
         && isSmallWhenExpanded(envelope);
   }

@@ -2,7 +2,6 @@ package dev.tidemark.testkit.simulation;
 
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
-import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.tree.NodeCodec;
@@ -237,7 +236,7 @@ final class TrueHistory {
 
   private static boolean isAttemptEnvelope(byte @Nullable [] envelope) {
     return envelope != null
-        && Envelope.getKind(envelope) == ObjectKind.PLAIN
+        && Envelope.getKind(envelope).isObject()
         && !NodeCodec.isNode(Envelope.viewData(ByteBuffer.wrap(Compression.expand(envelope))));
   }
 
