@@ -17,6 +17,12 @@ for mutation in NO_FENCE NO_VOTE_FENCE NO_APPEND_FENCE KEPT_VERIFICATION; do
 done
 two_moved_servers=(-DVOTERS=3 -DMOVES=2 -DLOSSES=0 -DREBOOTS=2 -DENTRIES=1)
 check_result violated "${two_moved_servers[@]}" -DUNBOUND_ASSIGNMENT
+recovery=(-DRECOVERY=1 -DLOSSES=0 -DREBOOTS=0 -DPAUSES=2 -DTERMS=2)
+for mutation in NO_EXPIRY KEPT_NONCE NO_RETIREMENT; do
+  check_result violated -DVOTERS=3 "${recovery[@]}" "-D$mutation"
+done
+check_result safe -DVOTERS=3 "${recovery[@]}"
+check_result safe -DVOTERS=5 "${recovery[@]}" -DCANDIDACIES=2
 check_result safe "${moved_server[@]}"
 check_result safe "${two_moved_servers[@]}"
 check_result safe -DVOTERS=3

@@ -4,6 +4,7 @@
  * Run it with models/check-rejoin.sh.
  *
  * Checked: one leader per term, and every leader holds all entries committed in earlier terms.
+ * With RECOVERY, also that no server is elected and no entry is committed after 'member recover'.
  * Assumed: at any time, only a minority has lost data and is not verified again yet. A server
  * that returns to an old disk has lost data, although its marker lets it start verified.
  *
@@ -40,6 +41,12 @@
 #ifndef REBOOTS /* restarts with an intact disk but no proof of that */
 #define REBOOTS 1
 #endif
+#ifndef PAUSES /* pauses of a process that outlast its marker (MarkerExpiry.java) */
+#define PAUSES 0
+#endif
+#ifndef RECOVERY /* 1 lets 'member recover' run once, while every server is down or paused */
+#define RECOVERY 0
+#endif
 #ifndef MOVES /* losses or reboots that leave the old disk and its marker on another machine */
 #define MOVES 0
 #endif
@@ -59,6 +66,10 @@
  *   NO_APPEND_FENCE       it does not compare them before it appends entries
  *   KEPT_VERIFICATION     a voter stays verified in an election by every voter
  *   UNBOUND_ASSIGNMENT    a process newer than the candidacy takes its assigned nonce (MOVES=2)
+ * These need RECOVERY=1:
+ *   NO_EXPIRY             a marker outlasts the recovery
+ *   KEPT_NONCE            an unverified server keeps its nonce when its marker expires
+ *   NO_RETIREMENT         the survivor can start again
  */
 
 #ifdef NO_FENCE
@@ -87,6 +98,7 @@
 #define OLD_DISK server, 15, 511
 #define NONCE server, 24, 7 /* 0 until a barrier names the current nonce */
 #define NONCE_COUNT server, 27, 7
+#define RETIRED server, 30, 1
 /* What candidacy c knows about the server. */
 #define VOTE(c) known, 7 * (c) - 7, 1
 #define PROCESS_PRECEDES(c) known, 7 * (c) - 6, 1 /* the request echoes this process's ID */
@@ -121,7 +133,8 @@ byte commitIndex[CANDIDACIES + 1];
 bit running[CANDIDACIES + 1];
 bit elected[CANDIDACIES + 1];
 bit needsEveryVoter[CANDIDACIES + 1];
-byte lossCount, rebootCount, moveCount, returnCount;
+byte lossCount, rebootCount, pauseCount, moveCount, returnCount;
+bit recovered;
 
 /* The choices of one step. */
 byte s, c, term, length, option;
@@ -242,7 +255,8 @@ inline countVotes() {
   :: count == VOTERS && needsEveryVoter[c] -> elected[c] = 1; markVerified(owner)
   :: count >= MAJORITY && !needsEveryVoter[c] -> elected[c] = 1; SET(owner, UNVERIFIED, 0)
   :: else
-  fi
+  fi;
+  assert(!recovered || !elected[c])
 }
 
 inline logNonce(target) {
@@ -314,6 +328,7 @@ inline acceptEntries() {
        SET(s, ACKNOWLEDGED(c), length);
        count = 0;
        for (i : 0 .. VOTERS - 1) { count = count + (GET(i, ACKNOWLEDGED(c)) >= length) };
+       assert(!recovered || count < MAJORITY || length <= commitIndex[c]);
        commitIndex[c] = (count >= MAJORITY && length > commitIndex[c] -> length : commitIndex[c])
   :: else
   fi
@@ -332,6 +347,28 @@ inline restartServer() {
 #else
   skip
 #endif
+}
+
+/* Unlike a restart, this keeps the process ID, which delayed vote requests echo. */
+inline expireMarker() {
+  stepDown();
+#ifndef KEPT_NONCE
+  forgetNonce(s);
+#endif
+  SET(s, UNVERIFIED, 1)
+}
+
+/* The command takes longer than the expiry of a marker, and s is the survivor. */
+inline recoverServer() {
+  recovered = 1;
+  restartServer();
+#ifndef NO_RETIREMENT
+  SET(s, RETIRED, 1);
+#endif
+#ifndef NO_EXPIRY
+  for (s : 0 .. VOTERS - 1) { expireMarker() };
+#endif
+  skip
 }
 
 /* With the option, the server continues on another machine. */
@@ -471,9 +508,13 @@ active proctype cluster() {
   :: atomic {
        choose(s, 0, VOTERS - 1);
        if
+       :: GET(s, RETIRED) -> goto next
+       :: else
+       fi;
+       if
        :: candidacyCount < CANDIDACIES && GET(s, TERM) < TERMS ->
             choose(term, GET(s, TERM) + 1, TERMS);
-            choose(option, MUST_ASK_EVERY_VOTER, (lossCount + rebootCount > 0));
+            choose(option, MUST_ASK_EVERY_VOTER, (lossCount + rebootCount + pauseCount + recovered > 0));
             d_step { startCandidacy() }
        :: elected[GET(s, OWN_CANDIDACY)] && LENGTH(GET(s, LOG)) < ENTRIES ->
             choose(option, 0, (moveCount > 0));
@@ -497,6 +538,8 @@ active proctype cluster() {
        :: rebootCount < REBOOTS ->
             choose(option, 0, MAY_MOVE);
             d_step { rebootCount++; leaveDisk(); restartServer() }
+       :: pauseCount < PAUSES -> d_step { pauseCount++; expireMarker() }
+       :: RECOVERY && !recovered -> d_step { recoverServer() }
        :: returnCount < RETURNS && GET(s, HAS_OLD_DISK) -> d_step { returnToOldDisk() }
        :: else -> goto next
        fi;
