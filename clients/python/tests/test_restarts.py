@@ -321,6 +321,14 @@ def delete_disk_marker(deployment):
         marker.unlink(missing_ok=True)
 
 
+def roll_back_in_place(image: Path, directory: Path) -> None:
+    """Keeps the inodes, as a block-level snapshot does. A standalone server refuses a copy."""
+    for path in directory.rglob("*"):
+        if path.is_file() and not (image / path.relative_to(directory)).exists():
+            path.unlink()
+    shutil.copytree(image, directory, dirs_exist_ok=True)
+
+
 def test_rolled_back_server_and_new_agent_end_an_open_transaction(deployment, tmp_path):
     with open_database(deployment) as database:
         store_values(database, page=PersistentMapping(title="kept"))
@@ -333,8 +341,7 @@ def test_rolled_back_server_and_new_agent_end_an_open_transaction(deployment, tm
 
         deployment.kill_agent()
         deployment.stop_servers()
-        shutil.rmtree(deployment.cluster_directory)
-        shutil.copytree(tmp_path / "image", deployment.cluster_directory)
+        roll_back_in_place(tmp_path / "image", deployment.cluster_directory)
         delete_disk_marker(deployment)
         deployment.start_servers()
         deployment.start_agent()

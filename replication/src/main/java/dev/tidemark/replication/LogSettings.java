@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param initialMembers the membership until the log or a leader supplies a newer one
  * @param listenAddress the address to bind, which may differ from {@link Member#peerAddress}
  * @param electionTimeout the minimum time without a leader's message before an election starts
+ * @param markerExpiry the time for which a member may be stopped or paused and stay verified
  * @param retainedBytes the most that is kept below the checkpoint for lagging members
  * @param bootstrap true only for the first start after {@code tidemark init}; any other start on an
  *     empty directory joins the existing cluster and never creates one
@@ -31,9 +32,11 @@ public record LogSettings(
     List<Member> initialMembers,
     InetSocketAddress listenAddress,
     Duration electionTimeout,
+    Duration markerExpiry,
     long retainedBytes,
     boolean bootstrap,
     @Nullable Tls tls) {
+  public static final Duration DEFAULT_MARKER_EXPIRY = Duration.ofSeconds(60);
   public static final Duration DEFAULT_ELECTION_TIMEOUT = Duration.ofMillis(400);
   public static final long DEFAULT_RETAINED_BYTES = 8L << 30;
 
@@ -71,6 +74,7 @@ public record LogSettings(
         initialMembers,
         listenAddress,
         electionTimeout,
+        DEFAULT_MARKER_EXPIRY,
         retainedBytes,
         bootstrap,
         tls);

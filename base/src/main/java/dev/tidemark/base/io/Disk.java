@@ -42,10 +42,18 @@ public interface Disk {
   /** Describes a file, or the target of a symbolic link. */
   record FileStatus(boolean directory, boolean symbolicLink, long sizeBytes, int linkCount) {}
 
+  /**
+   * What a rename and a block-level snapshot preserve, and a copy of a file does not. A file system
+   * may reuse an inode number, and one that stores no birth time reports the last modification.
+   */
+  record FileIdentity(long inode, long birthNanos) {}
+
   DiskFile openFile(Path path, OpenFlag... flags) throws IOException;
 
   /** Returns null if {@code path} does not exist. */
   @Nullable FileStatus findStatus(Path path) throws IOException;
+
+  FileIdentity readIdentity(Path file) throws IOException;
 
   /** Returns the sorted entries of {@code directory}. */
   List<Path> listDirectory(Path directory) throws IOException;

@@ -81,6 +81,7 @@ public final class MemoryDisk implements Disk {
   private final List<Change> unsyncedChanges = new ArrayList<>();
   private final Set<OpenFile> openFiles = new HashSet<>();
   private Directory root = new Directory();
+  private long createdFileCount;
   private long capacityBytes = Long.MAX_VALUE;
   private long remainingOperationCount = Long.MAX_VALUE;
   private long remainingSyncCount = Long.MAX_VALUE;
@@ -170,7 +171,7 @@ public final class MemoryDisk implements Disk {
   @Override
   public synchronized DiskFile openFile(Path path, OpenFlag... flags) throws IOException {
     if (List.of(flags).contains(OpenFlag.CREATE) && findNode(path) == null) {
-      applyChange(new Change(null, getSlot(path), new MemoryFile()));
+      applyChange(new Change(null, getSlot(path), new MemoryFile(++createdFileCount)));
     }
     OpenFile file = new OpenFile(getFile(path), List.of(flags));
     openFiles.add(file);
@@ -189,6 +190,11 @@ public final class MemoryDisk implements Disk {
               file.getSizeBytes(),
               (int) listLinks(root).filter(file::equals).count());
     };
+  }
+
+  @Override
+  public synchronized FileIdentity readIdentity(Path file) throws IOException {
+    return new FileIdentity(getFile(file).inode, 0);
   }
 
   @Override

@@ -10,6 +10,8 @@ import java.util.random.RandomGenerator;
 
 /** A file of a {@link MemoryDisk}, whose monitor guards it: page cache and device, by sector. */
 final class MemoryFile implements MemoryDisk.Node {
+  final long inode;
+
   // Both arrays have the same length, a multiple of the sector size.
   private byte[] cachedBytes = new byte[0];
   private byte[] deviceBytes = new byte[0];
@@ -17,6 +19,10 @@ final class MemoryFile implements MemoryDisk.Node {
   private int durableSizeBytes;
   private final BitSet dirtySectors = new BitSet();
   private final BitSet unreadableSectors = new BitSet();
+
+  MemoryFile(long inode) {
+    this.inode = inode;
+  }
 
   int getSizeBytes() {
     return sizeBytes;
@@ -99,7 +105,7 @@ final class MemoryFile implements MemoryDisk.Node {
 
   /** Returns what the device would hold after a sync, which lacks what a failed sync dropped. */
   MemoryFile copyFile() {
-    MemoryFile copy = new MemoryFile();
+    MemoryFile copy = new MemoryFile(inode);
     byte[] content = deviceBytes.clone();
     dirtySectors.stream()
         .map(sector -> sector * SECTOR_BYTES)

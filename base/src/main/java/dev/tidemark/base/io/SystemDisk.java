@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -92,6 +93,15 @@ final class SystemDisk implements Disk {
     } catch (NoSuchFileException _) {
       return null;
     }
+  }
+
+  @Override
+  public FileIdentity readIdentity(Path file) throws IOException {
+    return new FileIdentity(
+        (long) Files.getAttribute(file, "unix:ino"),
+        Files.readAttributes(file, BasicFileAttributes.class)
+            .creationTime()
+            .to(TimeUnit.NANOSECONDS));
   }
 
   @Override

@@ -3,13 +3,14 @@ package dev.tidemark.benchmark.torture;
 import dev.tidemark.benchmark.command.ClusterOptions;
 import dev.tidemark.benchmark.command.WorkDirectory;
 import dev.tidemark.benchmark.torture.ProxyNetwork.Direction;
-import dev.tidemark.replication.microraft.MicroRaftLog;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.testkit.LocalCluster;
 import dev.tidemark.testkit.LocalClusterBuilder;
+import dev.tidemark.testkit.MachineFaults;
 import dev.tidemark.transport.Addresses;
 import dev.tidemark.transport.tls.Role;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -148,13 +149,17 @@ public final class ProxiedCluster implements AutoCloseable {
 
   /** Gives a killed server the disk that {@link #saveDisk} copied. */
   void restoreDisk(int index) {
-    Directories.copyTree(work.resolve("saved-disk-" + index), servers.getDataDirectory(index));
+    try {
+      MachineFaults.rollBackInPlace(
+          work.resolve("saved-disk-" + index), servers.getDataDirectory(index));
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot roll back the disk of server " + index, e);
+    }
   }
 
   /** Deletes what a reboot clears: the marker by which a server recognizes its own disk. */
   void deleteMarker(int index) throws IOException {
-    String name = servers.getConfig(index).get(Settings.DATABASE_ID) + "-" + index + ".marker";
-    Files.deleteIfExists(MicroRaftLog.getDefaultMarkerDirectory().resolve(name));
+    MachineFaults.deleteMarker(servers.getConfig(index));
   }
 
   static String getServerName(int index) {

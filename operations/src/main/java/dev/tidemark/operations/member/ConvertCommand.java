@@ -50,7 +50,7 @@ final class ConvertCommand extends OfflineCommand {
     try (OfflineLog log = directory.openOfflineLog(config)) {
       checkSource(config, directory, log);
       return new SuccessorCluster(targetDirectory, cluster, /* dataLossAccepted= */ false)
-          .createFrom(getConfigFile(), config, directory, log);
+          .createFrom(getConfigFile(), config, directory, log, () -> {});
     }
   }
 
@@ -83,7 +83,7 @@ final class ConvertCommand extends OfflineCommand {
     if (!log.isComplete()) {
       throw new CommandException(
           ExitCode.CORRUPTION,
-          "The log in %s is empty, missing or damaged; use 'tidemark restore' or 'tidemark member recover'"
+          "The log in %s is empty, missing or damaged, or a copy; use 'tidemark restore' or 'tidemark member recover'"
               .formatted(directory.getLogDirectory()));
     }
     if (kind == null) {

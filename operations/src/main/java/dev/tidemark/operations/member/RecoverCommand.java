@@ -13,9 +13,12 @@ import dev.tidemark.server.node.NewClusterOptions;
 import dev.tidemark.server.node.ServerStatus;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -27,9 +30,10 @@ import picocli.CommandLine.Option;
 // Picocli sets the fields.
 @SuppressWarnings("NullAway.Init")
 final class RecoverCommand extends OfflineCommand {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RecoverCommand.class);
   private static final String RISK =
       "Saved commits that this server had not received, or that follow damage in its log or a write of a damaged map node, are lost."
-          + " The new cluster retires the other servers at its first contact with them. If they start again without that contact, they form a second cluster.";
+          + " The other servers must stay down until this command ends. If they are only unreachable, they remain a second cluster until the new one reaches and retires them.";
 
   @Mixin private DataLossOption dataLoss;
   @Mixin private NewClusterOptions cluster;
@@ -54,13 +58,51 @@ final class RecoverCommand extends OfflineCommand {
     }
     dataLoss.checkAccepted(RISK, config, directory);
     List<Member> lostMembers = listLostMembers(config, directory);
-    checkPeers(
-        config,
-        lostMembers.stream().filter(member -> !config.getMembers().contains(member)).toList());
+    if (lostMembers.isEmpty()) {
+      return createSuccessor(config, directory, lostMembers, () -> {});
+    }
+    checkAuthority(config);
+    Duration expiry = config.get(Settings.MARKER_EXPIRY);
+    LOGGER.info(
+        "Checking for {} s that the other members stay down, so that their disk markers expire",
+        expiry.toSeconds());
+    try (MarkerExpiryWait wait =
+        new MarkerExpiryWait(expiry, () -> checkPeers(config, lostMembers))) {
+      return createSuccessor(config, directory, lostMembers, wait::waitForExpiry);
+    }
+  }
+
+  /** The superseded servers accept the successor's request to retire only from their authority. */
+  private void checkAuthority(ServerConfig config) throws IOException {
+    Path certificates = config.findCertificateDirectory().orElse(null);
+    if (targetDirectory == null || certificates == null) {
+      return;
+    }
+    cluster
+        .findAuthority()
+        .orElseThrow(
+            () ->
+                new CommandException(
+                    ExitCode.USAGE,
+                    "This cluster uses TLS, so --directory needs --authority with its current"
+                        + " authority; otherwise the new servers could not retire the old ones. If"
+                        + " the authority's key is lost, recover without --directory, and then run"
+                        + " 'tidemark member convert'. Nothing was changed"))
+        .checkIsTrustedBy(certificates);
+  }
+
+  /** {@code beforeRetirement} may refuse the recovery, which then changes nothing. */
+  private String createSuccessor(
+      ServerConfig config,
+      DataDirectory directory,
+      List<Member> lostMembers,
+      Runnable beforeRetirement)
+      throws IOException {
     SupersededServers superseded =
         config.get(Settings.SUPERSEDED_SERVERS).addMembers(config.getClusterId(), lostMembers);
     if (targetDirectory == null) {
-      Path formerFiles = InPlaceRecovery.recoverServer(getConfigFile(), directory, superseded);
+      Path formerFiles =
+          InPlaceRecovery.recoverServer(getConfigFile(), directory, superseded, beforeRetirement);
       return ("Server %s is now a standalone server; start it, and give clients only its address."
               + " Its former log, state and configuration are in %s.")
           .formatted(config.getSelf().id(), formerFiles);
@@ -68,7 +110,7 @@ final class RecoverCommand extends OfflineCommand {
     cluster.setSupersededServers(superseded);
     try (OfflineLog log = directory.openOfflineLog(config)) {
       return new SuccessorCluster(targetDirectory, cluster, /* dataLossAccepted= */ true)
-          .createFrom(getConfigFile(), config, directory, log);
+          .createFrom(getConfigFile(), config, directory, log, beforeRetirement);
     }
   }
 

@@ -27,8 +27,17 @@ record SuccessorCluster(Path path, NewClusterOptions options, boolean dataLossAc
         .formatted(new ClusterDirectory(target).path());
   }
 
-  /** Creates the cluster with the settings of {@code configFile}, and returns what to do next. */
-  String createFrom(Path configFile, ServerConfig config, DataDirectory source, OfflineLog log)
+  /**
+   * Creates the cluster with the settings of {@code configFile}, and returns what to do next.
+   *
+   * @param beforeRetirement runs before the first change to {@code source}, and may refuse it
+   */
+  String createFrom(
+      Path configFile,
+      ServerConfig config,
+      DataDirectory source,
+      OfflineLog log,
+      Runnable beforeRetirement)
       throws IOException {
     ClusterDirectory layout = new ClusterDirectory(path);
     options.inheritSettings(configFile);
@@ -51,6 +60,7 @@ record SuccessorCluster(Path path, NewClusterOptions options, boolean dataLossAc
       staged.beginStaging(/* keepMarker= */ false);
       try {
         lastTid = SuccessorState.build(config, source, log, staged.getState(), dataLossAccepted);
+        beforeRetirement.run();
         staged.createServers(config.get(Settings.DATABASE_ID));
         stagedEntries = staged.listStagedEntries(interruptedEntries);
       } catch (IOException | RuntimeException failure) {

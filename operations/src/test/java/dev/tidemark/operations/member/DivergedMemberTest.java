@@ -65,6 +65,7 @@ class DivergedMemberTest {
       assertThat(TestCluster.readLog(cluster, 2)).contains("Verifying the copy");
 
       cluster.stop();
+      TestCluster.setMarkerExpiry(cluster, 2, "1s");
       runOverride("recover", cluster, 2);
       TestCluster.restartServer(cluster, 2);
       try (TidemarkClient client = connectClient(cluster.getClientAddress(2));

@@ -106,6 +106,7 @@ class MembershipTest {
       cluster.killServer(0);
       cluster.killServer(1);
       assertThat(runMember(USAGE, "recover", survivor)).contains("are lost", "Nothing was changed");
+      TestCluster.setMarkerExpiry(cluster, 0, "1s");
       runMember(SUCCESS, "recover", survivor, "--accept-data-loss");
       restartServer(cluster, 0);
       load.checkServer(cluster.getClientAddress(0));

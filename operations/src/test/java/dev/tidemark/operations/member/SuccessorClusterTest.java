@@ -83,6 +83,7 @@ class SuccessorClusterTest {
     try (LocalCluster source = startSource(3)) {
       long oid = createObject(source.getClientAddress(1));
       source.getServerIndexes().forEach(source::killServer);
+      TestCluster.setMarkerExpiry(source, 1, "1s");
       Map<Path, ByteBuffer> formerFiles = readFiles(source.getDataDirectory(1).resolve("state"));
 
       runMember(

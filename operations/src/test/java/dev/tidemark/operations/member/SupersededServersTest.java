@@ -10,7 +10,6 @@ import dev.tidemark.server.config.ConfigFile;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.node.ServerStatus;
-import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.testkit.LocalCluster;
 import dev.tidemark.transport.socket.FreePorts;
@@ -22,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,7 +29,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Each test recovers server 0 of three. */
+/**
+ * Each test recovers server 0 of three. Only that server has a short {@code marker_expiry}, unless
+ * a test says otherwise, so the others stay verified, like servers that were only unreachable.
+ */
 @StartsProcesses
 class SupersededServersTest {
   private static final String SECOND_CLUSTER = "a superseded server serves";
@@ -42,13 +45,14 @@ class SupersededServersTest {
   private String unusedAddress;
 
   @BeforeEach
-  void startAndKillCluster() {
+  void startAndKillCluster() throws IOException {
     // A successor also binds each client port + 100, so those ports must be reserved too.
     int firstPort = FreePorts.findRange(100 + 4);
     unusedAddress = FreePorts.formatAddress(firstPort + 3);
     cluster = TestCluster.configure(directory).firstPort(firstPort).create().start();
     cluster.getServerIndexes().forEach(cluster::killServer);
     configFile = cluster.getDirectory().getConfigFile(0);
+    TestCluster.setMarkerExpiry(cluster, 0, "1s");
   }
 
   @AfterEach
@@ -172,15 +176,50 @@ class SupersededServersTest {
   }
 
   @Test
-  @ExpectedFailure(bug = 51, message = SECOND_CLUSTER)
-  void formerMajorityDoesNotServeWhileItsSuccessorIsDown() {
+  void formerMajorityDoesNotServeWhileItsSuccessorIsDown() throws IOException {
+    for (int serverId : cluster.getServerIndexes()) {
+      TestCluster.setMarkerExpiry(cluster, serverId, "5s");
+    }
+    long startNanos = System.nanoTime();
     recoverServer();
-    List.of(1, 2).forEach(cluster::startServer);
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofSeconds(5));
+    List<Integer> supersededIds = List.of(1, 2);
+    supersededIds.forEach(cluster::startServer);
 
+    TestCluster.waitUntil(
+        "both servers answer",
+        () -> supersededIds.stream().allMatch(id -> cluster.findStatus(id).isPresent()));
     await()
-        .atMost(Duration.ofMinutes(2))
-        .failFast(SECOND_CLUSTER, () -> isServing(1))
-        .until(() -> cluster.getProcess(1).isEmpty());
+        .during(Duration.ofSeconds(2))
+        .atMost(Duration.ofMinutes(1))
+        .failFast(SECOND_CLUSTER, () -> supersededIds.stream().anyMatch(this::isServing))
+        .until(() -> cluster.findStatus(1).filter(status -> !status.verified()).isPresent());
+    assertThat(TestCluster.readLog(cluster, 2)).contains("has expired");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoveryChangesNothingIfAMemberReturnsDuringIt(boolean usesNewDirectory) throws IOException {
+    TestCluster.setMarkerExpiry(cluster, 0, "2m");
+    List<Object> arguments =
+        new ArrayList<>(List.of("recover", "--config", configFile, "--accept-data-loss"));
+    Path stagingDirectory = cluster.getDataDirectory(0).resolve("recovered");
+    if (usesNewDirectory) {
+      arguments.addAll(List.of("--directory", successorDirectory, "--servers", unusedAddress));
+      stagingDirectory = successorDirectory.resolve(".converting");
+    }
+    CompletableFuture<String> output =
+        CompletableFuture.supplyAsync(
+            () -> TestCluster.runMember(ExitCode.IN_USE, arguments.toArray()),
+            Thread::startVirtualThread);
+    TestCluster.waitUntil("the recovery has begun", stagingDirectory.toFile()::exists);
+
+    cluster.startServer(1);
+
+    assertThat(output.join()).contains("Server 1 is running");
+    assertThat(successorDirectory.resolve("server-0")).doesNotExist();
+    cluster.start();
   }
 
   private boolean isServing(int serverId) {

@@ -3,12 +3,13 @@ package dev.tidemark.operations.member;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.tidemark.replication.microraft.MicroRaftLog;
 import dev.tidemark.server.command.Commands;
 import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.server.config.ConfigFile;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.testkit.LocalCluster;
 import dev.tidemark.testkit.LocalClusterBuilder;
+import dev.tidemark.testkit.MachineFaults;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -17,6 +18,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 
 /** Steps that the tests take on a cluster of real processes. */
@@ -63,9 +66,17 @@ final class TestCluster {
 
   /** Deletes what a reboot of a stopped server's host deletes. */
   static void simulateReboot(LocalCluster cluster, int index) throws IOException {
-    Files.delete(
-        MicroRaftLog.getDefaultMarkerDirectory()
-            .resolve(cluster.getConfig(index).get(Settings.DATABASE_ID) + "-" + index + ".marker"));
+    assertThat(MachineFaults.deleteMarker(cluster.getConfig(index))).isTrue();
+  }
+
+  /** Sets the time for which {@code member recover} of this stopped server waits. */
+  static void setMarkerExpiry(LocalCluster cluster, int index, String expiry) throws IOException {
+    Path configFile = cluster.getDirectory().getConfigFile(index);
+    Map<String, String> settings = new TreeMap<>(ConfigFile.read(configFile).settings());
+    settings.put(Settings.MARKER_EXPIRY.name(), expiry);
+    Files.writeString(
+        configFile,
+        ConfigFile.create(settings, cluster.getConfig(index).getMembers()).formatToml());
   }
 
   static String readLog(LocalCluster cluster, int index) throws IOException {

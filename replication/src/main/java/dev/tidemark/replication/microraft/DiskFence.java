@@ -6,8 +6,6 @@ import dev.tidemark.replication.microraft.store.CommitPoint;
 import dev.tidemark.replication.microraft.store.DurableLog;
 import dev.tidemark.replication.microraft.store.Entry;
 import dev.tidemark.replication.microraft.store.RejoinNonces;
-import java.io.IOException;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,12 +27,10 @@ final class DiskFence {
   private final int selfId;
   private final long processId;
   private final int initialTerm;
-  private final Consumer<Throwable> failureHandler;
 
-  DiskFence(RaftContext context, int selfId, Consumer<Throwable> failureHandler) {
+  DiskFence(RaftContext context, int selfId) {
     this.context = context;
     this.selfId = selfId;
-    this.failureHandler = failureHandler;
     log = context.getLog();
     processId = createNonce();
     initialTerm = log.getStateFile().getTerm();
@@ -127,13 +123,8 @@ final class DiskFence {
     return log.isTrustedAtStart() && log.getTail().getCommitPoint().term() <= initialTerm;
   }
 
-  private void revokeVerification(long nonce) {
+  void revokeVerification(long nonce) {
     context.getGate().revokeVerification(nonce);
-    try {
-      log.markUnverified();
-    } catch (IOException e) {
-      failureHandler.accept(e);
-      throw new IllegalStateException("The log has failed", e);
-    }
+    context.runOrFail(log::markUnverified);
   }
 }

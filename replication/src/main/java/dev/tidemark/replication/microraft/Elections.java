@@ -129,7 +129,7 @@ final class Elections {
     } else if (request.term() != candidacyTerm) {
       candidacyTerm = request.term();
       context.getGate().startCandidacy(fence.createNonce());
-      onVoteCast();
+      onVoteCast(request);
       if (!request.sticky()) {
         awaitTransfer();
       }
@@ -195,7 +195,8 @@ final class Elections {
   }
 
   void sendReply(Member target, int term, boolean preVote, boolean granted) {
-    if (granted && endsBeforeState(Objects.requireNonNull(handledRequest))) {
+    VoteRequest request = Objects.requireNonNull(handledRequest);
+    if (granted && endsBeforeState(request)) {
       return;
     }
     // The requester would stand in this candidate's own term, and split the vote.
@@ -207,13 +208,13 @@ final class Elections {
       return;
     }
     if (granted && !preVote) {
-      onVoteCast();
+      onVoteCast(request);
     }
     if (granted) {
-      fence.checkBeforeGrant(Objects.requireNonNull(handledRequest));
+      fence.checkBeforeGrant(request);
     }
     long nonce = context.getGate().getNonce();
-    boolean emptyLog = context.getLog().getTail().getLastIndex() == 0;
+    boolean emptyLog = context.getLog().isEmptyFor(request.lastTerm());
     long unanimousIndex = context.getLog().getUnanimousIndex();
     VoteReply reply =
         new VoteReply(
@@ -221,7 +222,8 @@ final class Elections {
     context.getNetwork().sendMessage(target, reply);
   }
 
-  private void onVoteCast() {
+  private void onVoteCast(VoteRequest request) {
+    context.runOrFail(() -> context.getLog().recordFoundingVote(request.lastTerm()));
     undecidedElectionCount++;
     quietUntilNanos = context.getNanos() + getTimeoutNanos();
   }
@@ -248,8 +250,9 @@ final class Elections {
     if (!context.getGate().hasMajorityOfLogs(voterIds) && !reportedEmptyLogs) {
       reportedEmptyLogs = true;
       LOG.warn(
-          "Member {} cannot be elected: at least half of the voters {} have empty logs. If this"
-              + " server was removed, stop it. If their disks were lost, run 'tidemark member recover'",
+          "Member {} cannot be elected: at least half of the voters {} have empty logs, or data"
+              + " directories that were deployed a second time. If this server was removed, stop it."
+              + " If their data is lost, run 'tidemark member recover'",
           selfId,
           voterIds);
     }

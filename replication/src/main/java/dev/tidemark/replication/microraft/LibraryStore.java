@@ -12,7 +12,6 @@ import io.microraft.model.persistence.RaftEndpointPersistentState;
 import io.microraft.model.persistence.RaftTermPersistentState;
 import io.microraft.persistence.RaftStore;
 import io.microraft.statemachine.StateMachine;
-import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -23,29 +22,28 @@ import org.jspecify.annotations.Nullable;
  * belongs to the Raft thread.
  */
 final class LibraryStore implements RaftStore, StateMachine {
+  private final RaftContext context;
   private final DurableLog log;
   private final DiskFence fence;
   private final boolean standalone;
-  private final Consumer<Throwable> failureHandler;
 
-  LibraryStore(
-      DurableLog log, DiskFence fence, boolean standalone, Consumer<Throwable> failureHandler) {
+  LibraryStore(RaftContext context, DiskFence fence, boolean standalone) {
+    this.context = context;
     this.fence = fence;
-    this.log = log;
     this.standalone = standalone;
-    this.failureHandler = failureHandler;
+    log = context.getLog();
   }
 
   @Override
   public void persistAndFlushTerm(RaftTermPersistentState state) {
     RaftEndpoint votedFor = state.getVotedFor();
     int votedId = votedFor == null ? StateFile.NO_VOTE : Endpoint.getMember(votedFor).id();
-    runOrFail(() -> log.saveVote(state.getTerm(), votedId));
+    context.runOrFail(() -> log.saveVote(state.getTerm(), votedId));
   }
 
   @Override
   public void persistLogEntries(List<LogEntry> entries) {
-    runOrFail(() -> entries.forEach(entry -> appendEntry(LibraryModels.takeEntry(entry))));
+    context.runOrFail(() -> entries.forEach(entry -> appendEntry(LibraryModels.takeEntry(entry))));
   }
 
   private void appendEntry(Entry entry) {
@@ -55,7 +53,7 @@ final class LibraryStore implements RaftStore, StateMachine {
 
   @Override
   public void truncateLogEntriesFrom(long index) {
-    runOrFail(() -> log.truncateFrom(index));
+    context.runOrFail(() -> log.truncateFrom(index));
   }
 
   /**
@@ -66,7 +64,7 @@ final class LibraryStore implements RaftStore, StateMachine {
   @Override
   public void flush() {
     if (standalone) {
-      runOrFail(log::awaitDurable);
+      context.runOrFail(log::awaitDurable);
     }
   }
 
@@ -76,7 +74,7 @@ final class LibraryStore implements RaftStore, StateMachine {
     if (index > log.getTail().getCommitPoint().index()) {
       CommitPoint point = (CommitPoint) chunks.getFirst();
       fence.checkBeforeReset(point);
-      runOrFail(() -> log.resetTo(point));
+      context.runOrFail(() -> log.resetTo(point));
     }
   }
 
@@ -112,14 +110,4 @@ final class LibraryStore implements RaftStore, StateMachine {
 
   @Override
   public void truncateLogEntriesUntil(long index) {}
-
-  /** The library logs and survives some exceptions, after which the two logs would differ. */
-  private void runOrFail(IoTask task) {
-    try {
-      task.run();
-    } catch (IOException | RuntimeException | Error e) {
-      failureHandler.accept(e);
-      throw new IllegalStateException("The log has failed", e);
-    }
-  }
 }

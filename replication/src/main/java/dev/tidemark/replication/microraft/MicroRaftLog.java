@@ -261,7 +261,13 @@ public final class MicroRaftLog implements ReplicatedLog {
   public void onCheckpoint(LogPosition checkpoint) {
     Parts started = getParts();
     started.applier().onCheckpoint(checkpoint.index());
-    started.thread().execute(() -> purgeEntries(started));
+    started
+        .thread()
+        .execute(
+            () -> {
+              purgeEntries(started);
+              maintainSpareFiles();
+            });
   }
 
   @Override

@@ -5,7 +5,9 @@ import dev.tidemark.replication.microraft.peer.PeerNetwork;
 import dev.tidemark.replication.microraft.store.DurableLog;
 import java.util.random.RandomGenerator;
 
-/** What the parts of a {@link RaftDriver} share. Only the two run methods are thread-safe. */
+/**
+ * What the parts of a {@link RaftDriver} share. Only the methods that defer a task are thread-safe.
+ */
 interface RaftContext {
   Consensus getConsensus();
 
@@ -34,6 +36,12 @@ interface RaftContext {
 
   /** Returns the shortest interval between heartbeats. */
   long getHeartbeatNanos();
+
+  /**
+   * Runs {@code task} at once, within a call of the library, which logs and survives exceptions. A
+   * failure therefore also stops the log.
+   */
+  void runOrFail(IoTask task);
 
   /** Runs {@code task} later and then sends what it has produced. An exception fails the log. */
   void runOnRaftThread(IoTask task);

@@ -43,6 +43,10 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
   private final RejoinGate gate;
   private final DiskFence fence;
   private final PeerNetwork network;
+
+  /** Null on a standalone server, which no peer could verify again. */
+  private final @Nullable MarkerExpiry markerExpiry;
+
   private final Handover handover;
   private final Elections elections;
   private final Acknowledger acknowledger;
@@ -74,7 +78,7 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
     // A standalone server has no peer that could verify it, and refuses a damaged log instead.
     verified = log.isVerifiedAtStart() || isStandalone();
     members = settings.initialMembers();
-    fence = new DiskFence(this, settings.memberId(), thread::fail);
+    fence = new DiskFence(this, settings.memberId());
     hello = new Hello(settings.getSelf(), fence.getProcessId(), 0, List.of());
     publishMembers();
     checkOwnAddresses();
@@ -93,8 +97,12 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
             fence,
             applier::getInitialPosition,
             settings.electionTimeout());
+    markerExpiry =
+        isStandalone()
+            ? null
+            : new MarkerExpiry(this, fence, settings, environment.log().hostClock());
     acknowledger = new Acknowledger(this, applier);
-    LibraryStore store = new LibraryStore(log, fence, isStandalone(), thread::fail);
+    LibraryStore store = new LibraryStore(this, fence, isStandalone());
     consensus = new MicroRaftConsensus(this, settings, clock, elections, acknowledger, store);
   }
 
@@ -104,6 +112,15 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
       LOG.info("Member {} is unverified until it has rejoined the cluster", settings.memberId());
     }
     consensus.start();
+    if (markerExpiry != null) {
+      markerExpiry.startRenewals();
+    }
+  }
+
+  private void checkForPause() {
+    if (markerExpiry != null) {
+      markerExpiry.checkForPause();
+    }
   }
 
   /** Releases the files of the streams, after the Raft thread has stopped. */
@@ -175,6 +192,7 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
   }
 
   private void handleMessage(Member sender, PeerMessage message) throws IOException {
+    checkForPause();
     Leadership leading = findLeadership();
     switch (message) {
       case VoteRequest request -> elections.onRequest(sender, request);
@@ -290,6 +308,7 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
 
   private void finishEvent() throws IOException {
     Invariant.check(consensus.isRunning(), "MicroRaft is running");
+    checkForPause();
     Leadership leading = findLeadership();
     if (leading != null) {
       leading.advanceLog();
@@ -465,6 +484,16 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
   @Override
   public long getHeartbeatNanos() {
     return clock.toRealNanos(500, TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public void runOrFail(IoTask task) {
+    try {
+      task.run();
+    } catch (IOException | RuntimeException | Error e) {
+      thread.fail(e);
+      throw new IllegalStateException("The log has failed", e);
+    }
   }
 
   @Override

@@ -1,22 +1,18 @@
 package dev.tidemark.replication.microraft;
 
-import static dev.tidemark.replication.LogCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.replication.LogCluster.Node;
 import dev.tidemark.replication.Member;
-import dev.tidemark.replication.MemoryTempDirFactory;
 import dev.tidemark.replication.microraft.FaultyCluster.Backup;
+import dev.tidemark.replication.simulation.SimulatedRuntime;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -24,10 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DiskFenceTest {
   private static final int MARKER_INDEX_OFFSET = 32;
 
-  @TempDir(factory = MemoryTempDirFactory.class)
-  Path directory;
-
-  private FaultyCluster cluster;
+  private final SimulatedRuntime runtime = new SimulatedRuntime();
+  private SimulatedLogCluster cluster;
   private List<Node> nodes;
   private Node moved;
   private Backup oldDisk;
@@ -102,8 +96,8 @@ class DiskFenceTest {
                 .findFirst()
                 .orElseThrow()));
 
-    waitUntil("the old disk is fenced", () -> !moved.getLog().isVerified());
-    assertThat(cluster.getMarkerFile(moved)).doesNotExist();
+    runtime.waitUntil("the old disk is fenced", () -> !moved.getLog().isVerified());
+    assertThat(cluster.hasMarker(moved)).isFalse();
     cluster.partition(List.of());
     cluster.commit();
     cluster.waitUntilCaughtUp();
@@ -117,7 +111,7 @@ class DiskFenceTest {
     cluster.waitUntilCaughtUp();
     nodes.forEach(cluster::stop);
     returnToOldMachine();
-    MicroRaftLog.trustDisk(cluster.getSettings(moved));
+    cluster.trustDisk(moved);
 
     nodes.getFirst().start(false);
     moved.start(false);
@@ -145,10 +139,9 @@ class DiskFenceTest {
     cluster.stop(witness);
     cluster.stop(candidate);
     // The candidate has missed the heartbeats with a unanimous index.
-    Path marker = cluster.getMarkerFile(candidate);
-    Files.write(
-        marker,
-        ByteBuffer.wrap(Files.readAllBytes(marker)).putLong(MARKER_INDEX_OFFSET, 0).array());
+    cluster.writeMarker(
+        candidate,
+        ByteBuffer.wrap(cluster.readMarker(candidate)).putLong(MARKER_INDEX_OFFSET, 0).array());
 
     assertCandidateFencesOldDisk(candidate, witness);
   }
@@ -181,7 +174,7 @@ class DiskFenceTest {
   void leaderFencesTrustedProcessAfterItsOverrideHasEnded() throws IOException {
     startCluster(5);
     cluster.stop(moved);
-    MicroRaftLog.trustDisk(cluster.getSettings(moved));
+    cluster.trustDisk(moved);
     cluster.setElectionTimeout(moved, Duration.ofHours(1));
     moved.start(false);
     cluster.commit();
@@ -198,7 +191,7 @@ class DiskFenceTest {
     cluster.closeConnectionsTo(moved);
     cluster.partition(List.of());
 
-    waitUntil("the process has rejoined", () -> getCommittedNonce() != previousNonce);
+    runtime.waitUntil("the process has rejoined", () -> getCommittedNonce() != previousNonce);
   }
 
   /** A fenced member rejoins with a new nonce. */
@@ -209,7 +202,7 @@ class DiskFenceTest {
     cluster.commit();
     cluster.waitUntilCaughtUp();
 
-    waitUntil("the old disk has rejoined", () -> getCommittedNonce() != previousNonce);
+    runtime.waitUntil("the old disk has rejoined", () -> getCommittedNonce() != previousNonce);
   }
 
   private long getCommittedNonce() {
@@ -273,7 +266,7 @@ class DiskFenceTest {
     cluster.assertNoLeaderIsElected();
 
     moved.start(false);
-    waitUntil(
+    runtime.waitUntil(
         "the old disk is fenced or elects a leader",
         () -> !moved.getLog().isVerified() || candidate.getLedTerm() >= 0);
     assertThat(moved.getLog().isVerified()).as("the old disk is verified").isFalse();
@@ -295,7 +288,7 @@ class DiskFenceTest {
   private void takeSnapshotWithMarker() throws IOException {
     cluster.stop(moved);
     oldDisk = cluster.takeBackup(moved);
-    oldMarker = Files.readAllBytes(cluster.getMarkerFile(moved));
+    oldMarker = cluster.readMarker(moved);
   }
 
   private long commitAndGetIndex() {
@@ -308,14 +301,14 @@ class DiskFenceTest {
 
   private void waitUntilUnanimous(long laterIndex) {
     for (Node node : nodes) {
-      waitUntil(
+      runtime.waitUntil(
           "every voter is known to hold an entry after the snapshot",
           () -> ((MicroRaftLog) node.getLog()).getDurableLog().getUnanimousIndex() >= laterIndex);
     }
   }
 
   private void startCluster(int voterCount) {
-    cluster = new FaultyCluster(directory, voterCount);
+    cluster = new SimulatedLogCluster(runtime, voterCount);
     cluster.commit();
     cluster.waitUntilCaughtUp();
     nodes = cluster.getNodesByRole();
@@ -325,14 +318,14 @@ class DiskFenceTest {
   private void leaveOldMachine() throws IOException {
     cluster.stop(moved);
     oldDisk = cluster.takeBackup(moved);
-    oldMarker = Files.readAllBytes(cluster.getMarkerFile(moved));
+    oldMarker = cluster.readMarker(moved);
     cluster.clearMarker(moved);
   }
 
   private void returnToOldMachine() throws IOException {
     cluster.stop(moved);
     cluster.restoreBackup(moved, oldDisk);
-    Files.write(cluster.getMarkerFile(moved), oldMarker);
+    cluster.writeMarker(moved, oldMarker);
   }
 
   /** The last commits are on a bare majority that includes the new machine. */
@@ -347,7 +340,7 @@ class DiskFenceTest {
 
     moved.start(false);
     lagging.forEach(node -> node.start(false));
-    waitUntil(
+    runtime.waitUntil(
         "the old disk is fenced or elects a leader",
         () -> !moved.getLog().isVerified() || moved.getLeader() != null);
     cluster.assertNoLeaderIsElected();

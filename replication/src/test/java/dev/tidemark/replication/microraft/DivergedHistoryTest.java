@@ -1,6 +1,5 @@
 package dev.tidemark.replication.microraft;
 
-import static dev.tidemark.replication.LogCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,29 +9,27 @@ import dev.tidemark.replication.LogCluster.State;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
-import dev.tidemark.replication.MemoryTempDirFactory;
 import dev.tidemark.replication.microraft.FaultyCluster.Backup;
+import dev.tidemark.replication.simulation.SimulatedMachine.Component;
+import dev.tidemark.replication.simulation.SimulatedRuntime;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** After the loss of a majority's commits, a server with evidence of them joins no new history. */
 class DivergedHistoryTest {
   private static final long NEW_HISTORY_VALUE = -1;
 
-  @TempDir(factory = MemoryTempDirFactory.class)
-  Path directory;
-
+  private final SimulatedRuntime runtime = new SimulatedRuntime();
   private final Map<Node, Backup> oldDisks = new HashMap<>();
-  private FaultyCluster cluster;
+  private SimulatedLogCluster cluster;
   private Node witness;
   private List<Node> others;
   private State abandonedState;
@@ -44,7 +41,7 @@ class DivergedHistoryTest {
 
   @Test
   void standaloneServerStopsWhenItsGrownClusterContactsIt() {
-    cluster = new FaultyCluster(directory, 3);
+    cluster = new SimulatedLogCluster(runtime, 3);
     cluster.commit();
     List<Member> members = new ArrayList<>(cluster.waitForLeader().getLog().getMembers());
     Node node = cluster.addNode(false);
@@ -54,7 +51,7 @@ class DivergedHistoryTest {
 
     LogSettings settings =
         new LogSettings(
-            directory.resolve("old-disk"),
+            Path.of("/old-disk"),
             cluster.getSettings(node).databaseId(),
             node.getMember().id(),
             List.of(node.getMember().toVoter()),
@@ -63,9 +60,10 @@ class DivergedHistoryTest {
             LogCluster.RETAINED_BYTES,
             true,
             null);
-    try (MicroRaftLog standalone = new MicroRaftLog(settings)) {
+    try (MicroRaftLog standalone =
+        new MicroRaftLog(settings, runtime.createEnvironment(settings))) {
       standalone.start(node, LogPosition.START);
-      waitUntil("the standalone server stops", () -> !cluster.getFailures().isEmpty());
+      runtime.waitUntil("the standalone server stops", () -> !cluster.getFailures().isEmpty());
     }
     assertThat(cluster.getFailures().removeFirst()).hasMessageContaining("now has peers");
   }
@@ -119,7 +117,7 @@ class DivergedHistoryTest {
 
   @Test
   void deposedLeaderDoesNotStopAServerThatLostItsLog() throws IOException {
-    cluster = new FaultyCluster(directory, 3, FaultyCluster.ELECTION_TIMEOUT.multipliedBy(4));
+    cluster = new SimulatedLogCluster(runtime, 3, FaultyCluster.ELECTION_TIMEOUT.multipliedBy(4));
     cluster.commit();
     cluster.waitUntilCaughtUp();
     List<Node> nodes = cluster.getNodesByRole();
@@ -129,20 +127,18 @@ class DivergedHistoryTest {
     for (int entryCount = 0; entryCount < 20; entryCount++) {
       cluster.propose(16);
     }
-    CompletableFuture<Void> resumption = cluster.pauseRaftThread(deposed);
-    try {
-      long value = cluster.commit();
-      waitUntil("the value is applied", () -> witness.getState().values().contains(value));
-      nodes.subList(1, 3).forEach(cluster::stop);
-      cluster.restoreBackup(witness, new Backup(Map.of(), witness.getState()));
-      witness.start(false);
-      cluster.closeConnectionsTo(deposed);
-      cluster.partition(List.of());
-    } finally {
-      resumption.complete(null);
-    }
+    runtime.runFor(Duration.ofMillis(5));
+    cluster.getMachine(deposed).suspendComponents(Component.RAFT_THREAD);
+    long value = cluster.commit();
+    runtime.waitUntil("the value is applied", () -> witness.getState().values().contains(value));
+    nodes.subList(1, 3).forEach(cluster::stop);
+    cluster.restoreBackup(witness, new Backup(Map.of(), witness.getState()));
+    witness.start(false);
+    cluster.closeConnectionsTo(deposed);
+    cluster.partition(List.of());
+    cluster.getMachine(deposed).resumeComponents();
 
-    waitUntil("the deposed leader steps down", () -> deposed.getLedTerm() < 0);
+    runtime.waitUntil("the deposed leader steps down", () -> deposed.getLedTerm() < 0);
 
     assertThat(cluster.getFailures()).isEmpty();
     nodes.getLast().start(false);
@@ -152,7 +148,7 @@ class DivergedHistoryTest {
 
   /** Leaves every server stopped, with commits that {@link #oldDisks} lack. */
   private void commitAfterDiskSnapshots(int voterCount) throws IOException {
-    cluster = new FaultyCluster(directory, voterCount);
+    cluster = new SimulatedLogCluster(runtime, voterCount);
     witness = cluster.getNodes().getFirst();
     others = cluster.getNodes().subList(1, voterCount);
     commitAndStop();
@@ -182,10 +178,10 @@ class DivergedHistoryTest {
   private long startNewHistory() throws IOException {
     for (Node node : others) {
       cluster.restoreBackup(node, oldDisks.get(node));
-      MicroRaftLog.trustDisk(cluster.getSettings(node));
+      cluster.trustDisk(node);
       node.start(false);
     }
-    waitUntil(
+    runtime.waitUntil(
         "the new history is longer",
         () -> {
           Node leader = cluster.waitForLeader();
@@ -199,7 +195,7 @@ class DivergedHistoryTest {
 
   private void assertWitnessStops() {
     witness.start(false);
-    waitUntil(
+    runtime.waitUntil(
         "the server stops or follows",
         () ->
             !cluster.getFailures().isEmpty()

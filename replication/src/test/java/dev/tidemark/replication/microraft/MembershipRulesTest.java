@@ -1,39 +1,29 @@
 package dev.tidemark.replication.microraft;
 
-import static dev.tidemark.replication.LogCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.replication.LogCluster.Node;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.MemberRemovedException;
-import dev.tidemark.replication.MemoryTempDirFactory;
-import dev.tidemark.testing.ExpectedFailure;
+import dev.tidemark.replication.simulation.SimulatedMachine.Component;
+import dev.tidemark.replication.simulation.SimulatedRuntime;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-/** Who may be a member, on real logs and connections. */
+/** Who may be a member, on simulated time. */
 class MembershipRulesTest {
   private static final String WRITE_FAILURE = "An injected write failure";
-  private static final String OUTDATED_LEADER = "a server that lacks a commit leads";
 
-  @TempDir(factory = MemoryTempDirFactory.class)
-  Path directory;
-
-  private FaultyCluster cluster;
+  private final SimulatedRuntime runtime = new SimulatedRuntime();
+  private SimulatedLogCluster cluster;
 
   @AfterEach
   void stopCluster() throws IOException {
@@ -51,7 +41,7 @@ class MembershipRulesTest {
   /** A log of release 0.1 may hold such a membership, which a joining server replays. */
   @Test
   void twoVotersElectNobody() {
-    cluster = new FaultyCluster(directory, 2);
+    cluster = new SimulatedLogCluster(runtime, 2);
     cluster.assertNoLeaderIsElected();
   }
 
@@ -69,7 +59,7 @@ class MembershipRulesTest {
 
     members.remove(2);
     cluster.changeMembers(members);
-    assertThat(promotion).failsWithin(30, TimeUnit.SECONDS);
+    assertThat(runtime.waitForCompletion(promotion)).isCompletedExceptionally();
     assertThat(cluster.waitForLeader().getLog().getMembers())
         .containsExactlyInAnyOrderElementsOf(members);
   }
@@ -82,7 +72,7 @@ class MembershipRulesTest {
 
     nodes.getLast().start(false);
 
-    waitUntil("the removed server stops", () -> !cluster.getFailures().isEmpty());
+    runtime.waitUntil("the removed server stops", () -> !cluster.getFailures().isEmpty());
     assertThat(cluster.getFailures().removeFirst()).isInstanceOf(MemberRemovedException.class);
   }
 
@@ -93,7 +83,9 @@ class MembershipRulesTest {
     List<Member> members = new ArrayList<>(nodes.stream().map(Node::getMember).toList());
     members.add(added);
     cluster.changeMembers(members);
-    cluster.waitForLeader().getLog().transferLeadership(added.id()).join();
+    runtime
+        .waitForCompletion(cluster.waitForLeader().getLog().transferLeadership(added.id()))
+        .join();
     cluster.stop(nodes.getLast());
     cluster.restoreBackup(nodes.getLast(), FaultyCluster.EMPTY_DISK);
 
@@ -126,7 +118,7 @@ class MembershipRulesTest {
             false,
             null);
 
-    try (MicroRaftLog log = new MicroRaftLog(cloned)) {
+    try (MicroRaftLog log = new MicroRaftLog(cloned, runtime.createEnvironment(cloned))) {
       assertThatThrownBy(() -> log.start(node, LogPosition.START)).hasMessageContaining("cloned");
     }
   }
@@ -139,24 +131,16 @@ class MembershipRulesTest {
     // The promotion starts only if the leader knows that every voter is current.
     cluster.changeMembers(cluster.waitForLeader().getLog().getMembers());
     List<Node> nodes = cluster.getNodesByRole();
-    CountDownLatch stallEnd = new CountDownLatch(1);
-    nodes.subList(2, 4).forEach(stalled -> cluster.setWriteHook(stalled, stallEnd::await));
-    try {
-      await()
-          .pollInterval(Duration.ofMillis(500))
-          .during(Duration.ofSeconds(3))
-          .atMost(Duration.ofMinutes(1))
-          .failFast(
-              "the promotion is committed",
-              () -> nodes.stream().anyMatch(node -> node.getLog().getMembers().contains(promoted)))
-          .until(
-              () -> {
-                var _ = nodes.getFirst().getLog().changeMembers(members);
-                return cluster.getFailures().isEmpty();
-              });
-    } finally {
-      stallEnd.countDown();
+    List<Node> stalled = nodes.subList(2, 4);
+    stalled.forEach(node -> cluster.getMachine(node).suspendComponents(Component.DISK_WRITES));
+    for (int attempt = 0; attempt < 6; attempt++) {
+      var _ = nodes.getFirst().getLog().changeMembers(members);
+      runtime.assertHoldsFor(
+          Duration.ofMillis(500),
+          "the promotion is not committed",
+          () -> nodes.stream().noneMatch(node -> node.getLog().getMembers().contains(promoted)));
     }
+    stalled.forEach(node -> cluster.getMachine(node).resumeComponents());
 
     cluster.changeMembers(members);
     cluster.commit();
@@ -172,27 +156,18 @@ class MembershipRulesTest {
     List<Node> rebooted = cluster.getNodesByRole().subList(2, 4);
     // The next write must be that of the promotion.
     rebooted.forEach(cluster::waitUntilDurable);
-    WriteHook failingWrite =
+    rebooted.forEach(node -> cluster.getMachine(node).setWriteFailure(WRITE_FAILURE));
+    runtime.waitUntil(
+        "the write of the promotion fails",
         () -> {
-          throw new IOException(WRITE_FAILURE);
-        };
-    rebooted.forEach(node -> cluster.setWriteHook(node, failingWrite));
-    await()
-        .pollInterval(Duration.ofSeconds(1))
-        .atMost(Duration.ofMinutes(1))
-        .until(
-            () -> {
-              for (Node node : cluster.getNodes()) {
-                if (node.getLedTerm() >= 0) {
-                  var _ = node.getLog().changeMembers(members);
-                }
-              }
-              return !cluster.getFailures().isEmpty();
-            });
+          var _ = cluster.waitForLeader().getLog().changeMembers(members);
+          runtime.runFor(Duration.ofSeconds(1));
+          return !cluster.getFailures().isEmpty();
+        });
     for (Node node : rebooted) {
       cluster.stop(node);
       cluster.clearMarker(node);
-      cluster.setWriteHook(node, WriteHook.NONE);
+      cluster.getMachine(node).setWriteFailure(null);
     }
 
     rebooted.forEach(node -> node.start(false));
@@ -230,13 +205,13 @@ class MembershipRulesTest {
       cluster.restoreBackup(wiped, FaultyCluster.EMPTY_DISK);
     }
 
-    startAndAssertNoLeader(founders, Duration.ofSeconds(30));
+    startAndAssertNoLeader(founders);
   }
 
   /** Removed servers are in this state if one missed its removal, and the others were emptied. */
   @Test
   void oneOldAndTwoEmptyDisksElectNobody() throws IOException {
-    cluster = new FaultyCluster(directory, 3);
+    cluster = new SimulatedLogCluster(runtime, 3);
     cluster.commit();
     cluster.waitUntilCaughtUp();
     List<Node> nodes = cluster.getNodes();
@@ -245,61 +220,20 @@ class MembershipRulesTest {
       cluster.restoreBackup(wiped, FaultyCluster.EMPTY_DISK);
     }
 
-    startAndAssertNoLeader(nodes, Duration.ofSeconds(3));
+    startAndAssertNoLeader(nodes);
   }
 
-  /** An election between the snapshot and the outage adds an entry, and the test then passes. */
-  @Test
-  @ExpectedFailure(bug = 59, message = OUTDATED_LEADER, race = true)
-  void serverThatIsRestoredToJustBeforeAnOutageElectsNobody() throws IOException {
-    List<Node> nodes = startCluster(3);
-    Node restored = nodes.get(1);
-    cluster.stop(restored);
-    FaultyCluster.Backup backup = cluster.takeBackup(restored);
-    byte[] marker = Files.readAllBytes(cluster.getMarkerFile(restored));
-    restored.start(false);
-    cluster.stop(nodes.getLast());
-    cluster.commit();
-    cluster.getRunningNodes().forEach(cluster::stop);
-    cluster.restoreBackup(restored, backup);
-    Files.write(cluster.getMarkerFile(restored), marker);
-
-    startAndAssertNoLeader(nodes.subList(1, 3), Duration.ofSeconds(30));
-  }
-
-  @Test
-  @ExpectedFailure(bug = 59, message = OUTDATED_LEADER)
-  void serverThatIsRestoredWithItsMarkerElectsNobody() throws IOException {
-    List<Node> nodes = startCluster(3);
-    Node restored = nodes.get(1);
-    // The snapshot is taken during this outage, so the last server cannot notice the rollback.
-    cluster.stop(nodes.getLast());
-    cluster.stop(restored);
-    FaultyCluster.Backup backup = cluster.takeBackup(restored);
-    byte[] marker = Files.readAllBytes(cluster.getMarkerFile(restored));
-    restored.start(false);
-    cluster.commit();
-    cluster.getRunningNodes().forEach(cluster::stop);
-    cluster.restoreBackup(restored, backup);
-    Files.write(cluster.getMarkerFile(restored), marker);
-
-    startAndAssertNoLeader(nodes.subList(1, 3), Duration.ofSeconds(30));
-  }
-
-  private static void startAndAssertNoLeader(List<Node> outdatedNodes, Duration period) {
+  private void startAndAssertNoLeader(List<Node> outdatedNodes) {
     outdatedNodes.forEach(node -> node.start(false));
-    await()
-        .during(period)
-        .atMost(Duration.ofMinutes(1))
-        .failFast(
-            OUTDATED_LEADER, () -> outdatedNodes.stream().anyMatch(node -> node.getLedTerm() >= 0))
-        .until(() -> outdatedNodes.stream().allMatch(node -> node.getLeader() == null));
+    cluster.assertNoLeaderAmong(outdatedNodes, Duration.ofSeconds(30));
+    assertThat(outdatedNodes).allMatch(node -> node.getLeader() == null);
   }
 
   /** Returns the servers, the leader first. */
   private List<Node> startCluster(int voterCount) {
     cluster =
-        new FaultyCluster(directory, voterCount, FaultyCluster.ELECTION_TIMEOUT.multipliedBy(4));
+        new SimulatedLogCluster(
+            runtime, voterCount, FaultyCluster.ELECTION_TIMEOUT.multipliedBy(4));
     cluster.commit();
     cluster.waitUntilCaughtUp();
     return cluster.getNodesByRole();

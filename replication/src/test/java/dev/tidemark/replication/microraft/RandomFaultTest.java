@@ -20,10 +20,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Real logs under a seeded sequence of partitions, restarts, reboots and disk rollbacks. No server
- * may ever apply a value that differs from another's, and all must recover at the end. The seed
- * fixes the random choices but not the threads' timing. For a longer search, set {@code
- * -Dtidemark.faultSeeds=FIRST-LAST}.
+ * Real logs, on real threads, files and sockets, under a seeded sequence of partitions, restarts,
+ * reboots and disk rollbacks. No server may ever apply a value that differs from another's, and all
+ * must recover at the end. The seed fixes the random choices but not the threads' timing. For a
+ * longer search, set {@code -Dtidemark.faultSeeds=FIRST-LAST}.
  */
 class RandomFaultTest {
   private static final int STEP_COUNT = 40;
@@ -43,7 +43,12 @@ class RandomFaultTest {
   @MethodSource("listSeeds")
   void keepsEveryAppliedValue(long seed) throws Exception {
     random = new Random(new SplittableRandom(seed).nextLong());
-    try (FaultyCluster started = new FaultyCluster(directory, seed % 2 == 0 ? 5 : 3)) {
+    try (FaultyCluster started =
+        new FaultyCluster(
+            new SystemRuntime(),
+            directory,
+            seed % 2 == 0 ? 5 : 3,
+            FaultyCluster.ELECTION_TIMEOUT)) {
       cluster = started;
       cluster.commit();
       cluster.waitUntilCaughtUp();

@@ -1,25 +1,20 @@
 package dev.tidemark.replication.microraft;
 
-import static dev.tidemark.replication.LogCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.tidemark.replication.LogCluster;
 import dev.tidemark.replication.LogCluster.Node;
 import dev.tidemark.replication.Member;
-import dev.tidemark.replication.MemoryTempDirFactory;
 import dev.tidemark.replication.microraft.FaultyCluster.Backup;
+import dev.tidemark.replication.simulation.SimulatedRuntime;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -31,10 +26,8 @@ class RejoinTest {
     DAMAGED
   }
 
-  @TempDir(factory = MemoryTempDirFactory.class)
-  Path directory;
-
-  private FaultyCluster cluster;
+  private final SimulatedRuntime runtime = new SimulatedRuntime();
+  private SimulatedLogCluster cluster;
 
   @AfterEach
   void stopCluster() throws IOException {
@@ -43,7 +36,7 @@ class RejoinTest {
 
   /** Returns the servers, the leader first. */
   private List<Node> startCluster(int voterCount) {
-    cluster = new FaultyCluster(directory, voterCount);
+    cluster = new SimulatedLogCluster(runtime, voterCount);
     cluster.commit();
     cluster.waitUntilCaughtUp();
     return cluster.getNodesByRole();
@@ -136,7 +129,8 @@ class RejoinTest {
     cluster.partition(List.of(deposed, faulty));
     faulty.start(false);
     cluster.propose(16);
-    waitUntil("every leader steps down", () -> nodes.stream().allMatch(n -> n.getLedTerm() < 0));
+    runtime.waitUntil(
+        "every leader steps down", () -> nodes.stream().allMatch(n -> n.getLedTerm() < 0));
     cluster.assertNoLeaderIsElected();
 
     cluster.partition(List.of());
@@ -214,7 +208,7 @@ class RejoinTest {
     for (int round = 0; round < 10; round++) {
       cluster.commit();
       long index = cluster.waitForLeader().getState().position().index();
-      waitUntil(
+      runtime.waitUntil(
           "the follower stores the entry",
           () -> ((MicroRaftLog) faulty.getLog()).getDurableLog().getDurableIndex() >= index);
     }
@@ -222,10 +216,10 @@ class RejoinTest {
     assertThat(faulty.getLog().needsStoreCopy()).isTrue();
     boolean verifiedBeforeCopy = faulty.getLog().isVerified();
     // An election by every voter would verify it.
-    assumeTrue(cluster.waitForLeader().getLedTerm() == term);
+    assertThat(cluster.waitForLeader().getLedTerm()).isEqualTo(term);
     assertThat(verifiedBeforeCopy).isFalse();
     copyStart.complete(null);
-    waitUntil("the follower is verified", () -> faulty.getLog().isVerified());
+    runtime.waitUntil("the follower is verified", () -> faulty.getLog().isVerified());
     assertThat(faulty.getLog().needsStoreCopy()).isFalse();
   }
 
@@ -235,7 +229,7 @@ class RejoinTest {
     cluster.stop(lagging);
     long missedValue = cluster.commit();
     for (Node node : cluster.getRunningNodes()) {
-      waitUntil(
+      runtime.waitUntil(
           "the missed entry is overwritten",
           () -> {
             commitPastRetention();
@@ -245,18 +239,18 @@ class RejoinTest {
     CompletableFuture<Void> copyStart = new CompletableFuture<>();
     lagging.delayCopies(copyStart);
     lagging.start(false);
-    waitUntil("the copy is requested", () -> copyStart.getNumberOfDependents() > 0);
+    runtime.waitUntil("the copy is requested", () -> copyStart.getNumberOfDependents() > 0);
 
     assertThat(lagging.getLog().needsStoreCopy()).as("needsStoreCopy during the copy").isTrue();
     copyStart.complete(null);
-    waitUntil("the follower needs no copy", () -> !lagging.getLog().needsStoreCopy());
+    runtime.waitUntil("the follower needs no copy", () -> !lagging.getLog().needsStoreCopy());
     assertThat(lagging.getInstallCount()).isPositive();
   }
 
   /** Leaves {@code faulty} with a purged log, and no state. */
   private void stopAndDeleteStore(Node faulty) {
     long firstValue = faulty.getState().values().getFirst();
-    waitUntil(
+    runtime.waitUntil(
         "the start of the log is overwritten",
         () -> {
           commitPastRetention();
@@ -278,7 +272,6 @@ class RejoinTest {
     assertThat(faulty.getInstallCount()).isZero();
   }
 
-  /** A restart may still find the purged segments, until their files are reused. */
   private void commitPastRetention() {
     for (int round = 0; round < 12; round++) {
       cluster.commit(2, 60 << 10);
@@ -293,7 +286,7 @@ class RejoinTest {
     nodes.forEach(cluster::stop);
     for (Node node : nodes.subList(0, 2)) {
       cluster.clearMarker(node);
-      MicroRaftLog.trustDisk(cluster.getSettings(node));
+      cluster.trustDisk(node);
       node.start(false);
     }
     cluster.commit();
@@ -310,11 +303,11 @@ class RejoinTest {
     cluster.commit();
     nodes.forEach(Node::stop);
     cluster.restoreBackup(nodes.get(1), backup);
-    MicroRaftLog.trustDisk(cluster.getSettings(nodes.get(1)));
+    cluster.trustDisk(nodes.get(1));
     nodes.subList(1, 3).forEach(node -> node.start(false));
     cluster.waitForLeader();
     nodes.getFirst().start(false);
-    waitUntil("the former leader stops", () -> !cluster.getFailures().isEmpty());
+    runtime.waitUntil("the former leader stops", () -> !cluster.getFailures().isEmpty());
     assertThat(cluster.getFailures().removeFirst()).hasMessageContaining("contradict");
   }
 
@@ -360,7 +353,7 @@ class RejoinTest {
     cluster.waitUntilCaughtUp();
     Node leader = cluster.waitForLeader();
     voters.stream().filter(node -> !node.equals(leader)).forEach(cluster::stop);
-    waitUntil("the leader steps down", () -> leader.getLedTerm() < 0);
+    runtime.waitUntil("the leader steps down", () -> leader.getLedTerm() < 0);
     cluster.assertNoLeaderIsElected();
   }
 
@@ -373,7 +366,7 @@ class RejoinTest {
     cluster.stop(nodes.get(3));
 
     leader.getLog().append(leader.getLedTerm(), ByteBuffer.allocate(16).putLong(-1).array());
-    LogCluster.waitUntil(
+    runtime.waitUntil(
         "the leader steps down or applies the entry",
         () -> leader.getLedTerm() < 0 || leader.getState().values().contains(-1L));
 

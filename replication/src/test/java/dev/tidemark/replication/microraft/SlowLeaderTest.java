@@ -1,130 +1,129 @@
 package dev.tidemark.replication.microraft;
 
-import static dev.tidemark.replication.LogCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.replication.LogCluster;
-import dev.tidemark.replication.LogCluster.Leadership;
 import dev.tidemark.replication.LogCluster.Node;
-import dev.tidemark.replication.MemoryTempDirFactory;
-import java.nio.file.Path;
+import dev.tidemark.replication.simulation.SimulatedMachine.Component;
+import dev.tidemark.replication.simulation.SimulatedRuntime;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * A leader that lags behind its commits still sends heartbeats, so only a handover replaces it. A
- * node applies entries under its own lock, which the tests hold to block its state machine.
- */
+/** A leader that lags behind its commits still sends heartbeats, so only a handover replaces it. */
 class SlowLeaderTest {
-  /** Each entry of this size starts a segment, which needs the disk lock. */
-  private static final int SEGMENT_BYTES = 64 << 10;
+  private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(1);
 
   /** A handover is due two to three election timeouts after a commit. */
-  private static final long HANDOVER_MILLIS = 4_000;
+  private static final Duration HANDOVER_TIMEOUT = ELECTION_TIMEOUT.multipliedBy(4);
 
-  @TempDir(factory = MemoryTempDirFactory.class)
-  Path directory;
-
-  private final AtomicLong nextValue = new AtomicLong();
-  private LogCluster cluster;
-  private Leadership leadership;
+  private final SimulatedRuntime runtime = new SimulatedRuntime();
+  private SimulatedLogCluster cluster;
+  private Node leader;
+  private long term;
   private List<Node> followers;
+  private long valueCount;
 
   @BeforeEach
   void startCluster() {
-    cluster = new LogCluster(directory, 3, MicroRaftLog::new);
-    leadership = cluster.waitForLeader();
-    followers =
-        cluster.getRunningNodes().stream().filter(node -> !node.equals(leadership.node())).toList();
-    leadership.append(nextValue.getAndIncrement(), 16);
+    cluster = new SimulatedLogCluster(runtime, 3, ELECTION_TIMEOUT);
+    List<Node> nodes = cluster.getNodesByRole();
+    leader = nodes.getFirst();
+    term = leader.getLedTerm();
+    followers = nodes.subList(1, 3);
+    proposeValue();
     waitUntilAllHaveApplied();
-    waitUntil(
-        "the followers are verified",
-        () -> followers.stream().allMatch(node -> node.getLog().isVerified()));
+    cluster.waitUntilCaughtUp();
   }
 
   @AfterEach
-  void stopCluster() {
+  void stopCluster() throws IOException {
     cluster.close();
-    assertThat(cluster.getFailures()).isEmpty();
   }
 
   @Test
   void handsOverWhenOnlyItsOwnStateMachineIsBlocked() {
-    synchronized (leadership.node()) {
-      leadership.append(nextValue.getAndIncrement(), 16);
-      waitUntilAFollowerLeads();
-    }
-    cluster.waitForLeader().append(nextValue.getAndIncrement(), 16);
-    waitUntilAllHaveApplied();
+    blockStateMachine(leader);
+    proposeValue();
+    waitUntilAFollowerLeads();
+    resumeAndCommit();
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void handsOverToTheFollowerThatHasAppliedTheOverdueEntry(int blockedIndex) {
-    Node successor = followers.get(1 - blockedIndex);
-    synchronized (leadership.node()) {
-      synchronized (followers.get(blockedIndex)) {
-        leadership.append(nextValue.getAndIncrement(), 16);
-        waitUntilAFollowerLeads();
-        assertThat(successor.getLedTerm()).isEqualTo(leadership.term() + 1);
-      }
-    }
-    cluster.waitForLeader().append(nextValue.getAndIncrement(), 16);
-    waitUntilAllHaveApplied();
+    blockStateMachine(leader);
+    blockStateMachine(followers.get(blockedIndex));
+    proposeValue();
+    waitUntilAFollowerLeads();
+    assertThat(followers.get(1 - blockedIndex).getLedTerm()).isEqualTo(term + 1);
+    resumeAndCommit();
   }
 
   @Test
   void handsOverWhenItsDiskLagsAlthoughItAppliesEveryEntry() {
-    synchronized (ResourceLimitTest.getDiskLock(leadership.node())) {
-      leadership.append(nextValue.getAndIncrement(), SEGMENT_BYTES);
-      waitUntilAllHaveApplied();
-      waitUntilAFollowerLeads();
-    }
-    cluster.waitForLeader().append(nextValue.getAndIncrement(), 16);
+    cluster.getMachine(leader).suspendComponents(Component.DISK_WRITES);
+    proposeValue();
     waitUntilAllHaveApplied();
+    waitUntilAFollowerLeads();
+    resumeAndCommit();
   }
 
   @Test
-  void keepsItsRoleWhenEveryServerIsSlow() throws InterruptedException {
-    synchronized (leadership.node()) {
-      synchronized (followers.getFirst()) {
-        synchronized (followers.getLast()) {
-          leadership.append(nextValue.getAndIncrement(), 16);
-          Thread.sleep(HANDOVER_MILLIS);
-          assertThat(cluster.waitForLeader()).isEqualTo(leadership);
-        }
-      }
-    }
-    waitUntilAllHaveApplied();
+  void keepsItsRoleWhenEveryServerIsSlow() {
+    cluster.getNodes().forEach(this::blockStateMachine);
+    assertLeaderStays();
   }
 
   @Test
-  void keepsItsRoleWhenOnlyAFollowerIsSlow() throws InterruptedException {
-    synchronized (followers.getFirst()) {
-      leadership.append(nextValue.getAndIncrement(), 16);
-      Thread.sleep(HANDOVER_MILLIS);
-      assertThat(cluster.waitForLeader()).isEqualTo(leadership);
-    }
+  void keepsItsRoleWhenOnlyAFollowerIsSlow() {
+    blockStateMachine(followers.getFirst());
+    assertLeaderStays();
+  }
+
+  private void assertLeaderStays() {
+    proposeValue();
+    runtime.assertHoldsFor(HANDOVER_TIMEOUT, "the leader stays", () -> leader.getLedTerm() == term);
+    resumeMachines();
     waitUntilAllHaveApplied();
+  }
+
+  private void blockStateMachine(Node node) {
+    cluster.getMachine(node).suspendComponents(Component.STATE_MACHINE);
+  }
+
+  private void resumeMachines() {
+    cluster.getNodes().forEach(node -> cluster.getMachine(node).resumeComponents());
+  }
+
+  private void resumeAndCommit() {
+    resumeMachines();
+    proposeValue();
+    waitUntilAllHaveApplied();
+  }
+
+  private void proposeValue() {
+    Node current = cluster.waitForLeader();
+    byte[] entry = ByteBuffer.allocate(Long.BYTES).putLong(valueCount++).array();
+    current.getLog().append(current.getLedTerm(), entry);
   }
 
   private void waitUntilAFollowerLeads() {
-    waitUntil(
+    runtime.waitUntil(
         "a follower leads", () -> followers.stream().anyMatch(node -> node.getLedTerm() >= 0));
   }
 
   private void waitUntilAllHaveApplied() {
-    List<Long> expected = LongStream.range(0, nextValue.get()).boxed().toList();
+    List<Long> expected = LongStream.range(0, valueCount).boxed().toList();
     for (Node node : cluster.getRunningNodes()) {
-      waitUntil(node.getMember() + " applies", () -> node.getState().values().equals(expected));
+      runtime.waitUntil(
+          node.getMember() + " applies", () -> node.getState().values().equals(expected));
     }
   }
 }

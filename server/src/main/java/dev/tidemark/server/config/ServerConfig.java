@@ -222,6 +222,7 @@ public final class ServerConfig {
         members,
         Addresses.resolve(getPeerListenAddress()),
         get(Settings.ELECTION_TIMEOUT),
+        get(Settings.MARKER_EXPIRY),
         get(Settings.RETAINED_LOG_SIZE),
         bootstrap,
         credentials == null

@@ -99,6 +99,10 @@ public final class Settings {
       register(
           Setting.createDuration(
               "replication.election_timeout", LogSettings.DEFAULT_ELECTION_TIMEOUT, "50ms", "1m"));
+  public static final Setting<Duration> MARKER_EXPIRY =
+      register(
+          Setting.createDuration(
+              "replication.marker_expiry", LogSettings.DEFAULT_MARKER_EXPIRY, "1s", "24h"));
   public static final Setting<Long> RETAINED_LOG_SIZE =
       register(
           Setting.createSize(

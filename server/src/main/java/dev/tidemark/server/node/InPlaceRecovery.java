@@ -26,9 +26,17 @@ import java.util.TreeMap;
 public final class InPlaceRecovery {
   private InPlaceRecovery() {}
 
-  /** Recovers {@code directory}, and returns where its former files are. */
+  /**
+   * Recovers {@code directory}, and returns where its former files are.
+   *
+   * @param beforeRetirement runs before the first change to {@code directory}, and may refuse it
+   */
   public static Path recoverServer(
-      Path configFile, DataDirectory directory, SupersededServers superseded) throws IOException {
+      Path configFile,
+      DataDirectory directory,
+      SupersededServers superseded,
+      Runnable beforeRetirement)
+      throws IOException {
     ServerConfig config = ServerConfig.read(configFile, Map.of());
     Path recovered = directory.getRecoveredDirectory();
     StateDirectory finished = directory.getFinishedRecoveryState();
@@ -38,6 +46,7 @@ public final class InPlaceRecovery {
         try (OfflineLog log = directory.openOfflineLog(config)) {
           SuccessorState.build(config, directory, log, unfinished, /* dataLossAccepted= */ true);
         }
+        beforeRetirement.run();
         directory.retire("'tidemark member recover' was interrupted; run it again");
         DurableFiles.moveAtomically(unfinished.path(), finished.path());
       } finally {

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
@@ -84,7 +85,7 @@ public final class NewClusterOptions {
         databaseId,
         members,
         tls || !(loopback || insecure),
-        authority == null ? null : new CertificateAuthority(authority),
+        findAuthority().orElse(null),
         _ -> settings);
   }
 
@@ -128,6 +129,10 @@ public final class NewClusterOptions {
 
   public boolean hasAuthority() {
     return authority != null;
+  }
+
+  public Optional<CertificateAuthority> findAuthority() {
+    return Optional.ofNullable(authority).map(CertificateAuthority::new);
   }
 
   /** Replaces the path of {@code --authority}, if given, with the result of {@code resolver}. */

@@ -2,11 +2,13 @@ package dev.tidemark.testkit.simulation;
 
 import dev.tidemark.base.io.Disk;
 import dev.tidemark.base.io.MemoryDisk;
+import dev.tidemark.replication.microraft.store.HostTime;
 import dev.tidemark.replication.microraft.store.LogEnvironment;
 import dev.tidemark.server.DiskSpace;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -50,7 +52,7 @@ final class ServerDisk {
     state = replacement;
   }
 
-  LogEnvironment createLogEnvironment(SimulatedProcess process) {
+  LogEnvironment createLogEnvironment(SimulatedProcess process, InstantSource wallClock) {
     SimulatedThread writer = process.createThread();
     return new LogEnvironment(
         log,
@@ -58,7 +60,8 @@ final class ServerDisk {
         () -> Path.of("/"),
         step -> writer.schedule(nextWriteNanos(), step),
         random,
-        () -> readWriterClock(process));
+        () -> readWriterClock(process),
+        () -> new HostTime(simulator.getNanos(), wallClock.millis()));
   }
 
   private long nextWriteNanos() {

@@ -87,7 +87,9 @@ final class ServerIncarnation implements LogListener {
   ReplicatedState replayLog(LogSettings settings) throws IOException {
     try (OfflineLog offline =
         new OfflineLog(
-            settings, disk.createLogEnvironment(process), core.getState().getPosition())) {
+            settings,
+            disk.createLogEnvironment(process, server::readWallClock),
+            core.getState().getPosition())) {
       offline.replayCommands(
           (position, entry) -> {
             // The oracle knows only commits that the cluster has decided.
@@ -203,7 +205,7 @@ final class ServerIncarnation implements LogListener {
     SimulatedThread raft = process.createThread();
     SimulatedThread apply = process.createThread();
     return new ReplicationEnvironment(
-        disk.createLogEnvironment(process),
+        disk.createLogEnvironment(process, server::readWallClock),
         new SimulatedPeerTransport(simulator, cluster.network, raft),
         raft,
         step -> {

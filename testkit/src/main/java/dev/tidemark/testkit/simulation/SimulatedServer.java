@@ -105,6 +105,7 @@ final class SimulatedServer {
         member.members(),
         UNUSED_ADDRESS,
         LogSettings.DEFAULT_ELECTION_TIMEOUT,
+        LogSettings.DEFAULT_MARKER_EXPIRY,
         simulator.scenario.retainedLogBytes(),
         bootstrapPending,
         null);

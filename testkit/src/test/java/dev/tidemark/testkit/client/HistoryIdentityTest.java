@@ -15,13 +15,17 @@ import dev.tidemark.client.cache.CacheLimits;
 import dev.tidemark.client.cache.ObjectCache;
 import dev.tidemark.client.cache.ObjectCaches;
 import dev.tidemark.protocol.HistoryPosition;
+import dev.tidemark.server.config.ServerConfig;
+import dev.tidemark.server.node.ClusterDirectory;
 import dev.tidemark.testkit.EmbeddedServer;
+import dev.tidemark.testkit.MachineFaults;
 import dev.tidemark.transport.socket.FreePorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,19 +56,17 @@ class HistoryIdentityTest {
     long oid = createAndCopyDatabase();
     String originalAddress = FreePorts.findAddress();
     String copyAddress = FreePorts.findAddress();
+    long cacheTid;
     try (EmbeddedServer original = startServer("original", originalAddress);
-        EmbeddedServer copy = startServer("copy", copyAddress)) {
-      long cacheTid;
-      try (TidemarkClient client = connect(originalAddress, "cache")) {
-        cacheTid = storeText(client, oid, "only in the original");
-      }
-      if (serverTid != ServerTid.BELOW) {
-        try (TidemarkClient other = connect(copyAddress, "other")) {
-          createText(other, "only in the copy");
-          if (serverTid == ServerTid.AT) {
-            cacheTid = other.getLastTid();
-            moveCheckpoint("cache", cacheTid);
-          }
+        TidemarkClient client = connect(originalAddress, "cache")) {
+      cacheTid = storeText(client, oid, "only in the original");
+    }
+    try (EmbeddedServer copy = startRolledBackServer(copyAddress)) {
+      try (TidemarkClient other = connect(copyAddress, "other")) {
+        createText(other, "only in the copy");
+        if (serverTid != ServerTid.ABOVE) {
+          cacheTid = other.getLastTid() - serverTid.sign * TimeUnit.HOURS.toMicros(1);
+          moveCheckpoint("cache", cacheTid);
         }
       }
 
@@ -86,7 +88,7 @@ class HistoryIdentityTest {
         storeText(client, oid, "saved, and then lost");
       }
       await().until(() -> !client.getStatistics().serving());
-      try (EmbeddedServer copy = startServer("copy", address)) {
+      try (EmbeddedServer copy = startRolledBackServer(address)) {
         assertThatThrownBy(() -> readText(client, oid))
             .isInstanceOf(HistoryDivergedException.class);
       }
@@ -152,6 +154,15 @@ class HistoryIdentityTest {
     }
     copyTree("original", "copy");
     return oid;
+  }
+
+  /** Only a rollback of the block device, together with a reboot, lets the old data start. */
+  private EmbeddedServer startRolledBackServer(String address) throws IOException {
+    Path original = directory.resolve("original");
+    MachineFaults.rollBackInPlace(directory.resolve("copy"), original);
+    MachineFaults.deleteMarker(
+        ServerConfig.read(new ClusterDirectory(original).getConfigFile(0), Map.of()));
+    return startServer("original", address);
   }
 
   private EmbeddedServer startServer(String name, String address) {

@@ -18,6 +18,9 @@ public record CommitPoint(
   /** The index at which a new cluster's log starts. No command has this or a lower index. */
   public static final long FOUNDING_INDEX = 1;
 
+  /** The term of a new cluster's founding point. Every leader has a higher one. */
+  public static final int FOUNDING_TERM = 1;
+
   CommitPoint advanceTo(Entry entry) {
     return entry.kind() == Entry.Kind.MEMBERS
         ? new CommitPoint(

@@ -3,7 +3,6 @@ package dev.tidemark.replication.microraft.store;
 import dev.tidemark.base.io.Disk;
 import dev.tidemark.base.io.Disk.OpenFlag;
 import dev.tidemark.base.io.DiskFile;
-import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.microraft.store.LogEnvironment.MarkerDirectory;
 import java.io.IOException;
@@ -17,9 +16,7 @@ import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
-import java.util.List;
 import java.util.Set;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,21 +26,25 @@ import org.slf4j.LoggerFactory;
  * durable writes, before any vote or acknowledgment that depends on them leaves. It is kept in
  * memory-backed storage, which no backup or disk snapshot rolls back and which a reboot clears.
  * Only a verified server has one, and deleting one is always safe. It only saves time, so a server
- * runs without one if it must, but never leaves one behind that counts too few writes. Thread-safe.
+ * runs without one if it must, but never leaves one behind that counts too few writes. A machine
+ * has one for each cluster ID and member ID. Thread-safe.
  *
  * <pre>
  * version:i64 incarnation:i64 stateWriteCounter:i64 logWriteCounter:i64 index:i64
- * logDirectory:utf8
+ * renewalMonotonicNanos:i64 renewalWallMillis:i64 logDirectory:utf8
  * </pre>
  *
  * <p>A positive {@code index} is the membership index that release 0.1 wrote, and a negative one
- * the negated {@linkplain DurableLog#getUnanimousIndex unanimous index}.
+ * the negated {@linkplain DurableLog#getUnanimousIndex unanimous index}. Version 2, of releases 0.1
+ * to 0.3, has no time of renewal.
  */
 final class DiskMarker implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DiskMarker.class);
   private static final String SUFFIX = ".marker";
-  private static final long FORMAT_VERSION = 2;
-  private static final int HEADER_BYTES = 40;
+  private static final long FORMAT_VERSION = 3;
+  private static final long UNDATED_FORMAT_VERSION = 2;
+  private static final int RENEWAL_OFFSET = 40;
+  private static final int HEADER_BYTES = 56;
   private static final Set<PosixFilePermission> OWNER_ONLY =
       PosixFilePermissions.fromString("rwx------");
 
@@ -53,9 +54,7 @@ final class DiskMarker implements AutoCloseable {
   private final Disk disk;
   private final MarkerDirectory markerDirectory;
   private final String fileName;
-  private final boolean standalone;
   private final Path logDirectory;
-  private final long logDirectoryHash;
   private final ByteBuffer fileContent;
 
   /** Null until the directory has been usable once. */
@@ -69,9 +68,7 @@ final class DiskMarker implements AutoCloseable {
     this.disk = disk;
     this.markerDirectory = markerDirectory;
     fileName = settings.databaseId() + "-" + settings.memberId() + SUFFIX;
-    standalone = settings.kind() == ClusterKind.STANDALONE;
     logDirectory = settings.directory().toAbsolutePath();
-    logDirectoryHash = hashPath(logDirectory);
     byte[] owner = logDirectory.toString().getBytes(StandardCharsets.UTF_8);
     fileContent = ByteBuffer.allocateDirect(HEADER_BYTES + owner.length);
     fileContent.putLong(0, FORMAT_VERSION).put(HEADER_BYTES, owner);
@@ -105,7 +102,7 @@ final class DiskMarker implements AutoCloseable {
   private static void deleteStaleMarkers(Path directory) throws IOException {
     try (var markers = Files.newDirectoryStream(directory, "*" + SUFFIX)) {
       for (Path marker : markers) {
-        ByteBuffer content = isExpired(marker) ? readMarker(Disk.SYSTEM, marker) : null;
+        ByteBuffer content = isOld(marker) ? readMarker(Disk.SYSTEM, marker) : null;
         if (content != null && Files.notExists(decodeLogDirectory(content))) {
           Files.deleteIfExists(marker);
         }
@@ -113,19 +110,25 @@ final class DiskMarker implements AutoCloseable {
     }
   }
 
-  private static boolean isExpired(Path marker) {
+  private static boolean isOld(Path marker) {
     return System.currentTimeMillis() - marker.toFile().lastModified() > MIN_STALE_AGE.toMillis();
   }
 
   private static @Nullable ByteBuffer readMarker(Disk disk, Path marker) throws IOException {
     try {
       ByteBuffer content = ByteBuffer.wrap(disk.readFile(marker));
-      return content.limit() > HEADER_BYTES && content.getLong(0) == FORMAT_VERSION
-          ? content
-          : null;
+      boolean isValid =
+          content.limit() > RENEWAL_OFFSET
+              && (isUndated(content)
+                  || (content.getLong(0) == FORMAT_VERSION && content.limit() > HEADER_BYTES));
+      return isValid ? content : null;
     } catch (NoSuchFileException _) {
       return null;
     }
+  }
+
+  private static boolean isUndated(ByteBuffer content) {
+    return content.getLong(0) == UNDATED_FORMAT_VERSION;
   }
 
   private @Nullable ByteBuffer readOwnMarker() throws IOException {
@@ -143,89 +146,37 @@ final class DiskMarker implements AutoCloseable {
         && content.getLong(24) <= logWriteCounter;
   }
 
-  /**
-   * Returns whether a log that ends at {@code logWriteCounter} lacks a write of this machine. A
-   * copy in another directory shares the marker's name but not its writes, so the log must be in
-   * the marker's directory, under any path, or must originate from it if that path no longer
-   * exists.
-   *
-   * @param lastDirectoryHash {@link #getLogDirectoryHash} at the last write of the log's state
-   */
-  boolean provesLostLogWrite(long logWriteCounter, long lastDirectoryHash) throws IOException {
-    Path marker = path;
-    if (marker == null) {
-      return false;
-    }
-    boolean sourceExists = false;
-    for (Path candidate : List.of(marker, getPreservedPath(marker, lastDirectoryHash))) {
-      if (provesLostLogWrite(candidate, logWriteCounter, lastDirectoryHash)) {
-        return true;
-      }
-      sourceExists |= namesExistingDirectory(candidate, lastDirectoryHash);
-    }
-    // A copy of an existing directory may reuse the path of a deleted copy.
-    return !sourceExists
-        && provesLostLogWrite(
-            getPreservedPath(marker, logDirectoryHash), logWriteCounter, lastDirectoryHash);
+  /** Returns whether this member has been verified on this machine since its last reboot. */
+  boolean exists() throws IOException {
+    return readOwnMarker() != null;
   }
 
-  private boolean provesLostLogWrite(Path marker, long logWriteCounter, long lastDirectoryHash)
-      throws IOException {
-    ByteBuffer content = readMarker(disk, marker);
+  /** Returns the argument of the last {@link #recordRenewal} of any process, if there is one. */
+  @Nullable HostTime findRenewalTime() throws IOException {
+    ByteBuffer content = readOwnMarker();
+    return content == null || isUndated(content)
+        ? null
+        : new HostTime(
+            content.getLong(RENEWAL_OFFSET), content.getLong(RENEWAL_OFFSET + Long.BYTES));
+  }
+
+  /** Returns whether a log that ends at {@code logWriteCounter} lacks a write of this machine. */
+  boolean provesLostLogWrite(long logWriteCounter) throws IOException {
+    ByteBuffer content = readOwnMarker();
     if (content == null || content.getLong(24) <= logWriteCounter) {
       return false;
     }
-    Path writtenDirectory = decodeLogDirectory(content);
-    if (writtenDirectory.normalize().equals(logDirectory.normalize())) {
-      return true;
-    }
-    return Files.exists(writtenDirectory)
-        ? Files.isSameFile(writtenDirectory, logDirectory)
-        : hashPath(writtenDirectory) == lastDirectoryHash;
+    // Releases up to 0.3 let a copy in another directory run, and write the original's marker.
+    return !isUndated(content) || isLogDirectory(decodeLogDirectory(content));
   }
 
-  private boolean namesExistingDirectory(Path marker, long directoryHash) throws IOException {
-    ByteBuffer content = readMarker(disk, marker);
-    Path directory = content == null ? null : decodeLogDirectory(content);
-    return directory != null && hashPath(directory) == directoryHash && Files.exists(directory);
-  }
-
-  private Path getPreservedPath(Path marker, long directoryHash) {
-    return marker.resolveSibling(Long.toHexString(directoryHash) + "-" + fileName);
-  }
-
-  /**
-   * Renames a standalone server's {@code marker} if it names another log directory, and returns
-   * whether it did. A server that runs in that directory keeps writing to the renamed file.
-   */
-  private boolean preserveForeignMarker(Path marker) throws IOException {
-    ByteBuffer content = standalone ? readMarker(disk, marker) : null;
-    if (content == null
-        || content
-            .position(HEADER_BYTES)
-            .equals(fileContent.duplicate().clear().position(HEADER_BYTES))) {
-      return false;
-    }
-    try {
-      disk.renameFile(marker, getPreservedPath(marker, hashPath(decodeLogDirectory(content))));
-      return true;
-    } catch (NoSuchFileException _) {
-      return false;
-    }
-  }
-
-  /** Returns a hash of the log directory's absolute path. */
-  long getLogDirectoryHash() {
-    return logDirectoryHash;
-  }
-
-  private static long hashPath(Path directory) {
-    byte[] name = directory.normalize().toString().getBytes(StandardCharsets.UTF_8);
-    return UUID.nameUUIDFromBytes(name).getMostSignificantBits();
+  private boolean isLogDirectory(Path directory) throws IOException {
+    return Files.exists(directory) && Files.isSameFile(directory, logDirectory);
   }
 
   private static Path decodeLogDirectory(ByteBuffer content) {
-    return Path.of(StandardCharsets.UTF_8.decode(content.position(HEADER_BYTES)).toString());
+    content.position(isUndated(content) ? RENEWAL_OFFSET : HEADER_BYTES);
+    return Path.of(StandardCharsets.UTF_8.decode(content).toString());
   }
 
   /** Returns the index of the last committed membership, which only release 0.1 wrote, or 0. */
@@ -245,9 +196,7 @@ final class DiskMarker implements AutoCloseable {
   /** Stops publishing the counters, and returns whether there was a marker. */
   synchronized boolean deleteMarker() throws IOException {
     active = false;
-    Path marker = path;
-    boolean preserved = marker != null && preserveForeignMarker(marker);
-    return deleteFile() || preserved;
+    return deleteFile();
   }
 
   /** Publishes the counters from now on. */
@@ -272,15 +221,10 @@ final class DiskMarker implements AutoCloseable {
     try {
       Path marker = markerDirectory.prepareDirectory().resolve(fileName);
       path = marker;
-      preserveForeignMarker(marker);
       DiskFile created = disk.openFile(marker, OpenFlag.WRITE, OpenFlag.CREATE);
       file = created;
       created.writeFully(fileContent.clear(), 0);
       created.truncateFile(fileContent.limit());
-      Path supersededMarker = getPreservedPath(marker, logDirectoryHash);
-      if (disk.fileExists(supersededMarker)) {
-        disk.deleteFile(supersededMarker);
-      }
       warned = false;
     } catch (IOException e) {
       abandonFile(e);
@@ -322,6 +266,11 @@ final class DiskMarker implements AutoCloseable {
 
   synchronized void recordUnanimousIndex(long index) throws IOException {
     writeCounter(32, -index);
+  }
+
+  synchronized void recordRenewal(HostTime time) throws IOException {
+    fileContent.putLong(RENEWAL_OFFSET, time.monotonicNanos());
+    writeCounter(RENEWAL_OFFSET + Long.BYTES, time.wallMillis());
   }
 
   private void writeCounter(int offset, long counter) throws IOException {

@@ -1,5 +1,6 @@
 package dev.tidemark.replication.microraft.store;
 
+import dev.tidemark.base.io.FullDisks;
 import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.LogSettings;
@@ -41,6 +42,7 @@ public final class DurableLog implements AutoCloseable {
 
   private final LogSettings settings;
   private final LogEnvironment environment;
+  private final Listener listener;
   private final DiskMarker marker;
   private final StateFile stateFile;
   private final SegmentFiles files;
@@ -48,6 +50,7 @@ public final class DurableLog implements AutoCloseable {
   private final LogTail tail = new LogTail(Runtime.getRuntime().maxMemory());
   private final List<Entry> unsubmittedEntries = new ArrayList<>();
   private volatile long unanimousIndex;
+  private HostTime renewalTime;
   private boolean verifiedAtStart;
   private boolean trustedAtStart;
   private volatile boolean markedVerified;
@@ -62,6 +65,8 @@ public final class DurableLog implements AutoCloseable {
       throws IOException {
     this.settings = settings;
     this.environment = environment;
+    this.listener = listener;
+    renewalTime = environment.hostClock().get();
     environment.disk().createDirectories(settings.directory());
     marker = new DiskMarker(environment.markerDisk(), environment.markerDirectory(), settings);
     stateFile = new StateFile(environment.disk(), settings, marker);
@@ -95,8 +100,16 @@ public final class DurableLog implements AutoCloseable {
     boolean isEmpty = tail.getLastIndex() == 0;
     DiskStatus diskStatus = isEmpty ? DiskStatus.JOINING : stateFile.getDiskStatus();
     if (isNew && settings.bootstrap()) {
-      tail.resetTo(createFoundingPoint(checkpoint, settings.initialMembers()));
-      diskStatus = DiskStatus.MEMBER;
+      if (standalone || !marker.exists()) {
+        tail.resetTo(createFoundingPoint(checkpoint, settings.initialMembers()));
+        diskStatus = DiskStatus.FOUNDING;
+      } else {
+        LOG.warn(
+            "The data directory of {} is that of a new cluster, but member {} has already run on this"
+                + " machine. It counts as an empty disk, and needs the other members' data",
+            settings.directory(),
+            settings.memberId());
+      }
     }
     boolean isFirstStart = isNew && settings.bootstrap() && !isRolledBack(scan);
     // Without any state, a log that begins after the checkpoint may merely be purged.
@@ -124,26 +137,66 @@ public final class DurableLog implements AutoCloseable {
             && marker.provesDisk(
                 stateFile.getIncarnation(), stateFile.getWriteCounter(), scan.writeCounter());
     trustedAtStart = diskStatus == DiskStatus.TRUSTED;
-    verifiedAtStart = proven || trustedAtStart;
+    verifiedAtStart = trustedAtStart || (proven && (standalone || resumeUnexpiredMarker()));
+    marker.recordRenewal(renewalTime);
     if (trustedAtStart) {
       skipTerms();
     }
     if (proven) {
       recordUnanimousIndex(marker.readUnanimousIndex());
-    } else {
+    }
+    if (!proven || !verifiedAtStart) {
       stateFile.saveDiskStatus(
           diskStatus == DiskStatus.TRUSTED ? DiskStatus.MEMBER : diskStatus,
           environment.random().nextLong());
-      if (marker.deleteMarker() && !isEmpty) {
+      if (marker.deleteMarker() && !isEmpty && !proven) {
         LOG.warn(
             "The log in {} lacks writes that this machine made: it was rolled back or damaged",
             settings.directory());
       }
     }
+    if (standalone && stateFile.getOrigin().equals(DirectoryOrigin.UNRECORDED)) {
+      stateFile.saveOrigin(DirectoryOrigin.createOrigin(environment.disk(), settings.directory()));
+    }
+    commitThroughCheckpoint(checkpoint);
+    if (intact) {
+      files.repeatPurges(stateFile.getFirstSegmentSequence(), checkpoint.index());
+    }
     openForAppends(isEmpty);
     if (verifiedAtStart) {
       markVerified();
     }
+  }
+
+  /**
+   * A record stores only the commits that preceded it. Without the checkpoint's, the new segment's
+   * commit point could stay behind at every start, and no segment could be purged.
+   */
+  private void commitThroughCheckpoint(LogPosition checkpoint) {
+    long index = checkpoint.index();
+    if (index > tail.getCommitPoint().index()
+        && index <= tail.getLastIndex()
+        && tail.getTerm(index) == checkpoint.term()) {
+      tail.commitThrough(index);
+    }
+  }
+
+  /**
+   * Returns whether the marker is unexpired, and then keeps its time of renewal. Only a running log
+   * renews it, so starts that keep failing do not.
+   */
+  private boolean resumeUnexpiredMarker() throws IOException {
+    HostTime markerTime = marker.findRenewalTime();
+    if (markerTime == null
+        || environment.hostClock().get().isAfter(markerTime, settings.markerExpiry())) {
+      LOG.info(
+          "The disk marker of member {} has expired: it was not renewed for {} ms",
+          settings.memberId(),
+          settings.markerExpiry().toMillis());
+      return false;
+    }
+    renewalTime = markerTime;
+    return true;
   }
 
   /** Throws what {@link #recover} would on a standalone server's restart, and writes nothing. */
@@ -152,12 +205,18 @@ public final class DurableLog implements AutoCloseable {
   }
 
   private void checkIsComplete(LogScan scan, LogPosition checkpoint) throws IOException {
+    if (isCopy()) {
+      throw new IOException(
+          ("The log in %s is a copy, or was moved to another file system, so it may lack commits that"
+                  + " the standalone server saved in the original. Start the original, or run 'tidemark"
+                  + " member recover' to continue from this directory as a new cluster")
+              .formatted(settings.directory()));
+    }
     if (!isComplete(scan, checkpoint)) {
       throw new IOException(
           ("The log in %s is rolled back, missing or damaged after index %s (the checkpoint is at"
                   + " index %s), and a standalone server has no peer to repair it. Restore a backup, or run"
-                  + " 'tidemark member recover' to continue without the later commits. If you moved an intact"
-                  + " directory to the path of a deleted copy, use another path")
+                  + " 'tidemark member recover' to continue without the later commits")
               .formatted(settings.directory(), getLastIntactIndex(checkpoint), checkpoint.index()));
     }
   }
@@ -177,6 +236,7 @@ public final class DurableLog implements AutoCloseable {
     return scan.intact()
         && scan.writeCounter() >= stateFile.getLogWriteCounter()
         && !isRolledBack(scan)
+        && !isCopy()
         && stateFile.getDiskStatus() != DiskStatus.JOINING
         && !beginsAfter(checkpoint)
         && tail.getLastIndex() >= getCoveredIndex(checkpoint);
@@ -197,7 +257,11 @@ public final class DurableLog implements AutoCloseable {
   }
 
   private boolean isRolledBack(LogScan scan) throws IOException {
-    return marker.provesLostLogWrite(scan.writeCounter(), stateFile.getLastDirectoryHash());
+    return marker.provesLostLogWrite(scan.writeCounter());
+  }
+
+  private boolean isCopy() throws IOException {
+    return stateFile.getOrigin().excludesDirectory(environment.disk(), settings.directory());
   }
 
   /**
@@ -231,7 +295,8 @@ public final class DurableLog implements AutoCloseable {
     tail.resetTo(CommitPoint.EMPTY);
     try (LogReader reader = createReader()) {
       Batch next = reader.readBatch(coveredIndex + 1, coveredIndex + 1);
-      if (next != null && next.previousTerm() == Math.max(checkpoint.term(), 1)) {
+      if (next != null
+          && next.previousTerm() == Math.max(checkpoint.term(), CommitPoint.FOUNDING_TERM)) {
         scanSegments(checkpoint, _ -> true);
       }
     }
@@ -239,8 +304,8 @@ public final class DurableLog implements AutoCloseable {
 
   private static CommitPoint createFoundingPoint(LogPosition checkpoint, List<Member> members) {
     long index = getCoveredIndex(checkpoint);
-    return new CommitPoint(
-        index, Math.toIntExact(Math.max(checkpoint.term(), 1)), index, members, RejoinNonces.EMPTY);
+    int term = Math.toIntExact(Math.max(checkpoint.term(), CommitPoint.FOUNDING_TERM));
+    return new CommitPoint(index, term, index, members, RejoinNonces.EMPTY);
   }
 
   private LogScan scanSegments(LogPosition checkpoint, Predicate<CommitPoint> hasFixedMembers)
@@ -268,6 +333,25 @@ public final class DurableLog implements AutoCloseable {
     }
     marker.deleteMarker();
     stateFile.saveDiskStatus(DiskStatus.TRUSTED, stateFile.getIncarnation());
+  }
+
+  /**
+   * Returns whether a vote on this log stands for no history: it is empty, or was created by a
+   * bootstrap after the first election, which needed the vote of an earlier disk of this member.
+   *
+   * @param candidateLastTerm the term of the last entry in the candidate's log
+   */
+  public boolean isEmptyFor(int candidateLastTerm) {
+    return tail.getLastIndex() == 0
+        || (stateFile.getDiskStatus() == DiskStatus.FOUNDING
+            && candidateLastTerm > CommitPoint.FOUNDING_TERM);
+  }
+
+  /** Precedes each vote, and durably records one in the cluster's first election. */
+  public void recordFoundingVote(int candidateLastTerm) throws IOException {
+    if (stateFile.getDiskStatus() == DiskStatus.FOUNDING && !isEmptyFor(candidateLastTerm)) {
+      stateFile.saveDiskStatus(DiskStatus.MEMBER, stateFile.getIncarnation());
+    }
   }
 
   public boolean isVerifiedAtStart() {
@@ -304,6 +388,17 @@ public final class DurableLog implements AutoCloseable {
   /** Returns the highest index of {@link #recordUnanimousIndex}, or 0. Thread-safe. */
   public long getUnanimousIndex() {
     return unanimousIndex;
+  }
+
+  /** Returns the last time at which this member is known to have run, or else that of its start. */
+  public HostTime getRenewalTime() {
+    return renewalTime;
+  }
+
+  /** Records that this member was running at {@code time}. */
+  public void renewMarker(HostTime time) throws IOException {
+    renewalTime = time;
+    marker.recordRenewal(time);
   }
 
   public boolean isMarkedVerified() {
@@ -429,12 +524,29 @@ public final class DurableLog implements AutoCloseable {
   }
 
   /**
-   * Prepares files for future segments and restores a deleted marker. Blocks; one background thread
-   * calls it.
+   * Makes the purges durable, prepares files for future segments and restores a deleted marker.
+   * Blocks; one background thread calls it.
    */
   public void maintainSpareFiles() throws IOException {
     marker.restoreIfMissing();
+    savePurgePoint();
     files.maintainSpareFiles();
+  }
+
+  private void savePurgePoint() {
+    long sequence = files.getList().segments().getFirst().sequence();
+    try {
+      if (sequence != stateFile.getFirstSegmentSequence()) {
+        FullDisks.writeWhenSpace(
+            settings.directory(),
+            () -> {
+              stateFile.saveFirstSegmentSequence(sequence);
+              return sequence;
+            });
+      }
+    } catch (IOException e) {
+      listener.onWriteFailure(e);
+    }
   }
 
   @Override

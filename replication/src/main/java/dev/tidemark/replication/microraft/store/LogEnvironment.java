@@ -10,6 +10,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -19,6 +20,8 @@ import java.util.random.RandomGenerator;
  * @param markerDirectory prepares the directory for markers on {@code markerDisk}
  * @param writerExecutor runs the steps of the {@link LogWriter}, each of which waits for one write
  * @param random supplies salts, file names and incarnations, to the steps too
+ * @param nanoClock times the writes
+ * @param hostClock dates the marker
  */
 public record LogEnvironment(
     Disk disk,
@@ -26,7 +29,8 @@ public record LogEnvironment(
     MarkerDirectory markerDirectory,
     Executor writerExecutor,
     RandomGenerator random,
-    LongSupplier nanoClock) {
+    LongSupplier nanoClock,
+    Supplier<HostTime> hostClock) {
   private static final long WRITER_IDLE_SECONDS = 10;
 
   /** Called at the start, and again if another program deletes the marker. */
@@ -55,6 +59,7 @@ public record LogEnvironment(
         () -> DiskMarker.prepareDirectory(markerDirectory),
         writer,
         new SecureRandom(),
-        System::nanoTime);
+        System::nanoTime,
+        HostTime::readSystemClocks);
   }
 }

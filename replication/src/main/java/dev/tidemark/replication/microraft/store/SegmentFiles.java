@@ -157,14 +157,24 @@ final class SegmentFiles {
 
   /** Releases the segments that recovery from {@code index} does not need, but for a reserve. */
   synchronized void purgeThrough(long index, long retainedBytes) {
-    releaseSegments((int) Math.max(0, (countObsoleteBytes(index) - retainedBytes) / segmentBytes));
+    long obsoleteBytes = (long) countObsoleteSegments(index) * segmentBytes;
+    releaseSegments((int) Math.max(0, (obsoleteBytes - retainedBytes) / segmentBytes));
   }
 
-  private long countObsoleteBytes(long index) {
+  /**
+   * Repeats the purges of earlier processes, which released the segments before {@code
+   * firstSequence} and left their headers valid. Keeps those that recovery from {@code index}
+   * needs.
+   */
+  synchronized void repeatPurges(long firstSequence, long index) {
+    long purgedCount =
+        list.segments().stream().filter(segment -> segment.sequence() < firstSequence).count();
+    releaseSegments((int) Math.min(purgedCount, countObsoleteSegments(index)));
+  }
+
+  private int countObsoleteSegments(long index) {
     CommitPoint point = list.findCommitPoint(index);
-    return point == null || point.index() > index
-        ? 0
-        : (long) list.findPosition(point.index() + 1) * segmentBytes;
+    return point == null || point.index() > index ? 0 : list.findPosition(point.index() + 1);
   }
 
   private void releaseSegments(int count) {

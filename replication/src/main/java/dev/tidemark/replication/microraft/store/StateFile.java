@@ -16,6 +16,7 @@ import java.util.UUID;
  */
 public final class StateFile implements AutoCloseable {
   public static final int NO_VOTE = Integer.MIN_VALUE;
+  static final String FILE_NAME = "state";
   private static final int MAGIC = 0x544d4c56; // "TMLV"
 
   /** What is known about the disk apart from the marker. The order is part of the format. */
@@ -28,7 +29,11 @@ public final class StateFile implements AutoCloseable {
     /** Written by release 0.1, for a sole voter that knew of a later membership. */
     OUTDATED,
     /** Written by release 0.1, for such a voter that had already led alone. */
-    DIVERGED
+    DIVERGED,
+    /**
+     * The log was created by a bootstrap, and has neither joined its first election nor rejoined.
+     */
+    FOUNDING
   }
 
   private static final List<DiskStatus> DISK_STATUSES = List.of(DiskStatus.values());
@@ -41,7 +46,8 @@ public final class StateFile implements AutoCloseable {
   private long incarnation;
   private long segmentSequence;
   private long logWriteCounter;
-  private long lastDirectoryHash;
+  private long firstSegmentSequence;
+  private DirectoryOrigin origin = DirectoryOrigin.UNRECORDED;
 
   // Volatile, so that the Raft thread reads them without waiting for a write of the log writer.
   private volatile int term;
@@ -53,7 +59,7 @@ public final class StateFile implements AutoCloseable {
     this.marker = marker;
     file =
         disk.openFile(
-            settings.directory().resolve("state"),
+            settings.directory().resolve(FILE_NAME),
             OpenFlag.WRITE,
             OpenFlag.CREATE,
             OpenFlag.DIRECT,
@@ -99,7 +105,13 @@ public final class StateFile implements AutoCloseable {
       // Release 0.2 ends the block here, and 0.1 after one more byte.
       boolean hasCounter = body.isReadable(2 * Long.BYTES);
       logWriteCounter = hasCounter ? body.readLong() : 0;
-      lastDirectoryHash = hasCounter ? body.readLong() : 0;
+      // Release 0.3 ends it after a field that is no longer used.
+      boolean hasOrigin = body.isReadable(4 * Long.BYTES);
+      firstSegmentSequence = hasOrigin ? body.skipBytes(Long.BYTES).readLong() : 0;
+      origin =
+          hasOrigin
+              ? new DirectoryOrigin(body.readLong(), body.readLong())
+              : DirectoryOrigin.UNRECORDED;
     }
   }
 
@@ -134,9 +146,23 @@ public final class StateFile implements AutoCloseable {
     return logWriteCounter;
   }
 
-  /** Returns the {@link DiskMarker#getLogDirectoryHash} of the previous process, or 0. */
-  synchronized long getLastDirectoryHash() {
-    return lastDirectoryHash;
+  /** Returns the sequence of the oldest segment that is not known to be purged, or 0. */
+  synchronized long getFirstSegmentSequence() {
+    return firstSegmentSequence;
+  }
+
+  synchronized DirectoryOrigin getOrigin() {
+    return origin;
+  }
+
+  synchronized void saveOrigin(DirectoryOrigin newOrigin) throws IOException {
+    origin = newOrigin;
+    writeBlock();
+  }
+
+  synchronized void saveFirstSegmentSequence(long sequence) throws IOException {
+    firstSegmentSequence = sequence;
+    writeBlock();
   }
 
   synchronized void saveLogWriteCounter(long counter) throws IOException {
@@ -180,7 +206,10 @@ public final class StateFile implements AutoCloseable {
                 .writeInt(votedFor)
                 .writeByte(DISK_STATUSES.indexOf(diskStatus))
                 .writeLong(logWriteCounter)
-                .writeLong(marker.getLogDirectoryHash()));
+                .writeZero(Long.BYTES)
+                .writeLong(firstSegmentSequence)
+                .writeLong(origin.stateInode())
+                .writeLong(origin.birthNanos()));
     marker.recordStateWrite(writeCounter);
   }
 

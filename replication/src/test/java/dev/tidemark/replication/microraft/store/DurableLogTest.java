@@ -225,7 +225,13 @@ class DurableLogTest {
   private Path findNewestSegment() throws IOException {
     return new SegmentFiles(
             new LogEnvironment(
-                Disk.SYSTEM, Disk.SYSTEM, () -> directory, Runnable::run, new Random(), () -> 0),
+                Disk.SYSTEM,
+                Disk.SYSTEM,
+                () -> directory,
+                Runnable::run,
+                new Random(),
+                () -> 0,
+                HostTime::readSystemClocks),
             directory,
             BLOCK)
         .getList()

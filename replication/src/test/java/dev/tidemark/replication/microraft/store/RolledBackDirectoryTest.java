@@ -9,29 +9,30 @@ import dev.tidemark.base.io.MemoryDisk;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
-import dev.tidemark.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
-import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The marker detects a standalone server's rollback under any path, and allows separate copies. */
+/** A standalone server starts on its own directory under any path, and on no copy or rollback. */
 class RolledBackDirectoryTest {
-  private final MemoryDisk markerDisk = new MemoryDisk(0);
+  private MemoryDisk markerDisk = new MemoryDisk(0);
   private final SplittableRandom random = new SplittableRandom(1);
   @TempDir Path parent;
   private Path original;
   private Path olderCopy;
   private long copiedIndex;
+  private int voterCount = 1;
 
   @BeforeEach
   void copyLogBeforeLastWrite() throws IOException {
@@ -41,129 +42,123 @@ class RolledBackDirectoryTest {
     appendCommand(original);
   }
 
-  @Test
-  void refusesRollbackThroughSymbolicLink() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesCopyAtThePathOfItsDeletedOriginal(boolean rebooted) throws IOException {
     FileTrees.deleteTree(original);
-    Files.move(olderCopy, original);
-    assertRefused(Files.createSymbolicLink(parent.resolve("link"), original));
-  }
-
-  @Test
-  void refusesRollbackUnderAnotherName() throws IOException {
-    FileTrees.deleteTree(original);
-    assertRefused(olderCopy);
-  }
-
-  @Test
-  void startsRenamedCurrentDirectory() throws IOException {
-    assertThat(appendCommand(Files.move(original, parent.resolve("renamed"))))
-        .isEqualTo(copiedIndex + 2);
-  }
-
-  @Test
-  void startsOlderCopyBesideOriginal() throws IOException {
-    assertThat(appendCommand(olderCopy)).isEqualTo(copiedIndex + 1);
-  }
-
-  @Test
-  void writesOfDeletedCopyBlockNeitherOriginalNorNextCopy() throws IOException {
-    for (String name : List.of("first", "second")) {
-      Path copy = copyLog(original, name);
-      assertThat(appendCommand(copy)).isEqualTo(copiedIndex + 2);
-      appendCommand(copy);
-      FileTrees.deleteTree(copy);
+    if (rebooted) {
+      rebootMachine();
     }
+    // This copy may get the original's inode numbers.
+    assertRefusedAsCopy(copyLog(olderCopy, "original"));
+  }
+
+  @Test
+  void refusesOlderAndCurrentCopiesAndStillStartsTheOriginal() throws IOException {
+    assertRefusedAsCopy(olderCopy);
+    assertRefusedAsCopy(copyLog(original, "current"));
+
     assertThat(appendCommand(original)).isEqualTo(copiedIndex + 2);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void refusesRollbackAfterCopyHasStarted(boolean copyIsCurrent) throws IOException {
-    appendCommand(copyLog(copyIsCurrent ? original : olderCopy, "started"));
-
-    FileTrees.deleteTree(original);
-    assertRefused(Files.move(olderCopy, original));
-  }
-
+  /** As rsync does, which keeps the files that are equal. */
   @Test
-  void refusesStartedCopyThatIsMovedOverOriginal() throws IOException {
-    for (int commandCount = 0; commandCount < 3; commandCount++) {
-      appendCommand(original);
+  void refusesDirectoryWhoseChangedFilesAreReplaced() throws IOException {
+    for (Path file : FileTrees.listFiles(olderCopy)) {
+      Path target = original.resolve(file.getFileName());
+      if (!Files.exists(target) || Files.mismatch(file, target) >= 0) {
+        Files.move(file, target, StandardCopyOption.REPLACE_EXISTING);
+      }
     }
-    appendCommand(olderCopy);
+    rebootMachine();
 
-    FileTrees.deleteTree(original);
-    assertRefused(Files.move(olderCopy, original));
+    assertRefusedAsCopy(original);
   }
 
   @Test
-  void refusesRollbackOfRenamedDirectoryAfterCopyHasStarted() throws IOException {
-    Path snapshot = copyLog(original, "snapshot");
+  void refusesDirectoryWithTheOriginalsStateInodeAndAnotherBirthTime() throws IOException {
+    Files.delete(original.resolve("origin"));
+    assertRefusedAsCopy(original);
+
+    Files.copy(olderCopy.resolve("origin"), original.resolve("origin"));
+    assertRefusedAsCopy(original);
+  }
+
+  @Test
+  void startsOriginalThatIsRenamedLinkedOrMovedToThePathOfADeletedCopy() throws IOException {
     Path renamed = Files.move(original, parent.resolve("renamed"));
     appendCommand(renamed);
-    appendCommand(copyLog(renamed, "started"));
+    appendCommand(Files.createSymbolicLink(parent.resolve("link"), renamed));
+    FileTrees.deleteTree(olderCopy);
+    appendCommand(Files.move(renamed, olderCopy));
+    rebootMachine();
 
-    FileTrees.deleteTree(renamed);
-    assertRefused(Files.move(snapshot, renamed));
+    assertThat(appendCommand(olderCopy)).isEqualTo(copiedIndex + 5);
   }
 
   @Test
-  @ExpectedFailure(bug = 200, message = "Expecting code to raise a throwable")
-  void refusesCopyWithMoreWritesThatIsMovedOverOriginal() throws IOException {
-    for (int commandCount = 0; commandCount < 3; commandCount++) {
-      appendCommand(olderCopy);
+  void markerRefusesRollbackInPlaceUnderAnyPath() throws IOException {
+    rollBackInPlace();
+
+    Path link = Files.createSymbolicLink(parent.resolve("link"), original);
+    assertThatThrownBy(() -> appendCommand(link)).hasMessageContaining("is rolled back");
+    Path renamed = Files.move(original, parent.resolve("renamed"));
+    assertThatThrownBy(() -> appendCommand(renamed)).hasMessageContaining("is rolled back");
+  }
+
+  /**
+   * The limit "Rollback of every server" of docs/consistency.md. The machine equals one that was
+   * switched off before the last write, which must start.
+   */
+  @Test
+  void rollbackInPlaceWithARebootCountsAsIntact() throws IOException {
+    rollBackInPlace();
+    rebootMachine();
+
+    assertThat(appendCommand(original)).isEqualTo(copiedIndex + 1);
+  }
+
+  @Test
+  void refusesSecondFirstStartOfTheClusterInAnotherDirectory() {
+    assertThatThrownBy(() -> appendCommand(parent.resolve("redeployed")))
+        .hasMessageContaining("is rolled back");
+  }
+
+  @Test
+  void startsCopyOfAReplicatedMembersLog() throws IOException {
+    rebootMachine();
+    voterCount = 3;
+    long index = appendCommand(parent.resolve("member"));
+
+    assertThat(appendCommand(copyLog(parent.resolve("member"), "moved"))).isEqualTo(index + 1);
+  }
+
+  /** Keeps the inodes, as a block-level snapshot does. */
+  private void rollBackInPlace() throws IOException {
+    for (Path file : FileTrees.listFiles(original)) {
+      Path source = olderCopy.resolve(file.getFileName());
+      if (!Files.exists(source)) {
+        Files.delete(file);
+      } else if (Files.mismatch(source, file) >= 0) {
+        Files.write(file, Files.readAllBytes(source));
+      }
     }
-
-    FileTrees.deleteTree(original);
-    assertRefused(Files.move(olderCopy, original));
   }
 
-  @Test
-  @ExpectedFailure(bug = 200, message = "is rolled back")
-  void startsOriginalThatIsMovedOverCopyWithMoreWrites() throws IOException {
-    appendCommand(moveOriginalOverCopyWithMoreWrites());
+  private void rebootMachine() {
+    markerDisk = new MemoryDisk(0);
   }
 
-  @Test
-  void startsRefusedOriginalAtAnotherPath() throws IOException {
-    Path moved = moveOriginalOverCopyWithMoreWrites();
-    assertRefused(moved);
-
-    assertThat(appendCommand(Files.move(moved, parent.resolve("unused"))))
-        .isGreaterThan(copiedIndex);
-  }
-
-  private Path moveOriginalOverCopyWithMoreWrites() throws IOException {
-    Path copy = copyLog(original, "copy");
-    for (int commandCount = 0; commandCount < 3; commandCount++) {
-      appendCommand(copy);
-    }
-    appendCommand(original);
-    FileTrees.deleteTree(copy);
-    return Files.move(original, copy);
-  }
-
-  @Test
-  void startsNewCopyAtPathOfDeletedCopy() throws IOException {
-    Path copy = copyLog(original, "copy");
-    for (int commandCount = 0; commandCount < 3; commandCount++) {
-      appendCommand(copy);
-    }
-    appendCommand(original);
-    FileTrees.deleteTree(copy);
-
-    assertThat(appendCommand(copyLog(original, "copy"))).isEqualTo(copiedIndex + 3);
-  }
-
-  private void assertRefused(Path directory) {
-    assertThatThrownBy(() -> appendCommand(directory)).hasMessageContaining("is rolled back");
+  private void assertRefusedAsCopy(Path directory) {
+    assertThatThrownBy(() -> appendCommand(directory))
+        .hasMessageContainingAll("is a copy", "member recover");
   }
 
   private Path copyLog(Path source, String name) throws IOException {
     Path target = Files.createDirectory(parent.resolve(name));
     try (var files = Files.newDirectoryStream(source)) {
       for (Path file : files) {
-        Files.copy(file, target.resolve(file.getFileName()));
+        Files.copy(file, target.resolve(file.getFileName()), StandardCopyOption.COPY_ATTRIBUTES);
       }
     }
     return target;
@@ -176,7 +171,9 @@ class RolledBackDirectoryTest {
             directory,
             new UUID(1, 1),
             0,
-            List.of(new Member(0, "client:1", "peer:1", true)),
+            IntStream.range(0, voterCount)
+                .mapToObj(id -> new Member(id, "client:1", "peer:1", true))
+                .toList(),
             InetSocketAddress.createUnresolved("unused", 1),
             Duration.ofSeconds(1),
             1 << 20,
@@ -184,7 +181,13 @@ class RolledBackDirectoryTest {
             null);
     LogEnvironment environment =
         new LogEnvironment(
-            Disk.SYSTEM, markerDisk, () -> SimulatedLog.MARKER_DIRECTORY, _ -> {}, random, () -> 0);
+            Disk.SYSTEM,
+            markerDisk,
+            () -> SimulatedLog.MARKER_DIRECTORY,
+            _ -> {},
+            random,
+            () -> 0,
+            HostTime::readSystemClocks);
     try (DurableLog log = new DurableLog(settings, environment, new DurableLog.Listener() {})) {
       log.recover(LogPosition.START);
       log.markVerified();

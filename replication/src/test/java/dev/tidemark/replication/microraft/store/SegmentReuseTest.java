@@ -3,7 +3,6 @@ package dev.tidemark.replication.microraft.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.replication.LogPosition;
-import dev.tidemark.testing.ExpectedFailure;
 import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -31,7 +30,6 @@ class SegmentReuseTest {
   }
 
   @Test
-  @ExpectedFailure(bug = 224, message = "segment files after repeated restarts")
   void reusesPurgedFilesAcrossRestarts() throws IOException {
     for (int i = 0; i < SEGMENT_COUNT; i++) {
       member.recoverLog(commitAndPurgeEntry());
@@ -39,6 +37,19 @@ class SegmentReuseTest {
     assertThat(countSegmentFiles())
         .as("segment files after repeated restarts")
         .isLessThanOrEqualTo(MAX_FILE_COUNT);
+  }
+
+  @Test
+  void startKeepsPurgedSegmentsThatAnOlderCheckpointNeeds() throws IOException {
+    for (int i = 0; i < 3; i++) {
+      member.commitCommand(100);
+      member.log.truncateFrom(member.log.getDurableIndex() + 1);
+    }
+    long lastIndex = commitAndPurgeEntry().index();
+    assertThat(member.log.getBaseIndex()).isGreaterThan(CommitPoint.FOUNDING_INDEX);
+
+    assertThat(member.recoverLog(LogPosition.START)).isEqualTo(lastIndex);
+    assertThat(member.log.getBaseIndex()).isEqualTo(CommitPoint.FOUNDING_INDEX);
   }
 
   /**

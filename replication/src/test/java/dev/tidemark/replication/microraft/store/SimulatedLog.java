@@ -33,6 +33,7 @@ final class SimulatedLog {
   private final SplittableRandom random;
   private final long retainedBytes;
   MemoryDisk markerDisk = new MemoryDisk(0);
+  HostTime hostTime = new HostTime(0, 0);
 
   /** Founds a log whose segments have {@code segmentBytes}. */
   SimulatedLog(long seed, int voterCount, int segmentBytes) throws IOException {
@@ -93,7 +94,7 @@ final class SimulatedLog {
 
   private LogEnvironment createEnvironment() {
     return new LogEnvironment(
-        disk, markerDisk, () -> MARKER_DIRECTORY, steps::add, random, () -> 0);
+        disk, markerDisk, () -> MARKER_DIRECTORY, steps::add, random, () -> 0, () -> hostTime);
   }
 
   /** Appends a command without writing it. */
@@ -127,7 +128,8 @@ final class SimulatedLog {
 
   List<Segment> listSegments() throws IOException {
     LogEnvironment environment =
-        new LogEnvironment(disk, disk, () -> MARKER_DIRECTORY, steps::add, random, () -> 0);
+        new LogEnvironment(
+            disk, disk, () -> MARKER_DIRECTORY, steps::add, random, () -> 0, () -> hostTime);
     return new SegmentFiles(environment, DIRECTORY, Blocks.BLOCK_BYTES).getList().segments();
   }
 

@@ -1,0 +1,204 @@
+package dev.tidemark.replication.microraft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.replication.LogCluster.Node;
+import dev.tidemark.replication.LogSettings;
+import dev.tidemark.replication.microraft.FaultyCluster.Backup;
+import dev.tidemark.replication.microraft.store.DurableLog;
+import dev.tidemark.replication.simulation.SimulatedMachine.Component;
+import dev.tidemark.replication.simulation.SimulatedRuntime;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Two of three servers are down for as long as a forced recovery of the third takes, or one is
+ * restored with its memory.
+ */
+class MarkerExpiryTest {
+  private static final Duration EXPIRY = LogSettings.DEFAULT_MARKER_EXPIRY;
+  private static final Duration SHORT_OUTAGE = EXPIRY.minusSeconds(2);
+
+  private final SimulatedRuntime runtime = new SimulatedRuntime();
+  private SimulatedLogCluster cluster;
+  private List<Node> majority;
+  private Node third;
+
+  @BeforeEach
+  void startCluster() {
+    cluster = new SimulatedLogCluster(runtime, 3);
+    cluster.commit();
+    cluster.waitUntilCaughtUp();
+    List<Node> nodes = cluster.getNodesByRole();
+    majority = nodes.subList(0, 2);
+    third = nodes.getLast();
+  }
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stoppedMajorityNeedsEveryVoterAfterTheExpiry(boolean wallClocksAreSetBack) {
+    cluster.getNodes().forEach(cluster::stop);
+    runtime.runFor(EXPIRY);
+    if (wallClocksAreSetBack) {
+      majority.forEach(node -> cluster.getMachine(node).stepWallClock(EXPIRY.negated()));
+    }
+    majority.forEach(node -> node.start(false));
+
+    assertMajorityNeedsThirdServer();
+  }
+
+  @Test
+  void pausedMajorityCommitsNothingAfterTheExpiry() {
+    cluster.stop(third);
+    cluster.propose(16);
+    pauseServers(majority, EXPIRY);
+    int appliedCount = cluster.getAppliedCount();
+    cluster.propose(16);
+    runtime.runFor(Duration.ofMillis(10));
+
+    cluster.assertNoLeaderIsElected();
+    assertThat(majority).allMatch(node -> node.getState().values().size() == appliedCount);
+    assertMajorityNeedsThirdServer();
+  }
+
+  @Test
+  void pausedServerIgnoresAnAdmissionFromBeforeThePause() throws IOException {
+    Node rejoining = majority.getLast();
+    DurableLog leaderLog = ((MicroRaftLog) majority.getFirst().getLog()).getDurableLog();
+    long formerNonce = leaderLog.getLatestNonces().getNonce(rejoining.getMember().id());
+    cluster.stop(rejoining);
+    cluster.clearMarker(rejoining);
+    rejoining.start(false);
+    // The barrier commits only after the pause has begun.
+    cluster.getMachine(third).suspendComponents(Component.DISK_WRITES);
+    runtime.waitUntil(
+        "the barrier is appended",
+        () -> leaderLog.getLatestNonces().getNonce(rejoining.getMember().id()) != formerNonce);
+    runtime.runFor(Duration.ofMillis(10));
+    cluster.getMachine(rejoining).suspendComponents(Component.RAFT_THREAD);
+    cluster.getMachine(third).resumeComponents();
+    runtime.runFor(Duration.ofMillis(100));
+    List.of(majority.getFirst(), third).forEach(cluster::stop);
+
+    pauseServers(List.of(rejoining), EXPIRY);
+
+    runtime.assertHoldsFor(
+        Duration.ofSeconds(1), "the server is unverified", () -> !rejoining.getLog().isVerified());
+  }
+
+  @Test
+  void majorityElectsAfterShorterOutagesOfAnyTotalLength() {
+    cluster.stop(third);
+    for (int round = 0; round < 2; round++) {
+      majority.forEach(cluster::stop);
+      runtime.runFor(SHORT_OUTAGE);
+      majority.forEach(node -> node.start(false));
+      cluster.commit();
+      pauseServers(majority, SHORT_OUTAGE);
+      cluster.commit();
+    }
+  }
+
+  @Test
+  void partitionExpiresNoMarker() {
+    cluster.stop(third);
+    cluster.partition(List.of(majority.getFirst()));
+    runtime.runFor(EXPIRY.multipliedBy(2));
+    majority.forEach(cluster::stop);
+    cluster.partition(List.of());
+    majority.forEach(node -> node.start(false));
+
+    cluster.commit();
+  }
+
+  @Test
+  void leaderThatWasPausedRejoins() {
+    Node leader = majority.getFirst();
+    pauseServers(List.of(leader), EXPIRY);
+    cluster.commit();
+    cluster.waitUntilCaughtUp();
+    cluster.stop(third);
+
+    cluster.commit();
+  }
+
+  @Test
+  void clusterResumesAfterEveryWallClockHasAdvanced() {
+    cluster.getNodes().forEach(node -> cluster.getMachine(node).stepWallClock(Duration.ofHours(1)));
+
+    cluster.commit();
+    cluster.waitUntilCaughtUp();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void serverThatIsRestoredWithAnExpiredMarkerElectsNobody(boolean snapshotPrecedesOutage)
+      throws IOException {
+    restoreServerWithMarker(snapshotPrecedesOutage);
+    // The monotonic clock is restored with the memory.
+    cluster.getMachine(majority.getLast()).stepWallClock(EXPIRY);
+    List.of(majority.getLast(), third).forEach(node -> node.start(false));
+
+    cluster.assertNoLeaderIsElected();
+    majority.getFirst().start(false);
+    cluster.commit();
+    cluster.waitUntilCaughtUp();
+  }
+
+  /**
+   * The limit "Restored memory" of docs/consistency.md. The two servers have the same files as in a
+   * run without the commit, in which they must elect.
+   */
+  @Test
+  void serverThatIsRestoredWithAnUnexpiredMarkerCountsAsIntact() throws IOException {
+    long lostValue = restoreServerWithMarker(false);
+    List.of(majority.getLast(), third).forEach(node -> node.start(false));
+
+    Node leader = cluster.waitForLeader();
+    runtime.runFor(Duration.ofSeconds(1));
+    assertThat(leader.getState().values()).isNotEmpty().doesNotContain(lostValue);
+  }
+
+  /** Leaves every server stopped, and returns a committed value that only the first one has. */
+  private long restoreServerWithMarker(boolean snapshotPrecedesOutage) throws IOException {
+    Node restored = majority.getLast();
+    if (!snapshotPrecedesOutage) {
+      cluster.stop(third);
+    }
+    cluster.stop(restored);
+    Backup backup = cluster.takeBackup(restored);
+    byte[] marker = cluster.readMarker(restored);
+    restored.start(false);
+    cluster.stop(third);
+    long value = cluster.commit();
+    majority.forEach(cluster::stop);
+    cluster.restoreBackup(restored, backup);
+    cluster.writeMarker(restored, marker);
+    return value;
+  }
+
+  private void pauseServers(List<Node> nodes, Duration period) {
+    nodes.forEach(node -> cluster.getMachine(node).suspendComponents(Component.values()));
+    runtime.runFor(period);
+    nodes.forEach(node -> cluster.getMachine(node).resumeComponents());
+  }
+
+  private void assertMajorityNeedsThirdServer() {
+    cluster.assertNoLeaderIsElected();
+    assertThat(majority).noneMatch(node -> node.getLog().isVerified());
+    third.start(false);
+    cluster.commit();
+    cluster.waitUntilCaughtUp();
+  }
+}

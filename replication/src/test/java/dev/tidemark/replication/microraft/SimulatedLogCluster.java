@@ -1,0 +1,56 @@
+package dev.tidemark.replication.microraft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.replication.LogCluster.Node;
+import dev.tidemark.replication.LogSettings;
+import dev.tidemark.replication.microraft.store.DurableLog;
+import dev.tidemark.replication.simulation.SimulatedMachine;
+import dev.tidemark.replication.simulation.SimulatedRuntime;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/** A {@link FaultyCluster} on simulated time, for scripted scenarios. */
+final class SimulatedLogCluster extends FaultyCluster {
+  private final SimulatedRuntime runtime;
+
+  SimulatedLogCluster(SimulatedRuntime runtime, int voterCount) {
+    this(runtime, voterCount, ELECTION_TIMEOUT);
+  }
+
+  SimulatedLogCluster(SimulatedRuntime runtime, int voterCount, Duration electionTimeout) {
+    super(runtime, Path.of("/data"), voterCount, electionTimeout);
+    this.runtime = runtime;
+  }
+
+  SimulatedMachine getMachine(Node node) {
+    return runtime.getMachine(node.getMember().id());
+  }
+
+  void closeConnectionsTo(Node node) {
+    runtime.getNetwork().closeConnectionsTo(node.getMember().id());
+  }
+
+  void trustDisk(Node node) throws IOException {
+    LogSettings settings = getSettings(node);
+    try (DurableLog log =
+        new DurableLog(
+            settings, runtime.createEnvironment(settings).log(), new DurableLog.Listener() {})) {
+      log.trustDisk();
+    }
+  }
+
+  void assertNoLeaderIsElected() {
+    assertNoLeaderAmong(getRunningNodes(), Duration.ofSeconds(10));
+  }
+
+  void assertNoLeaderAmong(List<Node> candidates, Duration period) {
+    runtime.assertHoldsFor(
+        period,
+        "no candidate leads",
+        () -> candidates.stream().allMatch(node -> node.getLedTerm() < 0));
+    assertThat(getFailures()).isEmpty();
+  }
+}
