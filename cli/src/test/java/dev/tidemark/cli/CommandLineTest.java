@@ -202,13 +202,6 @@ class CommandLineTest {
   }
 
   @Test
-  void theClassPathHasTheClientAndNoServerLibrary() {
-    assertThat(runCommand("classpath").output())
-        .contains("tidemark-tree", "jackson-dataformat-cbor")
-        .doesNotContain("tidemark-storage", "raft", "picocli", "netty");
-  }
-
-  @Test
   void everyCommandHasHelpAndIsInTheManual() throws IOException {
     String manual = Files.readString(Path.of("../docs/commands.md"));
     assertThat(Main.createCommandLine().getSubcommands().keySet())

@@ -23,6 +23,7 @@ import dev.tidemark.objects.ObjectTransaction;
 import dev.tidemark.protocol.Tids;
 import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.testkit.LocalCluster;
+import dev.tidemark.testkit.MachineFaults;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.ByteBuffer;
@@ -65,13 +66,15 @@ class FormatFixturesTest {
   }
 
   @Test
-  void theKilledClusterKeepsItsCommitsAndItsClientsCache() throws IOException {
+  void theKilledClusterKeepsItsCommitsItsClientsCacheAndItsBackup() throws IOException {
     // The fixture's ports are fixed, so builds that share a machine take turns.
     Path lockFile = Path.of(System.getProperty("java.io.tmpdir"), "tidemark-fixture-ports.lock");
     try (FileChannel channel =
             FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         var _ = channel.lock();
         LocalCluster cluster = LocalCluster.builder(root.resolve("cluster")).create()) {
+      // The marker of an earlier run would show this copy to be outdated.
+      MachineFaults.deleteMarker(cluster.getConfig(0));
       cluster.start();
       try (TidemarkClient client = connectClient(cluster, "cache")) {
         assertByteObjects(client);
@@ -85,11 +88,18 @@ class FormatFixturesTest {
         assertThat(client.getStatistics().missCount()).isPositive();
       }
       runSuccessfully("verify", "--servers", cluster.getServers());
+      runSuccessfully(
+          "backup", "--servers", cluster.getServers(), "--output", root.resolve("backup"));
 
       cluster.stop();
       try (TidemarkClient client = connectClient(cluster.start(), "cache")) {
         assertTypedObjects(client, 2 * ARTICLE_COUNT, COUNTER_VALUE + 1);
       }
+    }
+    // The release's backup has been continued with this version's increment.
+    try (LocalCluster cluster = restoreBackup();
+        TidemarkClient client = connectClient(cluster, "restored-cache")) {
+      assertTypedObjects(client, 2 * ARTICLE_COUNT, COUNTER_VALUE + 1);
     }
   }
 

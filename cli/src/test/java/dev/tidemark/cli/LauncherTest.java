@@ -45,6 +45,15 @@ class LauncherTest {
   }
 
   /** Returns the script's output, without the launcher's standard output. */
+  @Test
+  void theClassPathHasTheClientAndNoServerLibrary() throws Exception {
+    Process process = new ProcessBuilder("../bin/tidemark", "classpath").start();
+
+    assertThat(new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+        .contains("tidemark-tree", "jackson-dataformat-cbor")
+        .doesNotContain("tidemark-storage", "raft", "picocli", "netty");
+  }
+
   private static String runLauncher(String variables, Path directory) throws Exception {
     ProcessBuilder builder =
         new ProcessBuilder(

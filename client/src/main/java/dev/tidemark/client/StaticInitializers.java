@@ -13,6 +13,8 @@ final class StaticInitializers {
       base.concurrent.CompletionWaiter
       client.BlockingReadTransaction
       client.BlockingTransaction
+      client.CallGuard
+      client.CallScope
       client.FetchHint
       client.Isolation
       client.ListenerQueue
@@ -62,6 +64,9 @@ final class StaticInitializers {
       protocol.wire.MessageDecoder
       protocol.wire.MessageDecoder$1
       protocol.wire.MessageType
+      protocol.wire.Preamble
+      protocol.wire.TaggedFields
+      protocol.wire.TaggedFields$Tag
       transport.discovery.ClusterSurvey
       transport.socket.CpuBudget
       transport.socket.EventLoop
@@ -70,8 +75,12 @@ final class StaticInitializers {
       transport.socket.SocketConnection
       transport.socket.SocketDialer
       transport.socket.SocketDialer$HostResolver
+      transport.socket.SocketTables
       transport.socket.SocketTransport
+      transport.tls.PeerMonitor
       transport.tls.Role
+      transport.tls.ServerCertificateChecks$1
+      transport.tls.TlsEngines
       tree.KeyInterval
       tree.KeyOperations
       tree.KeyOperations$Kind

@@ -1,8 +1,5 @@
 package dev.tidemark.peers;
 
-import dev.tidemark.benchmark.command.Drivers;
-import dev.tidemark.benchmark.command.Options;
-import dev.tidemark.benchmark.command.WorkDirectory;
 import dev.tidemark.benchmark.driver.Driver;
 import dev.tidemark.benchmark.load.Fleet;
 import dev.tidemark.benchmark.load.LoadGenerator;
@@ -11,6 +8,9 @@ import dev.tidemark.benchmark.load.ParallelTasks;
 import dev.tidemark.benchmark.load.Population;
 import dev.tidemark.benchmark.load.Verification;
 import dev.tidemark.benchmark.report.StepReport;
+import dev.tidemark.benchmark.setup.Drivers;
+import dev.tidemark.benchmark.setup.Options;
+import dev.tidemark.benchmark.setup.WorkDirectory;
 import dev.tidemark.benchmark.workload.Dataset;
 import dev.tidemark.benchmark.workload.TransactionType;
 import dev.tidemark.benchmark.workload.VandelWorkload;

@@ -1,6 +1,6 @@
 package dev.tidemark.peers;
 
-import dev.tidemark.benchmark.command.WorkDirectory;
+import dev.tidemark.benchmark.setup.WorkDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

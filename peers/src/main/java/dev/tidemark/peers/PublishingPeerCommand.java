@@ -1,10 +1,10 @@
 package dev.tidemark.peers;
 
-import dev.tidemark.benchmark.command.Options;
-import dev.tidemark.benchmark.command.WorkDirectory;
 import dev.tidemark.benchmark.publishing.PublishingBenchmark;
 import dev.tidemark.benchmark.publishing.PublishingDriver;
 import dev.tidemark.benchmark.publishing.PublishingReport;
+import dev.tidemark.benchmark.setup.Options;
+import dev.tidemark.benchmark.setup.WorkDirectory;
 import dev.tidemark.server.command.OutputOptions;
 import java.io.IOException;
 import java.nio.file.Path;

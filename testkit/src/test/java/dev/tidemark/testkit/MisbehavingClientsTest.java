@@ -14,6 +14,7 @@ import dev.tidemark.protocol.Message.Saved;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.protocol.wire.FrameWriter;
+import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.transport.Addresses;
 import dev.tidemark.transport.control.ControlClient;
 import dev.tidemark.transport.control.ControlException;
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A server process with a small heap keeps serving a good client beside bad ones. */
+@StartsProcesses
 class MisbehavingClientsTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 

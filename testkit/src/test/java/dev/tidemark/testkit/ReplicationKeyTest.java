@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.server.node.TidemarkServer;
+import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.transport.Addresses;
 import dev.tidemark.transport.tls.Pem;
 import dev.tidemark.transport.tls.TlsCredentials;
@@ -36,6 +37,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A member never uses a key with which its replication connections would fail. */
+@StartsProcesses
 class ReplicationKeyTest {
   enum Defect {
     NONE(""),

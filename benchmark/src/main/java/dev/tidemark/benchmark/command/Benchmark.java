@@ -10,6 +10,8 @@ import dev.tidemark.benchmark.load.Population;
 import dev.tidemark.benchmark.load.Verification;
 import dev.tidemark.benchmark.report.BenchmarkReport;
 import dev.tidemark.benchmark.report.StepReport;
+import dev.tidemark.benchmark.setup.LoadOptions;
+import dev.tidemark.benchmark.setup.Options;
 import dev.tidemark.benchmark.workload.Dataset;
 import dev.tidemark.benchmark.workload.VandelWorkload;
 import dev.tidemark.benchmark.workload.Workload;

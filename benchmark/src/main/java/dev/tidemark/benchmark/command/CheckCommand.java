@@ -4,6 +4,7 @@ import dev.tidemark.benchmark.command.Benchmark.PartResult;
 import dev.tidemark.benchmark.load.Measurement;
 import dev.tidemark.benchmark.load.Verification;
 import dev.tidemark.benchmark.report.BenchmarkReport;
+import dev.tidemark.benchmark.setup.Options;
 import dev.tidemark.server.command.Json;
 import dev.tidemark.server.command.OutputOptions;
 import dev.tidemark.testkit.checker.CheckResult;

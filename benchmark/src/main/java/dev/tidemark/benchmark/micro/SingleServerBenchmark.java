@@ -1,10 +1,10 @@
 package dev.tidemark.benchmark.micro;
 
 import dev.tidemark.base.Invariant;
-import dev.tidemark.benchmark.command.ClusterOptions;
-import dev.tidemark.benchmark.command.Options;
-import dev.tidemark.benchmark.command.WorkDirectory;
 import dev.tidemark.benchmark.load.ParallelTasks;
+import dev.tidemark.benchmark.setup.ClusterOptions;
+import dev.tidemark.benchmark.setup.Options;
+import dev.tidemark.benchmark.setup.WorkDirectory;
 import dev.tidemark.client.ClientStatistics;
 import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.TidemarkClient;

@@ -1,12 +1,12 @@
 package dev.tidemark.benchmark.publishing;
 
-import dev.tidemark.benchmark.command.ClusterOptions;
-import dev.tidemark.benchmark.command.Drivers;
-import dev.tidemark.benchmark.command.Options;
-import dev.tidemark.benchmark.command.WorkDirectory;
 import dev.tidemark.benchmark.driver.Driver;
 import dev.tidemark.benchmark.driver.TidemarkDriver;
 import dev.tidemark.benchmark.load.ParallelTasks;
+import dev.tidemark.benchmark.setup.ClusterOptions;
+import dev.tidemark.benchmark.setup.Drivers;
+import dev.tidemark.benchmark.setup.Options;
+import dev.tidemark.benchmark.setup.WorkDirectory;
 import dev.tidemark.objects.ObjectDatabase;
 import dev.tidemark.objects.ObjectSnapshot;
 import dev.tidemark.objects.PersistentSortedMap;

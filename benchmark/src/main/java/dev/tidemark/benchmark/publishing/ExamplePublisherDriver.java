@@ -7,7 +7,7 @@ import dev.tidemark.benchmark.load.FaultableClients;
 import dev.tidemark.benchmark.load.LoadTarget;
 import dev.tidemark.benchmark.load.ParallelTasks;
 import dev.tidemark.benchmark.load.Progress;
-import dev.tidemark.benchmark.torture.Retries;
+import dev.tidemark.benchmark.load.Retries;
 import dev.tidemark.client.ClientStatistics;
 import dev.tidemark.client.CommitOutcomeUnknownException;
 import dev.tidemark.client.ConflictException;

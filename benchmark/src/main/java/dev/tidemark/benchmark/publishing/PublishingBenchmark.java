@@ -1,10 +1,10 @@
 package dev.tidemark.benchmark.publishing;
 
-import dev.tidemark.benchmark.command.LoadOptions;
-import dev.tidemark.benchmark.command.Options;
 import dev.tidemark.benchmark.load.LoadGenerator;
 import dev.tidemark.benchmark.load.Measurement;
 import dev.tidemark.benchmark.report.StepReport;
+import dev.tidemark.benchmark.setup.LoadOptions;
+import dev.tidemark.benchmark.setup.Options;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,10 +1,10 @@
 package dev.tidemark.benchmark.scenario;
 
-import dev.tidemark.benchmark.command.ClusterOptions;
-import dev.tidemark.benchmark.command.Options;
 import dev.tidemark.benchmark.load.Fleet;
 import dev.tidemark.benchmark.load.Measurement;
 import dev.tidemark.benchmark.report.StepReport;
+import dev.tidemark.benchmark.setup.ClusterOptions;
+import dev.tidemark.benchmark.setup.Options;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.testkit.LocalClusterBuilder;

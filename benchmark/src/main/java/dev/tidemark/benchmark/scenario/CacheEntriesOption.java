@@ -1,6 +1,6 @@
 package dev.tidemark.benchmark.scenario;
 
-import dev.tidemark.benchmark.command.Options;
+import dev.tidemark.benchmark.setup.Options;
 import picocli.CommandLine.Option;
 
 /** The size of the caches in the scenarios that use {@link LargeCaches}. */

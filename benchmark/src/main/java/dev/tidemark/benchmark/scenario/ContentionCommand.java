@@ -1,12 +1,12 @@
 package dev.tidemark.benchmark.scenario;
 
-import dev.tidemark.benchmark.command.ClusterOptions;
-import dev.tidemark.benchmark.command.Drivers;
-import dev.tidemark.benchmark.command.Options;
-import dev.tidemark.benchmark.command.WorkDirectory;
 import dev.tidemark.benchmark.driver.Driver;
 import dev.tidemark.benchmark.driver.TidemarkDriver;
 import dev.tidemark.benchmark.load.ParallelTasks;
+import dev.tidemark.benchmark.setup.ClusterOptions;
+import dev.tidemark.benchmark.setup.Drivers;
+import dev.tidemark.benchmark.setup.Options;
+import dev.tidemark.benchmark.setup.WorkDirectory;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.server.command.OutputOptions;

@@ -1,10 +1,10 @@
 package dev.tidemark.benchmark.scenario;
 
 import dev.tidemark.base.io.FileTrees;
-import dev.tidemark.benchmark.command.Options;
 import dev.tidemark.benchmark.load.Fleet;
 import dev.tidemark.benchmark.load.Measurement.Series;
 import dev.tidemark.benchmark.report.StepReport;
+import dev.tidemark.benchmark.setup.Options;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.testkit.LocalCluster;
 import java.io.IOException;

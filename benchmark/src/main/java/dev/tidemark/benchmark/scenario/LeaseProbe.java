@@ -1,7 +1,7 @@
 package dev.tidemark.benchmark.scenario;
 
-import dev.tidemark.benchmark.command.Drivers;
 import dev.tidemark.benchmark.load.Fleet;
+import dev.tidemark.benchmark.setup.Drivers;
 import dev.tidemark.client.ClientStatistics;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.testkit.LocalCluster;

@@ -1,9 +1,9 @@
 package dev.tidemark.benchmark.scenario;
 
-import dev.tidemark.benchmark.command.Options;
 import dev.tidemark.benchmark.load.Fleet;
 import dev.tidemark.benchmark.load.Measurement;
 import dev.tidemark.benchmark.report.StepReport;
+import dev.tidemark.benchmark.setup.Options;
 import dev.tidemark.benchmark.workload.TransactionType;
 import java.io.IOException;
 import java.time.Duration;

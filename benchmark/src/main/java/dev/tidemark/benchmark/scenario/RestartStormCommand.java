@@ -1,7 +1,7 @@
 package dev.tidemark.benchmark.scenario;
 
-import dev.tidemark.benchmark.command.Options;
 import dev.tidemark.benchmark.load.Fleet;
+import dev.tidemark.benchmark.setup.Options;
 import dev.tidemark.benchmark.workload.Dataset;
 import dev.tidemark.client.ClientStatistics;
 import dev.tidemark.client.TidemarkClient;

@@ -1,10 +1,10 @@
 package dev.tidemark.benchmark.scenario;
 
-import dev.tidemark.benchmark.command.Drivers;
 import dev.tidemark.benchmark.driver.Driver;
 import dev.tidemark.benchmark.load.ChildJvm;
 import dev.tidemark.benchmark.load.Fleet;
 import dev.tidemark.benchmark.load.Population;
+import dev.tidemark.benchmark.setup.Drivers;
 import dev.tidemark.benchmark.workload.Dataset;
 import dev.tidemark.benchmark.workload.TransactionType;
 import dev.tidemark.benchmark.workload.VandelWorkload;

@@ -1,12 +1,12 @@
 package dev.tidemark.benchmark.scenario;
 
-import dev.tidemark.benchmark.command.ClusterOptions;
-import dev.tidemark.benchmark.command.Drivers;
-import dev.tidemark.benchmark.command.Options;
-import dev.tidemark.benchmark.command.WorkDirectory;
 import dev.tidemark.benchmark.driver.Driver;
 import dev.tidemark.benchmark.load.Population;
 import dev.tidemark.benchmark.load.Verification;
+import dev.tidemark.benchmark.setup.ClusterOptions;
+import dev.tidemark.benchmark.setup.Drivers;
+import dev.tidemark.benchmark.setup.Options;
+import dev.tidemark.benchmark.setup.WorkDirectory;
 import dev.tidemark.benchmark.workload.Dataset;
 import dev.tidemark.benchmark.workload.VandelWorkload;
 import dev.tidemark.server.command.OutputOptions;

@@ -1,6 +1,5 @@
 package dev.tidemark.benchmark.scenario;
 
-import dev.tidemark.benchmark.command.Drivers;
 import dev.tidemark.benchmark.driver.Driver;
 import dev.tidemark.benchmark.driver.TidemarkDriver;
 import dev.tidemark.benchmark.load.Fleet;
@@ -8,6 +7,7 @@ import dev.tidemark.benchmark.load.LoadGenerator;
 import dev.tidemark.benchmark.load.Measurement;
 import dev.tidemark.benchmark.load.PlannedLoad;
 import dev.tidemark.benchmark.report.StepReport;
+import dev.tidemark.benchmark.setup.Drivers;
 import dev.tidemark.benchmark.workload.Dataset;
 import dev.tidemark.benchmark.workload.TransactionPlan;
 import dev.tidemark.benchmark.workload.TransactionType;

@@ -1,6 +1,6 @@
 package dev.tidemark.benchmark.torture;
 
-import dev.tidemark.benchmark.command.WorkDirectory;
+import dev.tidemark.benchmark.setup.WorkDirectory;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;

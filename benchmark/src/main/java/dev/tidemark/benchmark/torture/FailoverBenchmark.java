@@ -1,9 +1,9 @@
 package dev.tidemark.benchmark.torture;
 
-import dev.tidemark.benchmark.command.ClusterOptions;
-import dev.tidemark.benchmark.command.WorkDirectory;
 import dev.tidemark.benchmark.load.CommitGapMeter;
 import dev.tidemark.benchmark.micro.HardwareFloors;
+import dev.tidemark.benchmark.setup.ClusterOptions;
+import dev.tidemark.benchmark.setup.WorkDirectory;
 import dev.tidemark.benchmark.torture.ProxyNetwork.Direction;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.TidemarkException;

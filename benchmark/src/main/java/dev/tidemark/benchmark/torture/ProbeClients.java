@@ -1,7 +1,7 @@
 package dev.tidemark.benchmark.torture;
 
-import dev.tidemark.benchmark.command.Options;
 import dev.tidemark.benchmark.load.CommitGapMeter;
+import dev.tidemark.benchmark.setup.Options;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.TidemarkClientBuilder;
 import dev.tidemark.client.TidemarkException;

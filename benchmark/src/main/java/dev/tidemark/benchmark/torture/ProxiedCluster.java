@@ -1,7 +1,7 @@
 package dev.tidemark.benchmark.torture;
 
-import dev.tidemark.benchmark.command.ClusterOptions;
-import dev.tidemark.benchmark.command.WorkDirectory;
+import dev.tidemark.benchmark.setup.ClusterOptions;
+import dev.tidemark.benchmark.setup.WorkDirectory;
 import dev.tidemark.benchmark.torture.ProxyNetwork.Direction;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.testkit.LocalCluster;

@@ -1,16 +1,17 @@
 package dev.tidemark.benchmark.torture;
 
-import dev.tidemark.benchmark.command.ClusterOptions;
-import dev.tidemark.benchmark.command.Options;
-import dev.tidemark.benchmark.command.WorkDirectory;
 import dev.tidemark.benchmark.load.LoadGenerator;
 import dev.tidemark.benchmark.load.Measurement;
+import dev.tidemark.benchmark.load.Retries;
 import dev.tidemark.benchmark.publishing.Corpus;
 import dev.tidemark.benchmark.publishing.ExamplePublisherDriver;
 import dev.tidemark.benchmark.publishing.PublishingBenchmark;
 import dev.tidemark.benchmark.publishing.PublishingVerdict;
 import dev.tidemark.benchmark.publishing.PublishingWorkload;
 import dev.tidemark.benchmark.report.StepReport;
+import dev.tidemark.benchmark.setup.ClusterOptions;
+import dev.tidemark.benchmark.setup.Options;
+import dev.tidemark.benchmark.setup.WorkDirectory;
 import dev.tidemark.benchmark.workload.TransactionType;
 import dev.tidemark.server.command.OutputOptions;
 import java.io.IOException;

@@ -3,6 +3,7 @@ package dev.tidemark.benchmark.torture;
 import dev.tidemark.benchmark.driver.Driver;
 import dev.tidemark.benchmark.driver.DriverClient;
 import dev.tidemark.benchmark.load.Fleet;
+import dev.tidemark.benchmark.load.Retries;
 import dev.tidemark.benchmark.workload.Dataset;
 import dev.tidemark.benchmark.workload.Payloads;
 import dev.tidemark.testkit.LocalCluster;

@@ -1,17 +1,18 @@
 package dev.tidemark.benchmark.torture;
 
 import dev.tidemark.benchmark.command.CheckCommand;
-import dev.tidemark.benchmark.command.ClusterOptions;
-import dev.tidemark.benchmark.command.Options;
 import dev.tidemark.benchmark.command.ReadBackCommand;
-import dev.tidemark.benchmark.command.WorkDirectory;
 import dev.tidemark.benchmark.driver.Driver;
 import dev.tidemark.benchmark.load.Fleet;
 import dev.tidemark.benchmark.load.LoadGenerator;
 import dev.tidemark.benchmark.load.Measurement;
 import dev.tidemark.benchmark.load.RecordingClient;
+import dev.tidemark.benchmark.load.Retries;
 import dev.tidemark.benchmark.load.Verification;
 import dev.tidemark.benchmark.report.StepReport;
+import dev.tidemark.benchmark.setup.ClusterOptions;
+import dev.tidemark.benchmark.setup.Options;
+import dev.tidemark.benchmark.setup.WorkDirectory;
 import dev.tidemark.benchmark.workload.Dataset;
 import dev.tidemark.benchmark.workload.TransactionPlan;
 import dev.tidemark.benchmark.workload.TransactionType;

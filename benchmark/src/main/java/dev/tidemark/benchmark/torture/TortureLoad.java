@@ -1,12 +1,13 @@
 package dev.tidemark.benchmark.torture;
 
-import dev.tidemark.benchmark.command.Options;
 import dev.tidemark.benchmark.driver.Driver;
 import dev.tidemark.benchmark.driver.TidemarkDriver;
 import dev.tidemark.benchmark.load.Fleet;
 import dev.tidemark.benchmark.load.LoadGenerator;
 import dev.tidemark.benchmark.load.Measurement;
 import dev.tidemark.benchmark.load.Population;
+import dev.tidemark.benchmark.load.Retries;
+import dev.tidemark.benchmark.setup.Options;
 import dev.tidemark.benchmark.workload.ContendedWorkload;
 import dev.tidemark.benchmark.workload.Dataset;
 import dev.tidemark.benchmark.workload.VandelWorkload;

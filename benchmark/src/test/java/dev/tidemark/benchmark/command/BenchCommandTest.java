@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.base.io.FileTrees;
 import dev.tidemark.benchmark.load.Population;
 import dev.tidemark.benchmark.report.BenchmarkReport;
+import dev.tidemark.benchmark.setup.Drivers;
 import dev.tidemark.benchmark.workload.Payloads;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.server.command.Commands;

@@ -1,4 +1,4 @@
-package dev.tidemark.benchmark.command;
+package dev.tidemark.benchmark.setup;
 
 import dev.tidemark.base.io.FileTrees;
 import dev.tidemark.testkit.LocalCluster;

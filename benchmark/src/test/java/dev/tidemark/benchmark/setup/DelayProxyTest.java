@@ -1,4 +1,4 @@
-package dev.tidemark.benchmark.command;
+package dev.tidemark.benchmark.setup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

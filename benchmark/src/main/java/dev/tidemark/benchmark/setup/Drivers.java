@@ -1,4 +1,4 @@
-package dev.tidemark.benchmark.command;
+package dev.tidemark.benchmark.setup;
 
 import dev.tidemark.benchmark.driver.Driver;
 import dev.tidemark.benchmark.driver.TidemarkDriver;

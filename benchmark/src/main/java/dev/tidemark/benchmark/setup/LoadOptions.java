@@ -1,4 +1,4 @@
-package dev.tidemark.benchmark.command;
+package dev.tidemark.benchmark.setup;
 
 import java.time.Duration;
 import java.util.List;

@@ -1,4 +1,4 @@
-package dev.tidemark.benchmark.torture;
+package dev.tidemark.benchmark.load;
 
 import dev.tidemark.benchmark.driver.DriverClient;
 import dev.tidemark.client.UnavailableException;

@@ -1,4 +1,4 @@
-package dev.tidemark.benchmark.command;
+package dev.tidemark.benchmark.setup;
 
 import dev.tidemark.testkit.LocalClusterBuilder;
 import java.time.Duration;
