@@ -45,6 +45,7 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [Typed objects](typed-objects.md)
 - [Exact values](exact-values.md)
 - [Word rules](word-rules.md)
+- [Unknown fields: refusing instead of guessing](unknown-fields.md)
 
 ## Storage
 

@@ -14,4 +14,4 @@ the same on both sides, such as a name. If two such components disagree, or ther
 
 **Cost.** Beside a new instance, several changed elements of a set that no component identifies need `copyFields`, also in a `LinkedHashSet`. The time was not measured. No format changed.
 
-**Test.** `SetElementMovesTest`.
+**Superseded** by [a rule that does not pair records](../unknown-fields.md), which deleted this code. `NewInstanceTest` and `FieldLossTest` have the scenarios.

@@ -14,4 +14,4 @@ the copy equals another stored record, unknown fields included. `clearFields` on
 
 **Cost.** A transaction retains those records. The time was not measured. No format changed.
 
-**Tests.** `FieldLossTest.secondWriteOfACopyInItsPositionIsNoRemoval` and `secondWriteThatMovesOrRemovesACopyBesideANewInstanceIsRefused`.
+**Superseded** by [a rule that does not pair records](../unknown-fields.md), which deleted this code. `NewInstanceTest` and `FieldLossTest` have the scenarios.

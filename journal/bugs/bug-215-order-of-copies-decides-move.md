@@ -10,4 +10,4 @@
 
 **Cost.** If those values change in every copy, the children count as moved, and a new instance of their type needs `copyFields` or `clearFields`.
 
-**Tests.** In `MovedRecordsTest`: `moveToASecondCopyOfTheParentBesideANewInstanceIsRefused` and `secondCopyOfTheParentMovesNoRecord`.
+**Superseded** by [a rule that does not pair records](../unknown-fields.md), which deleted this code. `NewInstanceTest` and `FieldLossTest` have the scenarios.

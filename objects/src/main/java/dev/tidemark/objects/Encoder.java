@@ -2,7 +2,6 @@ package dev.tidemark.objects;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.ByteArrayOutputStream;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -14,7 +13,7 @@ final class Encoder {
   final CBORGenerator generator;
   private final LongArrayList referencedOids = new LongArrayList();
 
-  /** Null if the replaced value has no unknown fields. */
+  /** Null if no value is replaced, or if the transaction has seen no unknown fields. */
   private final @Nullable FieldInheritance inheritance;
 
   private final RecordChanges changes;
@@ -22,15 +21,11 @@ final class Encoder {
   /** Null if the encoded value is that of a map entry. */
   private final @Nullable Object wholeObject;
 
-  private final @Nullable Decoded previous;
-
   private Encoder(
       CBORGenerator generator,
       @Nullable FieldInheritance inheritance,
       RecordChanges changes,
-      @Nullable Object wholeObject,
-      @Nullable Decoded previous) {
-    this.previous = previous;
+      @Nullable Object wholeObject) {
     this.generator = generator;
     this.inheritance = inheritance;
     this.changes = changes;
@@ -38,45 +33,28 @@ final class Encoder {
   }
 
   /**
-   * Lets {@code writer} encode {@code value} as the replacement of {@code previous}.
+   * Lets {@code writer} encode {@code value}, and adds the written records to {@code changes}.
    *
    * @param isWholeObject false for the value of a map entry
-   * @param changes empty; it receives the records that this write removes and adds
    * @throws SchemaException if {@code value} would not read back equal, or if it is ambiguous which
-   *     record the unknown fields of {@code previous} belong to
+   *     record the unknown fields of the replaced value belong to
    */
   static Encoded encode(
-      Object value,
-      @Nullable Decoded previous,
-      boolean isWholeObject,
-      RecordChanges changes,
-      Consumer<Encoder> writer) {
+      Object value, boolean isWholeObject, RecordChanges changes, Consumer<Encoder> writer) {
     FieldInheritance inheritance =
-        previous == null || previous.unknownFields().isEmpty()
+        changes.previous == null || !changes.needsMatching
             ? null
-            : new FieldInheritance(value, previous, isWholeObject, changes.snapshotTid);
-    if (previous != null) {
-      changes.removeRecords(previous);
-    }
+            : new FieldInheritance(value, changes.previous, isWholeObject, changes.snapshotTid);
     ByteArrayOutputStream output = new ByteArrayOutputStream(256);
     Encoder encoder =
         new Encoder(
-            Cbor.createGenerator(output),
-            inheritance,
-            changes,
-            isWholeObject ? value : null,
-            previous);
+            Cbor.createGenerator(output), inheritance, changes, isWholeObject ? value : null);
     try (CBORGenerator _ = encoder.generator) {
       writer.accept(encoder);
     } catch (JacksonException | ClassCastException e) {
       String reason =
           e instanceof JacksonException cause ? cause.getOriginalMessage() : e.getMessage();
       throw new SchemaException("Cannot encode " + value.getClass().getName() + ": " + reason, e);
-    }
-    if (inheritance != null) {
-      MovedRecords.listMovedFields(value, Objects.requireNonNull(previous).value(), changes.origins)
-          .forEach(changes::recordDisplacement);
-      changes.checkNoFieldLost();
     }
     return new Encoded(output.toByteArray(), encoder.referencedOids.toLongArray());
   }
@@ -113,16 +91,19 @@ final class Encoder {
   void writeUnknownFields(Object instance, @Nullable UnknownFields ownFields) {
     UnknownFields fields =
         inheritance == null ? ownFields : inheritance.resolveFields(instance, ownFields);
-    changes.addInstance(instance, ownFields);
+    Decoded replacedObject = instance == wholeObject ? changes.previous : null;
+    changes.addInstance(
+        instance,
+        ownFields,
+        replacedObject != null || (inheritance != null && inheritance.hasEqualMatch(instance)));
     if (fields == null) {
       return;
     }
     // An object that keeps its fields is the same record, whatever its components are.
-    boolean isSameObject =
-        instance == wholeObject && previous != null && fields.isStoredIn(previous.value());
-    changes.addRecord(
-        isSameObject ? Objects.requireNonNull(previous).value() : fields.getOriginal(instance),
-        instance,
+    changes.keepFields(
+        replacedObject != null && fields.isStoredIn(replacedObject.value())
+            ? replacedObject.value()
+            : fields.getOriginal(instance),
         fields);
     fields.values.forEach(
         (name, value) -> {

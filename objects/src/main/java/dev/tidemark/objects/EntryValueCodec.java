@@ -6,7 +6,6 @@ import java.lang.reflect.Type;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /** Converts a sorted map's values. Nodes hold them encoded, so a write leaves the others intact. */
 sealed interface EntryValueCodec {
@@ -25,10 +24,8 @@ sealed interface EntryValueCodec {
   /** Returns the codec for entries whose key is encoded by {@code keyCodec}. */
   EntryValueCodec withKeyCodec(KeyCodec keyCodec);
 
-  /**
-   * Encodes {@code value} as the replacement of {@code previous}, whose unknown fields it keeps.
-   */
-  Encoded encode(Object value, @Nullable Decoded previous, RecordChanges changes);
+  /** Encodes {@code value}, and adds the written records to {@code changes}. */
+  Encoded encode(Object value, RecordChanges changes);
 
   Decoded decode(MapHandle map, TreeEntry entry);
 
@@ -56,7 +53,7 @@ sealed interface EntryValueCodec {
     }
 
     @Override
-    public Encoded encode(Object value, @Nullable Decoded previous, RecordChanges changes) {
+    public Encoded encode(Object value, RecordChanges changes) {
       return isReference
           ? Encoded.ofReference(((Ref<?>) value).oid())
           : new Encoded(Encoded.NO_DATA, Encoded.NO_OIDS);
@@ -106,9 +103,9 @@ sealed interface EntryValueCodec {
     }
 
     @Override
-    public Encoded encode(Object value, @Nullable Decoded previous, RecordChanges changes) {
+    public Encoded encode(Object value, RecordChanges changes) {
       Encoded encoded =
-          Encoder.encode(value, previous, false, changes, encoder -> codec.write(encoder, value));
+          Encoder.encode(value, false, changes, encoder -> codec.write(encoder, value));
       return codec.acceptsKind(Cbor.Kind.REFERENCE) && encoded.referencedOids().length == 1
           ? Encoded.ofReference(encoded.referencedOids()[0])
           : encoded;
@@ -144,9 +141,7 @@ sealed interface EntryValueCodec {
       long oid = entry.referencedOids()[0];
       return Encoder.encode(
               entry,
-              null,
-              false,
-              new RecordChanges(new ReadRecords()),
+false, new RecordChanges(null, 0, false),
               encoder -> encoder.writeReference(oid))
           .data();
     }

@@ -1,6 +1,7 @@
 package dev.tidemark.objects;
 
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *       and inside lists that are equal.
  * </ol>
  *
- * {@link RecordChanges} decides whether the remaining fields may be dropped.
+ * {@link FieldLossCheck} decides whether the remaining fields may be dropped.
  */
 final class FieldInheritance {
   /** The replaced value's unknown fields that no written instance has or inherits. */
@@ -32,6 +33,9 @@ final class FieldInheritance {
 
   /** For each instance that inherits, its matched positions that have not been written yet. */
   private final IdentityHashMap<Object, Integer> positionCounts = new IdentityHashMap<>();
+
+  /** The instances that equal the record in their position, and have all of its fields. */
+  private final Set<Object> equalInstances = Collections.newSetFromMap(new IdentityHashMap<>());
 
   private final long snapshotTid;
 
@@ -56,6 +60,11 @@ final class FieldInheritance {
       throw inherited.createAmbiguityException();
     }
     return inherited != null ? inherited : ownFields;
+  }
+
+  /** Returns whether {@code instance} replaces an equal record without losing a field. */
+  boolean hasEqualMatch(Object instance) {
+    return equalInstances.contains(instance);
   }
 
   private void matchWholeObject(Object value, Object previous) {
@@ -91,6 +100,9 @@ final class FieldInheritance {
           && value.getClass() == previous.getClass()
           && decrementCount(inheritableFields, fields)) {
         inheritFields(value, fields);
+        equalInstances.add(value);
+      } else if (fields == null) {
+        equalInstances.add(value);
       }
       matchComponents(value, previous);
     } else if (value instanceof Optional<?> optional && previous instanceof Optional<?> replaced) {

@@ -1,35 +1,67 @@
 package dev.tidemark.objects;
 
 import dev.tidemark.client.Transaction;
+import dev.tidemark.objects.RecordChanges.PlainRecord;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses the commit of a transaction whose writes together could lose {@link UnknownFields}, as a
- * move of a modified record to another key, map or object does. One thread uses it at a time.
+ * Refuses the writes of one transaction that could lose {@link UnknownFields}. A modified copy of a
+ * record cannot be told from a different record, so neither rule guesses. Both cover the types that
+ * share a sealed interface with the record's.
+ *
+ * <ol>
+ *   <li>Once the transaction has seen a record with unknown fields, it writes no new instance of
+ *       that type, except as a {@linkplain PlainRecord#isReplacement replacement}.
+ *   <li>If it drops unknown fields, by removing or moving their record, every written instance of
+ *       that type is one that it read, is still stored as it was read, has those fields, or is a
+ *       result of {@code clearFields}. Each write is checked alone, and their sum at the commit.
+ * </ol>
+ *
+ * Until it sees unknown fields, it only appends to bounded lists. One thread uses it at a time.
  */
 final class FieldLossCheck {
-  final ReadRecords readRecords = new ReadRecords();
-  private final RecordOrigins origins = new RecordOrigins();
-  private final ObjectDatabase database;
-  private final Transaction transaction;
-  private final RecordChanges changes;
-  private boolean hasRemovedFields;
+  /** Limits the encoded size of the writes whose {@link #pendingRecords} are retained. */
+  private static final int MAX_PENDING_BYTES = 4 << 20;
+
+  private static final int WRITE_OVERHEAD_BYTES = 64;
+
+  private final long snapshotTid;
+  private final Predicate<ValueSource> unchangedSourceTest;
+  private final Consumer<Runnable> commitHookRegistrar;
+  private final ReadRecords readRecords = new ReadRecords();
+
+  /** By type, the fields of the first record that was read, replaced, removed or written. */
+  private final Map<Class<?>, UnknownFields> seenFields = new HashMap<>();
+
+  /** By type, the {@linkplain UnknownFields#mergeValues union} of all dropped fields. */
+  private final Map<Class<?>, UnknownFields> droppedFields = new HashMap<>();
+
+  /** The written fields that were read in an earlier snapshot. */
+  private final List<UnknownFields> earlierFields = new ArrayList<>();
+
+  /** The written records that have not been looked up in {@link #readRecords} yet. */
+  private final List<PlainRecord> pendingRecords = new ArrayList<>();
+
+  /** The types of the other written records that are not known to have been read. */
+  private final Set<Class<?>> unreadTypes = new HashSet<>();
+
+  private long pendingBytes;
   private boolean isScheduled;
 
   FieldLossCheck(ObjectDatabase database, Transaction transaction) {
-    this.database = database;
-    this.transaction = transaction;
-    changes = createChanges();
-  }
-
-  /** Returns the empty changes of one write. */
-  RecordChanges createChanges() {
-    long snapshotTid = transaction.getSnapshotTid();
-    return new RecordChanges(
-        snapshotTid,
-        readRecords,
-        origins,
+    this(
+        transaction.getSnapshotTid(),
         source -> {
           // A snapshot of its own lacks this transaction's writes, and adds no read check.
           try (ObjectSnapshot separate =
@@ -37,28 +69,58 @@ final class FieldLossCheck {
                   database, ObjectSnapshot.beginSeparateRead(database.getClient(), transaction))) {
             return source.isUnchanged(separate);
           }
-        });
+        },
+        transaction::beforeCommit);
+  }
+
+  /** Creates the check of one encoding outside any transaction, where no instance is outdated. */
+  FieldLossCheck() {
+    this(0, _ -> true, _ -> {});
+  }
+
+  private FieldLossCheck(
+      long snapshotTid,
+      Predicate<ValueSource> unchangedSourceTest,
+      Consumer<Runnable> commitHookRegistrar) {
+    this.snapshotTid = snapshotTid;
+    this.unchangedSourceTest = unchangedSourceTest;
+    this.commitHookRegistrar = commitHookRegistrar;
+  }
+
+  /** Notes that the application may get {@code value} from this transaction. */
+  void recordRead(Decoded value) {
+    recordSeen(value.unknownFields());
+    readRecords.addValue(value, !seenFields.isEmpty());
   }
 
   /**
-   * Adds the {@code writeChanges} of a write of {@code sizeBytes} over {@code previous}, in the
-   * object or map {@code targetOid}.
+   * Returns the result of {@code encoder}, which encodes the replacement of {@code previous}.
+   *
+   * @throws SchemaException if that write could lose unknown fields; it then counts as no write
    */
-  void recordWrite(
-      long targetOid, RecordChanges writeChanges, int sizeBytes, @Nullable Decoded previous) {
-    int totalBytes = sizeBytes + (previous == null ? 0 : previous.sizeBytes());
-    changes.addChanges(writeChanges, totalBytes);
-    origins.addOrigins(writeChanges.computeOrigins(targetOid), totalBytes);
-    scheduleCheck(previous);
+  Encoded encodeWrite(@Nullable Decoded previous, Function<RecordChanges, Encoded> encoder) {
+    if (previous != null) {
+      recordSeen(previous.unknownFields());
+    }
+    RecordChanges changes = new RecordChanges(previous, snapshotTid, !seenFields.isEmpty());
+    Encoded encoded = encoder.apply(changes);
+    recordSeen(changes.attachedFields);
+    if (!seenFields.isEmpty()) {
+      checkWrite(changes);
+    }
+    pendingRecords.addAll(changes.plainRecords);
+    pendingBytes += WRITE_OVERHEAD_BYTES + encoded.data().length;
+    if (pendingBytes > MAX_PENDING_BYTES) {
+      classifyPendingRecords();
+    }
+    return encoded;
   }
 
   /** Adds the removal of an object or a map entry with {@code value}. */
   void recordRemoval(Decoded value) {
     if (!value.unknownFields().isEmpty()) {
-      RecordChanges removal = createChanges();
-      removal.removeRecords(value);
-      changes.addChanges(removal, value.sizeBytes());
-      scheduleCheck(value);
+      recordSeen(value.unknownFields());
+      checkWrite(new RecordChanges(value, snapshotTid, true));
     }
   }
 
@@ -73,16 +135,79 @@ final class FieldLossCheck {
     recordRemoval(value);
   }
 
-  /** The check waits for the commit, because a later write may store a removed record again. */
-  private void scheduleCheck(@Nullable Decoded removed) {
-    hasRemovedFields |= removed != null && !removed.unknownFields().isEmpty();
-    if (hasRemovedFields && !isScheduled) {
-      isScheduled = true;
-      transaction.beforeCommit(
-          () -> {
-            isScheduled = false; // A later hook may write.
-            changes.checkNoFieldLost();
-          });
+  private void recordSeen(List<UnknownFields> seen) {
+    for (UnknownFields fields : seen) {
+      seenFields.putIfAbsent(fields.type, fields);
     }
+  }
+
+  /** Applies both rules to one write, and then adds it to the sum that the commit checks. */
+  private void checkWrite(RecordChanges changes) {
+    Map<Class<?>, UnknownFields> dropped = new HashMap<>();
+    changes.addDroppedFields(dropped);
+    for (PlainRecord written : changes.plainRecords) {
+      UnknownFields fields =
+          findFields(written.isReplacement() ? dropped : seenFields, written.type());
+      if (fields != null && !readRecords.containsInstance(written.original())) {
+        throw fields.createAmbiguityException();
+      }
+    }
+    List<UnknownFields> earlier =
+        changes.attachedFields.stream().filter(fields -> fields.isOlderThan(snapshotTid)).toList();
+    checkEarlierFields(earlier, dropped);
+    earlierFields.addAll(earlier);
+    changes.addDroppedFields(droppedFields);
+    if (!droppedFields.isEmpty() && !isScheduled) {
+      isScheduled = true;
+      commitHookRegistrar.accept(this::checkAllWrites);
+    }
+  }
+
+  private void checkAllWrites() {
+    isScheduled = false; // A later hook may write.
+    classifyPendingRecords();
+    for (Class<?> type : unreadTypes) {
+      UnknownFields fields = findFields(droppedFields, type);
+      if (fields != null) {
+        throw fields.createAmbiguityException();
+      }
+    }
+    checkEarlierFields(earlierFields, droppedFields);
+  }
+
+  /** An instance whose source has changed may be an outdated version of a dropped record. */
+  private void checkEarlierFields(
+      List<UnknownFields> written, Map<Class<?>, UnknownFields> droppedByType) {
+    Map<ValueSource, Boolean> isUnchangedBySource = new HashMap<>();
+    for (UnknownFields earlier : written) {
+      if (findFields(droppedByType, earlier.type) != null
+          && !isUnchangedBySource.computeIfAbsent(
+              Objects.requireNonNull(earlier.source), unchangedSourceTest::test)) {
+        droppedByType.values().forEach(earlier::checkContains);
+      }
+    }
+  }
+
+  /** Without unknown fields it skips the lookups, which can only cause a refusal. */
+  private void classifyPendingRecords() {
+    for (PlainRecord written : pendingRecords) {
+      if (!unreadTypes.contains(written.type())
+          && (seenFields.isEmpty() || !readRecords.containsInstance(written.original()))) {
+        unreadTypes.add(written.type());
+      }
+    }
+    pendingRecords.clear();
+    pendingBytes = 0;
+  }
+
+  /** Returns the fields of a record that an instance of {@code type} can replace. */
+  private static @Nullable UnknownFields findFields(
+      Map<Class<?>, UnknownFields> fieldsByType, Class<?> type) {
+    for (UnknownFields fields : fieldsByType.values()) {
+      if (TypeFilter.canReplace(type, fields.type)) {
+        return fields;
+      }
+    }
+    return null;
   }
 }

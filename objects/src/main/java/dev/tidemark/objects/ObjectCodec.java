@@ -52,23 +52,26 @@ final class ObjectCodec {
    * @throws SchemaException if it would not read back equal, or cannot replace {@code previous}
    */
   Encoded encodeObject(Object value, @Nullable Decoded previous) {
-    ReadRecords readRecords = new ReadRecords();
+    FieldLossCheck check = new FieldLossCheck();
     if (previous != null) {
-      readRecords.addValue(previous);
+      check.recordRead(previous);
     }
-    return encodeObject(value, previous, null, new RecordChanges(readRecords));
+    return encodeObject(value, previous, null, check);
   }
 
-  /** Also stores {@code membership}, unless it is null, and fills the empty {@code changes}. */
+  /** Also stores {@code membership}, unless it is null, and adds the write to {@code check}. */
   Encoded encodeObject(
       Object value,
       @Nullable Decoded previous,
       @Nullable Membership membership,
-      RecordChanges changes) {
+      FieldLossCheck check) {
     ObjectHeader header = createHeader(value.getClass(), previous).withMembership(membership);
+    return check.encodeWrite(previous, changes -> writeObject(value, header, changes));
+  }
+
+  private static Encoded writeObject(Object value, ObjectHeader header, RecordChanges changes) {
     return Encoder.encode(
         value,
-        previous,
         true,
         changes,
         encoder -> {

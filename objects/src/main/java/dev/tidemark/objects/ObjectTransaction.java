@@ -224,7 +224,7 @@ public final class ObjectTransaction extends ObjectSnapshot {
   @Override
   Decoded recordRead(Decoded decoded) {
     try (var _ = enterCall()) {
-      fieldLossCheck.readRecords.addValue(decoded);
+      fieldLossCheck.recordRead(decoded);
       return super.recordRead(decoded);
     }
   }
@@ -248,23 +248,19 @@ public final class ObjectTransaction extends ObjectSnapshot {
   }
 
   void createAt(long oid, Object value, @Nullable Membership membership) {
-    RecordChanges changes = fieldLossCheck.createChanges();
-    Encoded encoded = database.codec.encodeObject(value, null, membership, changes);
+    Encoded encoded = database.codec.encodeObject(value, null, membership, fieldLossCheck);
     writtenObjectBytes += encoded.data().length;
     guard.runTypedWrite(
         () -> transaction.create(oid, encoded.data(), References.of(encoded.referencedOids())));
-    fieldLossCheck.recordWrite(oid, changes, encoded.data().length, null);
     writeCount++;
   }
 
   void storeAt(
       long oid, Object value, @Nullable Decoded previous, @Nullable Membership membership) {
-    RecordChanges changes = fieldLossCheck.createChanges();
-    Encoded encoded = database.codec.encodeObject(value, previous, membership, changes);
+    Encoded encoded = database.codec.encodeObject(value, previous, membership, fieldLossCheck);
     writtenObjectBytes += encoded.data().length;
     guard.runTypedWrite(
         () -> transaction.store(oid, encoded.data(), References.of(encoded.referencedOids())));
-    fieldLossCheck.recordWrite(oid, changes, encoded.data().length, previous);
     writeCount++;
   }
 

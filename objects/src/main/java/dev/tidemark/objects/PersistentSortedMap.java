@@ -439,10 +439,10 @@ public final class PersistentSortedMap<K, V> {
         previous == null || !valueCodec.needsPreviousEntry()
             ? null
             : valueCodec.decode(handle, previous);
-    RecordChanges changes = transaction.fieldLossCheck.createChanges();
-    Encoded encoded = valueCodec.encode(Objects.requireNonNull(value, "value"), replaced, changes);
-    transaction.fieldLossCheck.recordWrite(
-        handle.rootOid(), changes, encoded.data().length, replaced);
+    Objects.requireNonNull(value, "value");
+    Encoded encoded =
+        transaction.fieldLossCheck.encodeWrite(
+            replaced, changes -> valueCodec.encode(value, changes));
     long[] valueOids = encoded.referencedOids();
     long[] keyOids = key.referencedOids();
     long[] oids = Arrays.copyOf(valueOids, valueOids.length + keyOids.length);

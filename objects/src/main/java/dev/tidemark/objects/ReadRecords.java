@@ -2,8 +2,8 @@ package dev.tidemark.objects;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -14,22 +14,29 @@ import org.jspecify.annotations.Nullable;
  * thread uses it at a time.
  */
 final class ReadRecords {
-  private static final int MAX_PENDING_BYTES = 256 << 10;
+  private static final int MAX_PENDING_BYTES = 4 << 20;
   private static final int VALUE_OVERHEAD_BYTES = 64;
 
   /** The values that have not been traversed yet. Most transactions never need that. */
-  private final List<Decoded> pendingValues = new ArrayList<>(0);
+  private final Deque<Decoded> pendingValues = new ArrayDeque<>(4);
 
   private long pendingBytes;
 
   /** A weak identity set, created on first use. */
   private @Nullable Cache<Object, Boolean> instances;
 
-  void addValue(Decoded decoded) {
+  /**
+   * Adds the records inside {@code decoded}. Unless {@code keepsAll}, it forgets the oldest values
+   * beyond {@link #MAX_PENDING_BYTES}, whose records then count as new instances.
+   */
+  void addValue(Decoded decoded, boolean keepsAll) {
     pendingValues.add(decoded);
     pendingBytes += VALUE_OVERHEAD_BYTES + decoded.sizeBytes();
-    if (pendingBytes > MAX_PENDING_BYTES) {
+    if (keepsAll && pendingBytes > MAX_PENDING_BYTES) {
       var _ = traversePendingValues();
+    }
+    while (pendingBytes > MAX_PENDING_BYTES && pendingValues.size() > 1) {
+      pendingBytes -= VALUE_OVERHEAD_BYTES + pendingValues.remove().sizeBytes();
     }
   }
 

@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import java.lang.reflect.RecordComponent;
 import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,11 +15,10 @@ import org.jspecify.annotations.Nullable;
  * The stored fields of one record instance that its Java type lacks, because another code version
  * wrote them. They follow the decoded instance wherever the application stores it.
  *
- * <p>A new instance that replaces a nested record or a map value may be its modified copy or a
- * different record. If the replaced one has unknown fields, the write is refused unless the two are
- * equal, or {@link #copyFields} or {@link #clearFields} says which it is. The same applies to
- * another subtype of a sealed interface, and to a removal or move and an addition in one
- * transaction.
+ * <p>A new instance may be a modified copy of such a record or a different record. So a transaction
+ * that has seen one refuses a new instance of its type, or of another subtype of its sealed
+ * interface, unless {@link #copyFields} or {@link #clearFields} says which it is. The replacement of
+ * a whole object or of an equal record needs neither.
  */
 public final class UnknownFields {
   /** A record has no room for the fields, so a weak identity map attaches them. */
@@ -28,6 +28,9 @@ public final class UnknownFields {
   /** The decoded records whose constructor discarded a nested record with these fields. */
   private static final Cache<Object, UnknownFields> DETACHED_BY_PARENT =
       Caffeine.newBuilder().weakKeys().build();
+
+  /** Stands for several values of one field. No CBOR is empty. */
+  private static final Bytes DIFFERENT_VALUES = new Bytes(new byte[0]);
 
   final Class<?> type;
 
@@ -153,6 +156,16 @@ public final class UnknownFields {
         && stored.values.equals(values);
   }
 
+  /** Returns fields that an instance contains only if it contains these and {@code other}. */
+  UnknownFields mergeValues(UnknownFields other) {
+    Map<String, Bytes> merged = new LinkedHashMap<>(values);
+    other.values.forEach(
+        (name, value) ->
+            merged.merge(
+                name, value, (first, second) -> first.equals(second) ? first : DIFFERENT_VALUES));
+    return new UnknownFields(type, merged, source, null);
+  }
+
   /** Returns whether the stored fields may have changed before the snapshot {@code snapshotTid}. */
   boolean isOlderThan(long snapshotTid) {
     return source != null && source.isOlderThan(snapshotTid);
@@ -172,7 +185,7 @@ public final class UnknownFields {
 
   SchemaException createAmbiguityException() {
     return new SchemaException(
-        "The transaction replaces, moves or removes a %s with the stored fields %s, which this code version lacks, and it is unknown whether a new instance that it writes is the same record. Store UnknownFields.copyFields(original, modified) if it is, with an original from this transaction, and UnknownFields.clearFields(value) if it is not; or list obsolete fields in @StoredType(removedFields)"
+        "The transaction reads, replaces or removes a %s with the stored fields %s, which this code version lacks, and it is unknown whether a new instance that it writes is the same record. Store UnknownFields.copyFields(original, modified) if it is, with an original from this transaction, and UnknownFields.clearFields(value) if it is not; or list obsolete fields in @StoredType(removedFields)"
             .formatted(type.getName(), values.keySet()));
   }
 

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.objects.ObjectDatabase.Action;
-import dev.tidemark.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -223,7 +222,6 @@ class FieldLossTest {
   }
 
   @Test
-  @ExpectedFailure(bug = 159, message = "the fields of a copy beside its original")
   void modifiedCopyBesideItsUnmovedOriginalKeepsFieldsOrIsRefused() {
     Ref<Old.Issue> issue = createWithNewCode(new Issue(List.of(TIDE)));
     Old.Draft modified = new Old.Draft("High tide");
@@ -241,7 +239,7 @@ class FieldLossTest {
   }
 
   @Test
-  void recordMovesBetweenListsButNotInsideOne() {
+  void insertionBesideRecordsFromAnEarlierTransactionNeedsClearFields() {
     List<Issue> issues = List.of(new Issue(List.of(TIDE)), new Issue(List.of(GALE)));
     Ref<Old.Page> page = createWithNewCode(new Page(Optional.empty(), issues, Map.of()));
     List<Old.Issue> oldIssues = readWithOldCode(page).issues();
@@ -249,8 +247,10 @@ class FieldLossTest {
     Old.Article gale = oldIssues.getLast().articles().getFirst();
     Old.Article fog = new Old.Draft("Fog");
     assertRefused(tx -> tx.set(page, createPage(List.of(List.of(fog), List.of(gale, tide)))));
+    assertRefused(tx -> tx.set(page, createPage(List.of(List.of(gale), List.of(fog, tide)))));
+    Old.Article other = clearFields(new Old.Draft("Fog"));
     oldCode.run(
-        tx -> tx.set(page, createPage(List.of(List.of(gale), List.of(fog, tide), List.of(fog)))));
+        tx -> tx.set(page, createPage(List.of(List.of(gale), List.of(other, tide), List.of(other)))));
     Draft storedFog = new Draft("Fog", null);
     assertThat(((Page) readWithNewCode(page)).issues())
         .map(Issue::articles)
@@ -258,7 +258,7 @@ class FieldLossTest {
   }
 
   @Test
-  void secondWriteOfACopyInItsPositionIsNoRemoval() {
+  void secondWriteOfACopyKeepsItsFields() {
     Ref<Old.Issue> issue = createWithNewCode(new Issue(List.of(TIDE)));
     oldCode.execute(
         tx -> {
@@ -266,7 +266,7 @@ class FieldLossTest {
               copyFields((Record) tx.get(issue).articles().getFirst(), new Old.Draft("Ebb"));
           Old.Article appended = oldMap.get(tx, 2).orElseThrow();
           tx.set(issue, new Old.Issue(List.of(edited, appended)));
-          tx.set(issue, new Old.Issue(List.of(edited, appended, new Old.Draft("Fog"))));
+          tx.set(issue, new Old.Issue(List.of(edited, appended, clearFields(new Old.Draft("Fog")))));
         });
     oldCode.execute(
         tx -> {
@@ -278,7 +278,7 @@ class FieldLossTest {
               1,
               copyFields((Record) oldMap.get(tx, 1).orElseThrow(), new Old.Draft("High tide")));
           oldMap.put(tx, 1, copyFields(edited, new Old.Draft("Ebb")));
-          oldMap.put(tx, 3, new Old.Draft("Fog"));
+          oldMap.put(tx, 3, clearFields(new Old.Draft("Fog")));
         });
     List<Article> expected = List.of(new Draft("Ebb", "print"), GALE, new Draft("Fog", null));
     assertThat(readWithNewCode(issue)).isEqualTo(new Issue(expected));
