@@ -1,4 +1,4 @@
-# Bug 67: a time-zone update makes an object unreadable (open)
+# Bug 67: a time-zone update made an object unreadable
 
 **Found by** an independent model-written test of the documented limits.
 
@@ -12,11 +12,15 @@
 - 9b89ba51 returned the stored local time with the offset as its zone. That was a wrong answer in place of an error
   ([bug 116](bug-116-zone-replaced-by-offset.md)), and was undone.
 
-**Why it stays.** A read must give an equal value or an error. An equal value has the stored local time, offset and zone ID. Every
+**Why a `ZonedDateTime` must throw.** A read must give an equal value or an error. An equal value has the stored local time, offset and zone ID. Every
 public factory validates the offset against the zone's rules, `ZoneId` is sealed, and a provider cannot register an ID twice. So only
-deserialization creates one. The error now names the cause, and the remedy: a `String` component reads the stored text.
+deserialization creates one.
 
 A format change does not help: the stored text is already complete, and the obstacle is the construction of the Java value. The private constructor needs
 `--add-opens` in the application's JVM, or the deprecated `Unsafe`. Refusing future dates at the write would break programs of 0.2, and updates also correct past offsets.
 
-**Test.** Expected failure: `ZoneUpdateTest.offsetOfEarlierRulesIsKept`.
+**Fix.** `ZonedTimestamp` holds the local time, the offset and the zone's ID as text, and consults the rules only when the application asks for one of the two
+resolutions. It has the stored text of a `ZonedDateTime`, so changing the component is the whole remedy, which the error names. A `ZoneId` component would not do:
+a server with an older database cannot create the ID of a new zone, which was a second way to the same failure.
+
+**Test.** `ZoneUpdateTest`.

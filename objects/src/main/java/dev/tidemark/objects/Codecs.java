@@ -103,6 +103,6 @@ final class Codecs {
   private static SchemaException createUnsupportedTypeException(Type type) {
     return new SchemaException(
         type.getTypeName()
-            + " cannot be stored. Use an immutable type: a record, a sealed interface of records, an enum, Ref, List, Set, Map, Optional, Bytes, String, a primitive, Instant, LocalDate, LocalTime, LocalDateTime, OffsetDateTime, ZonedDateTime, Duration, UUID, URI, Locale, BigDecimal or BigInteger; or set @StoredField(converter). A generic record can only be a component, with its type arguments");
+            + " cannot be stored. Use an immutable type: a record, a sealed interface of records, an enum, Ref, List, Set, Map, Optional, Bytes, String, a primitive, Instant, LocalDate, LocalTime, LocalDateTime, OffsetDateTime, ZonedDateTime, ZonedTimestamp, Duration, UUID, URI, Locale, BigDecimal or BigInteger; or set @StoredField(converter). A generic record can only be a component, with its type arguments");
   }
 }

@@ -141,7 +141,8 @@ sealed interface EntryValueCodec {
       long oid = entry.referencedOids()[0];
       return Encoder.encode(
               entry,
-false, new RecordChanges(null, 0, false),
+              false,
+              new RecordChanges(null, 0, false),
               encoder -> encoder.writeReference(oid))
           .data();
     }

@@ -9,9 +9,8 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
-import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
-import java.time.format.DateTimeFormatter;
+import java.time.zone.ZoneRulesException;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -169,6 +168,7 @@ record ScalarCodec(
             LocalTime.class, LocalTime::parse,
             LocalDateTime.class, LocalDateTime::parse,
             OffsetDateTime.class, OffsetDateTime::parse,
+            ZonedTimestamp.class, ZonedTimestamp::parse,
             Duration.class, Duration::parse,
             UUID.class, UUID::fromString,
             BigDecimal.class, BigDecimal::new,
@@ -190,13 +190,20 @@ record ScalarCodec(
 
   /** No public factory creates an instance whose offset contradicts the rules of its zone. */
   private static ZonedDateTime parseStoredZonedTime(String text) {
-    ZonedDateTime value = ZonedDateTime.parse(text);
-    if (!value
-        .getOffset()
-        .equals(ZoneOffset.from(DateTimeFormatter.ISO_ZONED_DATE_TIME.parse(text)))) {
+    ZonedTimestamp stored = ZonedTimestamp.parse(text);
+    ZonedDateTime value;
+    try {
+      value = stored.resolveLocalTime();
+    } catch (ZoneRulesException e) {
       throw new SchemaException(
-          "the time-zone database contradicts the offset of \"%s\": that instant is now %s. Declare it as a String, and store the text with the intended local time and offset"
-              .formatted(text, value));
+          "the time-zone database lacks the zone of \"%s\". Declare it as a ZonedTimestamp"
+              .formatted(text),
+          e);
+    }
+    if (!ZonedTimestamp.from(value).equals(stored)) {
+      throw new SchemaException(
+          "the time-zone database contradicts the offset of \"%s\": that instant is now %s. Declare it as a ZonedTimestamp"
+              .formatted(text, stored.resolveInstant()));
     }
     return value;
   }

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A new instance may be a modified copy of such a record or a different record. So a transaction
  * that has seen one refuses a new instance of its type, or of another subtype of its sealed
- * interface, unless {@link #copyFields} or {@link #clearFields} says which it is. The replacement of
- * a whole object or of an equal record needs neither.
+ * interface, unless {@link #copyFields} or {@link #clearFields} says which it is. The replacement
+ * of a whole object or of an equal record needs neither.
  */
 public final class UnknownFields {
   /** A record has no room for the fields, so a weak identity map attaches them. */

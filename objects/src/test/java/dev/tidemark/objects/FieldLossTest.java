@@ -250,7 +250,8 @@ class FieldLossTest {
     assertRefused(tx -> tx.set(page, createPage(List.of(List.of(gale), List.of(fog, tide)))));
     Old.Article other = clearFields(new Old.Draft("Fog"));
     oldCode.run(
-        tx -> tx.set(page, createPage(List.of(List.of(gale), List.of(other, tide), List.of(other)))));
+        tx ->
+            tx.set(page, createPage(List.of(List.of(gale), List.of(other, tide), List.of(other)))));
     Draft storedFog = new Draft("Fog", null);
     assertThat(((Page) readWithNewCode(page)).issues())
         .map(Issue::articles)
@@ -266,7 +267,8 @@ class FieldLossTest {
               copyFields((Record) tx.get(issue).articles().getFirst(), new Old.Draft("Ebb"));
           Old.Article appended = oldMap.get(tx, 2).orElseThrow();
           tx.set(issue, new Old.Issue(List.of(edited, appended)));
-          tx.set(issue, new Old.Issue(List.of(edited, appended, clearFields(new Old.Draft("Fog")))));
+          tx.set(
+              issue, new Old.Issue(List.of(edited, appended, clearFields(new Old.Draft("Fog")))));
         });
     oldCode.execute(
         tx -> {

@@ -70,7 +70,8 @@ class NewInstanceTest {
           .hasMessageContainingAll("license", "copyFields", "clearFields");
       assertThat(editPage(isSet, isReversed, (live, _) -> edit.apply(live, clearFields(fog))))
           .containsExactlyInAnyOrder(TIDE, new Current.Draft("Fog", null));
-      assertThat(editPage(isSet, isReversed, (live, tide) -> edit.apply(live, copyFields(tide, fog))))
+      assertThat(
+              editPage(isSet, isReversed, (live, tide) -> edit.apply(live, copyFields(tide, fog))))
           .containsExactlyInAnyOrder(TIDE, new Current.Draft("Fog", "print"));
     }
   }
@@ -120,7 +121,8 @@ class NewInstanceTest {
                 : new Current.Page(List.of(LIVE), Set.of()));
     oldCode.execute(
         tx -> {
-          Section live = (isSet ? tx.get(page).unordered() : tx.get(page).listed()).iterator().next();
+          Section live =
+              (isSet ? tx.get(page).unordered() : tx.get(page).listed()).iterator().next();
           List<Section> edited = edit.apply(live, live.drafts().getFirst());
           List<Section> sections = isReversed ? edited.reversed() : edited;
           tx.set(

@@ -200,7 +200,10 @@ class SchemaEvolutionTest {
         rewriteWithOldCode(
             old ->
                 old.withCredits(
-                    List.of(UnknownFields.clearFields(new OldByline("Cy")), old.credits().get(0), old.credits().get(1))));
+                    List.of(
+                        UnknownFields.clearFields(new OldByline("Cy")),
+                        old.credits().get(0),
+                        old.credits().get(1))));
     assertThat(((NewStory) NEW.decodeObject(1, longer.data()).value()).credits())
         .containsExactly(new NewByline("Cy", null), ANN, BOB);
   }

@@ -86,7 +86,10 @@ class UnknownFieldsTest {
     Decoded stored = decodeWithOldCode(ARTICLE);
     OldArticle old = (OldArticle) stored.value();
     OldArticle extended =
-        new OldArticle(old.author(), List.of(old.editors().getFirst(), UnknownFields.clearFields(new OldPerson("Cy", null))));
+        new OldArticle(
+            old.author(),
+            List.of(
+                old.editors().getFirst(), UnknownFields.clearFields(new OldPerson("Cy", null))));
     Decoded mixed = OLD.decodeObject(1, OLD.encodeObject(extended, stored).data());
     OldArticle current = (OldArticle) mixed.value();
     OldArticle shortened = new OldArticle(current.author(), current.editors().subList(1, 2));

@@ -3,10 +3,11 @@ package dev.tidemark.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.testing.ExpectedFailure;
+import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -14,12 +15,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** A {@code ZonedDateTime} whose zone's rules have changed reads back equal, or throws. */
+/** After its zone's rules have changed, a time reads back equal, or throws with the remedy. */
 class ZoneUpdateTest {
   record Meeting(ZonedDateTime start) {}
 
   @StoredType(name = "Meeting")
   record MeetingText(String start) {}
+
+  @StoredType(name = "Meeting")
+  record StableMeeting(ZonedTimestamp start) {}
 
   record Schedule(Set<ZonedDateTime> starts) {}
 
@@ -37,15 +41,46 @@ class ZoneUpdateTest {
   }
 
   @ParameterizedTest
-  @ExpectedFailure(bug = 67, message = CAUSE)
   @MethodSource("listContradictedTimes")
   void offsetOfEarlierRulesIsKept(OffsetDateTime time, ZoneId zone) {
-    Meeting meeting = convertRecord(new MeetingText(time + "[" + zone + "]"), Meeting.class);
-    assertThat(meeting.start().toOffsetDateTime().toString()).isEqualTo(time.toString());
-    assertThat(meeting.start().getZone()).isEqualTo(zone);
-    assertThat(convertRecord(meeting, Meeting.class)).isEqualTo(meeting);
-    assertThat(convertRecord(new Meeting(meeting.start()), MeetingText.class))
-        .isEqualTo(new MeetingText(time + "[" + zone + "]"));
+    MeetingText stored = new MeetingText(time + "[" + zone + "]");
+    StableMeeting meeting = convertRecord(stored, StableMeeting.class);
+    assertThat(meeting.start().getLocalDateTime()).isEqualTo(time.toLocalDateTime());
+    assertThat(meeting.start().getOffset()).isEqualTo(time.getOffset());
+    assertThat(meeting.start().getZoneId()).isEqualTo(zone.getId());
+    assertThat(convertRecord(meeting, StableMeeting.class)).isEqualTo(meeting);
+    assertThat(convertRecord(meeting, MeetingText.class)).isEqualTo(stored);
+  }
+
+  @Test
+  void applicationChoosesBetweenTheLocalTimeAndTheInstant() {
+    ZonedTimestamp start = ZonedTimestamp.parse("2025-06-01T09:00+06:00[Asia/Almaty]");
+    assertThat(start.resolveLocalTime()).hasToString("2025-06-01T09:00+05:00[Asia/Almaty]");
+    assertThat(start.resolveInstant()).hasToString("2025-06-01T08:00+05:00[Asia/Almaty]");
+    assertThat(start.toInstant()).hasToString("2025-06-01T03:00:00Z");
+  }
+
+  @Test
+  void zoneOfALaterDatabaseIsKept() {
+    MeetingText stored = new MeetingText("2030-06-01T09:00-03:00[America/New_Zone]");
+    assertThat(convertRecord(convertRecord(stored, StableMeeting.class), MeetingText.class))
+        .isEqualTo(stored);
+    assertThatThrownBy(() -> convertRecord(stored, Meeting.class))
+        .hasMessageContainingAll("lacks the zone", "Declare it as a ZonedTimestamp");
+  }
+
+  @Test
+  void componentChangesBetweenBothTypes() {
+    // The second 02:30 of Berlin's autumn differs from the first only in its offset.
+    Instant instant = Instant.parse("2020-10-25T01:30:00Z");
+    Set<String> zoneIds = new HashSet<>(ZoneId.getAvailableZoneIds());
+    zoneIds.addAll(List.of("Z", "+05:30", "-00:19:32", "UT", "GMT+01:00"));
+    for (String zoneId : zoneIds) {
+      Meeting meeting = new Meeting(instant.atZone(ZoneId.of(zoneId)));
+      StableMeeting stable = convertRecord(meeting, StableMeeting.class);
+      assertThat(stable.start()).isEqualTo(ZonedTimestamp.from(meeting.start()));
+      assertThat(convertRecord(stable, Meeting.class)).isEqualTo(meeting);
+    }
   }
 
   @ParameterizedTest
@@ -54,7 +89,7 @@ class ZoneUpdateTest {
     String text = time + "[" + zone + "]";
     assertThatThrownBy(() -> convertRecord(new MeetingText(text), Meeting.class))
         .isInstanceOf(SchemaException.class)
-        .hasMessageContainingAll(CAUSE, text, "Declare it as a String");
+        .hasMessageContainingAll(CAUSE, text, "Declare it as a ZonedTimestamp");
   }
 
   @Test
@@ -64,7 +99,7 @@ class ZoneUpdateTest {
             Set.of("2030-06-01T09:00+06:00[Asia/Almaty]", "2030-06-01T09:00+06:00[Asia/Qostanay]"));
     assertThatThrownBy(() -> convertRecord(stored, Schedule.class))
         .isInstanceOf(SchemaException.class)
-        .hasMessageContainingAll(CAUSE, "Declare it as a String");
+        .hasMessageContainingAll(CAUSE, "Declare it as a ZonedTimestamp");
   }
 
   @Test
