@@ -433,6 +433,21 @@ class CommitAdmissionTest {
     }
   }
 
+  @Test
+  void checkOfARootCoversEveryKeyAcrossAFailover() {
+    createMap(5_000);
+    for (boolean changed : List.of(false, true)) {
+      Vote check =
+          client.createVote(true, 0, new long[] {ROOT_OID}, createObject(changed ? 2 : 3, 1));
+      if (changed) {
+        client.commit(createPuts(4096, IntStream.of(7)));
+      }
+      server.startNextTerm();
+
+      assertThat(client.call(check)).isInstanceOf(changed ? Message.Conflict.class : Saved.class);
+    }
+  }
+
   private void assertConflictAcrossFailover(Write winner, Write loser) {
     client.commit(createWrite(ROOT_OID, 4096, map -> map.add(new byte[0], 1)));
     Vote earlier = client.createCommit(loser);

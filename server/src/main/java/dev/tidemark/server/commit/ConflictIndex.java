@@ -100,11 +100,11 @@ final class ConflictIndex {
     long floorTid = recentCommits.getFloorTid();
     boolean belowFloor =
         footprint.deletedOids().length > 0 && footprint.vote().snapshotTid() < floorTid;
-    boolean belowKeyFloor =
-        !footprint.maps().isEmpty() && footprint.vote().snapshotTid() < recentKeys.getFloorTid();
+    boolean belowKeyFloor = footprint.vote().snapshotTid() < recentKeys.getFloorTid();
     if (absentTargets.isEmpty()
         && !belowFloor
-        && !belowKeyFloor
+        && (!belowKeyFloor || footprint.maps().isEmpty())
+        && !CheckedRoots.needsNodes(footprint.vote(), store, recentKeys.getFloorTid())
         && footprint.readsVerified()
         && !memberGuard.needsCheck(footprint)
         && !countsNodes) {

@@ -98,7 +98,7 @@ final class DiskValidation {
       }
       validation.readRequiredNodes();
     }
-    return null;
+    return CheckedRoots.findRejection(vote, context, belowKeyFloor);
   }
 
   /** Searches the commits between the snapshot and the floor for a reference that they added. */

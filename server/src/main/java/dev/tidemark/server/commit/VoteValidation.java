@@ -99,7 +99,12 @@ final class VoteValidation {
     }
     for (int index = 0; index < vote.checkedOids().length; index++) {
       long oid = vote.checkedOids()[index];
-      compareRead(oid, vote.checkedTids()[index], Math.abs(store.getCurrentTid(oid)));
+      if (compareRead(oid, vote.checkedTids()[index], Math.abs(store.getCurrentTid(oid)))) {
+        long keyTid = CheckedRoots.findConflictTid(vote, index, store, recentKeys);
+        if (keyTid > vote.snapshotTid()) {
+          addConflict(oid, keyTid);
+        }
+      }
     }
 
     return conflictOids.isEmpty()
