@@ -16,8 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -28,12 +26,11 @@ import org.slf4j.LoggerFactory;
 /** Adds waiting, argument checks and hooks to a {@link WritableSnapshot}. */
 final class BlockingTransaction extends BlockingReadTransaction implements Transaction {
   private static final Logger LOG = LoggerFactory.getLogger(BlockingTransaction.class);
-  private static final long ALLOCATION_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final int MAX_ALLOCATION_ATTEMPTS = 300;
 
   final WritableSnapshot snapshot;
   private final List<Runnable> beforeCommitHooks = new ArrayList<>();
   private final List<LongConsumer> afterCommitHooks = new ArrayList<>();
+  private final NamedVersions namedVersions = new NamedVersions();
   private volatile @Nullable Throwable doomCause;
   private @Nullable RuntimeException commitFailure;
   private @Nullable WriteGuard writeGuard;
@@ -95,6 +92,7 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
       checkData(oid, data);
       snapshot.write(
           oid, readTid == 0 ? Write.CREATE : checkReadTid(readTid), encode(data, references));
+      namedVersions.addVersion(oid, readTid);
       return this;
     }
   }
@@ -113,6 +111,7 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
     try (var _ = enterCall()) {
       checkReplacement(oid);
       snapshot.write(oid, checkReadTid(readTid), null);
+      namedVersions.addVersion(oid, readTid);
       return this;
     }
   }
@@ -183,6 +182,7 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
   public Transaction checkCurrent(long oid, long readTid) {
     try (var _ = enterCall()) {
       snapshot.checkCurrent(oid, checkReadTid(readTid));
+      namedVersions.addVersion(oid, readTid);
       return this;
     }
   }
@@ -375,6 +375,9 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
 
   /** Runs the phase that saves the commit, and then the hooks. */
   private long runFinalPhase(boolean first, Supplier<CompletableFuture<Long>> phase) {
+    // A commit that was sent must not throw an OutOfMemoryError, which means that nothing was
+    // saved.
+    CommitOutcomeUnknownException unknown = new CommitOutcomeUnknownException();
     long tid;
     try {
       tid = runPhase(first, phase);
@@ -383,7 +386,7 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
       if (commitId == null) {
         throw e;
       }
-      commitFailure = createUnknownOutcome(commitId, e);
+      commitFailure = unknown.describeFailure(commitId, e);
       throw commitFailure;
     }
     return runAfterCommitHooks(tid);
@@ -401,25 +404,7 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
   static void linkUnknownOutcome() {
     Error error = new OutOfMemoryError();
     var _ = mayFollowSubmission(error);
-    var _ = createUnknownOutcome(new CommitId(0, 0, 0), error);
-    LockSupport.parkNanos(0);
-  }
-
-  /** Waits for the memory of the exception, for up to {@link #MAX_ALLOCATION_ATTEMPTS}. */
-  private static CommitOutcomeUnknownException createUnknownOutcome(
-      CommitId commitId, Error cause) {
-    for (int attemptCount = 1; ; attemptCount++) {
-      try {
-        var unknown = new CommitOutcomeUnknownException(commitId, "an Error has lost the result");
-        unknown.initCause(cause);
-        return unknown;
-      } catch (OutOfMemoryError e) {
-        if (attemptCount == MAX_ALLOCATION_ATTEMPTS) {
-          throw e;
-        }
-        LockSupport.parkNanos(ALLOCATION_RETRY_NANOS);
-      }
-    }
+    var _ = new CommitOutcomeUnknownException().describeFailure(new CommitId(0, 0, 0), error);
   }
 
   /** Runs one phase to its end. Any failure ends the transaction. */
@@ -434,7 +419,7 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
         throw new TidemarkException("The transaction is doomed; nothing was saved", doomCause);
       }
       checkUnguardedMembers();
-      return Futures.awaitUninterruptibly(phase.get());
+      return awaitPhase(phase);
     } catch (Throwable e) {
       commitFailure =
           e instanceof RuntimeException failure
@@ -442,6 +427,14 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
               : new TidemarkException("The commit failed with an Error", e);
       close();
       throw e;
+    }
+  }
+
+  private long awaitPhase(Supplier<CompletableFuture<Long>> phase) {
+    try {
+      return Futures.awaitUninterruptibly(phase.get());
+    } catch (ConflictException conflict) {
+      throw namedVersions.classifyConflict(conflict, core);
     }
   }
 

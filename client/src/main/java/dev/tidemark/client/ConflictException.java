@@ -4,7 +4,7 @@ package dev.tidemark.client;
  * Another commit changed an object that the transaction wrote or checked, deleted one to which it
  * added a reference, or added a reference to one that it deleted. Nothing was saved.
  */
-public final class ConflictException extends TidemarkException {
+public sealed class ConflictException extends TidemarkException permits StaleVersionException {
   private static final int MAX_NAMED_OBJECTS = 8;
 
   private final long snapshotTid;
@@ -12,7 +12,11 @@ public final class ConflictException extends TidemarkException {
   private final long[] currentTids;
 
   public ConflictException(long snapshotTid, long[] oids, long[] currentTids) {
-    super(formatMessage(snapshotTid, oids, currentTids));
+    this(formatMessage(snapshotTid, oids, currentTids), snapshotTid, oids, currentTids);
+  }
+
+  ConflictException(String message, long snapshotTid, long[] oids, long[] currentTids) {
+    super(message);
     this.snapshotTid = snapshotTid;
     this.oids = oids.clone();
     this.currentTids = currentTids.clone();

@@ -81,12 +81,15 @@ public interface Transaction extends ReadTransaction {
    * Makes the commit or vote conflict if the object changed after the snapshot. A {@link #commit}
    * without writes takes effect at its snapshot, where this check always holds.
    *
-   * <p>The root of a map is only its top node, which a write in another node does not change.
-   * {@link MapWriter#checkCurrent} checks keys.
+   * <p>A check of a map's root covers all its keys. {@link MapWriter#checkCurrent} checks some.
    */
   Transaction checkCurrent(long oid);
 
-  /** Makes the commit conflict unless the object's current version starts at {@code readTid}. */
+  /**
+   * Makes the commit conflict unless the object's current version starts at {@code readTid}. If it
+   * did not even at the snapshot, that is a {@link StaleVersionException}. No TID identifies the
+   * state of a map with several nodes, so the commit is refused for the root of one.
+   */
   Transaction checkCurrent(long oid, long readTid);
 
   /**
@@ -142,6 +145,7 @@ public interface Transaction extends ReadTransaction {
    * returns the snapshot's TID.
    *
    * @throws ConflictException if another commit changed a written or checked object
+   * @throws StaleVersionException a conflict that no retry avoids: a {@code readTid} is stale
    * @throws RefusedException if it adds a reference to an object that does not exist
    * @throws UnavailableException if the commit was definitely not saved
    * @throws CommitOutcomeUnknownException if no server told the outcome within {@code

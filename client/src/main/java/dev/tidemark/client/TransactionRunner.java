@@ -90,6 +90,9 @@ final class TransactionRunner {
         if (transaction != null) {
           transaction.checkRepeatable(e);
         }
+        if (e instanceof StaleVersionException) {
+          throw e;
+        }
         countRetryOrThrow(e);
         // An attempt that outlasts its reservation only stalls the other writers.
         reservable &=

@@ -11,13 +11,18 @@ import dev.tidemark.client.ConflictException;
 import dev.tidemark.client.Isolation;
 import dev.tidemark.client.MapHandle;
 import dev.tidemark.client.NodeCache;
+import dev.tidemark.client.RefusedException;
+import dev.tidemark.client.StaleVersionException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.testkit.EmbeddedServer;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each stated condition is checked, whatever else the transaction does with its object. */
@@ -44,6 +49,97 @@ class ConditionsTest {
       first.commit();
       assertThatThrownBy(second::commit).isInstanceOf(ConflictException.class);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false"})
+  void checkOfARootCoversEveryKey(boolean uncached, boolean serializable) {
+    MapHandle handle = createLargeMap(uncached);
+    for (boolean changed : List.of(false, true)) {
+      try (Transaction checking = client.begin()) {
+        if (serializable) {
+          checking.setIsolation(Isolation.SERIALIZABLE).load(handle.rootOid());
+        } else {
+          checking.checkCurrent(handle.rootOid());
+        }
+        checking.create(new byte[1]);
+        if (changed) {
+          client.run(
+              tx -> {
+                tx.openMap(handle, NodeCache.NONE).add(new byte[] {5}, 1);
+              });
+          assertThatThrownBy(checking::commit).isInstanceOf(ConflictException.class);
+        } else {
+          checking.commit();
+        }
+      }
+    }
+  }
+
+  @Test
+  void checkOfARootAgainstATidIsRefusedForAMapWithSeveralNodes() {
+    long rootOid = createLargeMap(false).rootOid();
+    assertThatThrownBy(() -> client.run(tx -> tx.checkCurrent(rootOid, tx.getStartTid(rootOid))))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("several nodes");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"check", "store", "delete", "never existed", "unissued"})
+  void staleVersionIsNotRetried(String condition) {
+    long oid = createText(client, "original");
+    long formTid = client.read(transaction -> transaction.getStartTid(oid));
+    storeText(client, oid, "first edit");
+    byte[] data = encode("stale edit");
+    AtomicInteger attemptCount = new AtomicInteger();
+
+    assertThatThrownBy(
+            () ->
+                client.run(
+                    transaction -> {
+                      attemptCount.incrementAndGet();
+                      return switch (condition) {
+                        case "check" -> transaction.checkCurrent(oid, formTid).store(oid, data);
+                        case "store" -> transaction.storeIfCurrent(oid, formTid, data);
+                        case "delete" -> transaction.deleteIfCurrent(oid, formTid);
+                        case "never existed" -> transaction.storeIfCurrent(oid, 0, data);
+                        default -> transaction.checkCurrent(oid, 2 * formTid).store(oid, data);
+                      };
+                    }))
+        .isInstanceOfSatisfying(
+            StaleVersionException.class, stale -> assertThat(stale.getOid()).isEqualTo(oid));
+    assertThat(attemptCount).hasValue(1);
+    assertThat(readLatestText(client, oid)).isEqualTo("first edit");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void versionThatChangesAfterTheSnapshotIsRetried(boolean namesNewVersion) {
+    long oid = createText(client, "original");
+    AtomicLong concurrentTid = new AtomicLong();
+    client.run(
+        transaction -> {
+          long readTid = transaction.getStartTid(oid);
+          if (concurrentTid.get() == 0) {
+            concurrentTid.set(storeText(client, oid, "concurrent"));
+          }
+          return transaction
+              .checkCurrent(oid, namesNewVersion ? concurrentTid.get() : readTid)
+              .store(oid, encode("retried"));
+        });
+    assertThat(readLatestText(client, oid)).isEqualTo("retried");
+  }
+
+  private MapHandle createLargeMap(boolean uncached) {
+    return client.run(
+        transaction -> {
+          MapHandle handle =
+              uncached ? transaction.createUncachedMap(256) : transaction.createMap(256);
+          for (int key = 0; key < 100; key++) {
+            transaction.openMap(handle, NodeCache.NONE).add(new byte[] {(byte) key}, 1);
+          }
+          return handle;
+        });
   }
 
   @Test
