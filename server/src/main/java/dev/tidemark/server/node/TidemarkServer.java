@@ -13,6 +13,7 @@ import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
+import dev.tidemark.server.state.FormatLevels;
 import dev.tidemark.storage.segment.Libc;
 import dev.tidemark.storage.segment.SpaceReserve;
 import dev.tidemark.transport.Addresses;
@@ -56,6 +57,11 @@ public final class TidemarkServer implements AutoCloseable {
     default InstantSource getClock() {
       return InstantSource.system();
     }
+
+    /** Returns the highest format level that the server is to support. */
+    default int getMaxFormatLevel() {
+      return FormatLevels.MAX;
+    }
   }
 
   private static final Duration DISK_SPACE_INTERVAL = Duration.ofMillis(20);
@@ -88,7 +94,8 @@ public final class TidemarkServer implements AutoCloseable {
         new PortAccess(
             config.get(Settings.DATABASE_ID), credentials, config.get(Settings.INSECURE));
     try {
-      DataDirectory directory = resources.add(DataDirectory.open(config));
+      DataDirectory directory =
+          resources.add(DataDirectory.open(config, interceptor.getMaxFormatLevel()));
       if (credentials != null && directory.getClusterKind() != ClusterKind.STANDALONE) {
         checkCertificate(
             () ->
