@@ -24,7 +24,11 @@ import org.jspecify.annotations.Nullable;
 final class BlockingClient implements TidemarkClient {
   /** The settings that only the blocking layer needs. */
   record Options(
-      Isolation isolation, Duration retryTimeout, boolean reservations, long cacheSizeBytes) {}
+      Isolation isolation,
+      Priority priority,
+      Duration retryTimeout,
+      boolean reservations,
+      long cacheSizeBytes) {}
 
   private final ClientCore core;
   private final Options options;
@@ -208,6 +212,7 @@ final class BlockingClient implements TidemarkClient {
   private BlockingTransaction openTransaction(CompletableFuture<SnapshotPoint> point) {
     WritableSnapshot snapshot = core.openTransaction(Futures.await(point));
     snapshot.setSerializable(options.isolation() == Isolation.SERIALIZABLE);
+    snapshot.setBatch(options.priority() == Priority.BATCH);
     return new BlockingTransaction(core, snapshot);
   }
 

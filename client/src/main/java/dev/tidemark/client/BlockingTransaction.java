@@ -204,6 +204,14 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
   }
 
   @Override
+  public Transaction setPriority(Priority priority) {
+    try (var _ = enterCall()) {
+      snapshot.setBatch(priority == Priority.BATCH);
+      return this;
+    }
+  }
+
+  @Override
   public Transaction setLabel(String label) {
     try (var _ = enterCall()) {
       snapshot.setLabel(label);

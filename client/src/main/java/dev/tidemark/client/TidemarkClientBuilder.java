@@ -29,6 +29,7 @@ public final class TidemarkClientBuilder {
   private long cacheSizeBytes = 4L << 30;
   private String name = "pid-" + ProcessHandle.current().pid();
   private Isolation isolation = Isolation.SNAPSHOT;
+  private Priority priority = Priority.NORMAL;
   private Duration lease = Duration.ofSeconds(3);
   private Duration unavailableTimeout = Duration.ofSeconds(10);
   private Duration commitTimeout = Duration.ofSeconds(30);
@@ -143,6 +144,12 @@ public final class TidemarkClientBuilder {
     return this;
   }
 
+  /** Sets the default priority of commits. Default: {@link Priority#NORMAL}. */
+  public TidemarkClientBuilder priority(Priority defaultPriority) {
+    priority = defaultPriority;
+    return this;
+  }
+
   /** Sets how stale a new snapshot can be behind a silent partition. Default: 3 s. */
   public TidemarkClientBuilder lease(Duration duration) {
     lease = checkRange("lease", duration, MIN_LEASE);
@@ -236,7 +243,8 @@ public final class TidemarkClientBuilder {
     BlockingClient client =
         new BlockingClient(
             core,
-            new BlockingClient.Options(isolation, retryTimeout, reservations, cacheSizeBytes),
+            new BlockingClient.Options(
+                isolation, priority, retryTimeout, reservations, cacheSizeBytes),
             listeners,
             releaseResources);
     try {

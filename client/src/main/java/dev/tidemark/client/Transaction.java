@@ -101,6 +101,9 @@ public interface Transaction extends ReadTransaction {
   /** Sets the isolation; it also covers the reads already made. */
   Transaction setIsolation(Isolation isolation);
 
+  /** Sets how the commit competes with others. The default is the client's. */
+  Transaction setPriority(Priority priority);
+
   /** Sets a short description that the servers record with the commit and show in diagnostics. */
   Transaction setLabel(String label);
 

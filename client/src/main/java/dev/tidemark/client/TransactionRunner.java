@@ -34,6 +34,9 @@ final class TransactionRunner {
   private int failureCount;
   private int conflictCount;
 
+  /** The delay that an overloaded cluster asked for with the last failure, or 0. */
+  private long retryAfterNanos;
+
   /** Null until the first conflict. */
   private @Nullable ReservationPlan plan;
 
@@ -148,13 +151,23 @@ final class TransactionRunner {
     if (System.nanoTime() - deadlineNanos >= 0 || Thread.currentThread().isInterrupted()) {
       throw failure;
     }
+    retryAfterNanos =
+        failure instanceof UnavailableException unavailable
+            ? unavailable.getRetryAfter().toNanos()
+            : 0;
+    if (retryAfterNanos > 0 && !core.tryAcquireOverloadRetry()) {
+      throw failure;
+    }
     failureCount++;
     core.countRetry();
   }
 
   /** The first retry is immediate: a conflict reply follows the winner's invalidation (I6). */
   private void backOff() {
-    if (failureCount > 1) {
+    if (retryAfterNanos > 0) {
+      LockSupport.parkNanos(
+          retryAfterNanos / 2 + ThreadLocalRandom.current().nextLong(retryAfterNanos));
+    } else if (failureCount > 1) {
       long limitNanos =
           Math.min(MAX_BACKOFF_NANOS, MIN_BACKOFF_NANOS << Math.min(failureCount - 2, 16));
       LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(limitNanos));

@@ -24,5 +24,7 @@ public enum ErrorCode {
   /** The change log no longer holds the requested commits. */
   CHANGES_EXPIRED,
   /** The commit adds a reference to an object that does not exist. */
-  DANGLING_REFERENCE
+  DANGLING_REFERENCE,
+  /** The request waited too long on an overloaded primary, and was not saved. */
+  QUEUE_TIMEOUT
 }

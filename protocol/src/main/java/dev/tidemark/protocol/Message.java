@@ -220,6 +220,7 @@ public sealed interface Message {
    *     indexes has written, in strictly ascending order; see {@link ObjectKind#PROTECTED}
    * @param clientName stored in the {@link CommitRecord}, as are {@code label} and {@code metadata}
    * @param reservationId the reservation that this vote consumes, or 0
+   * @param batch whether it yields to other commits, and waits instead of being shed
    * @param clientMicros the client's wall clock when it sent the vote, or 0. Tagged
    */
   record Vote(
@@ -235,6 +236,7 @@ public sealed interface Message {
       String label,
       byte[] metadata,
       long reservationId,
+      boolean batch,
       boolean finish,
       long clientMicros)
       implements PrimaryRequest, Bulk {
@@ -266,6 +268,7 @@ public sealed interface Message {
           label,
           metadata,
           reservationId,
+          false,
           finish,
           clientMicros);
     }
@@ -369,6 +372,16 @@ public sealed interface Message {
       int maxFormatLevel)
       implements PrimaryRequest {}
 
+  /**
+   * Between servers: tells the primary how far a member has applied the log. It has no reply.
+   *
+   * @param entryCount how many of the entries that the primary of {@code term} proposed
+   * @param busyNanos the total time that the member has spent applying entries
+   * @param serving whether the member can grant leases
+   */
+  record ApplyProgress(int memberId, long term, long entryCount, long busyNanos, boolean serving)
+      implements Message {}
+
   /** The vote holds its locks for {@code timeoutMillis} more. */
   record Voted(long timeoutMillis) implements PrimaryReply {}
 
@@ -395,8 +408,16 @@ public sealed interface Message {
   record Conflict(long[] oids, long[] currentTids, boolean cacheFault, long requiredTid)
       implements PrimaryReply {}
 
-  /** The request had no effect. */
-  record Refused(ErrorCode code, String reason) implements PrimaryReply {}
+  /**
+   * The request had no effect.
+   *
+   * @param retryAfterMillis about how long to wait before the request is sent again, or 0
+   */
+  record Refused(ErrorCode code, String reason, int retryAfterMillis) implements PrimaryReply {
+    public Refused(ErrorCode code, String reason) {
+      this(code, reason, 0);
+    }
+  }
 
   /** The finish may or may not be saved; only a {@link QueryOutcome} can tell. */
   record OutcomeUnknown() implements PrimaryReply {}

@@ -9,6 +9,7 @@ import dev.tidemark.server.commit.ClusterClock;
 import dev.tidemark.server.commit.CommitContext;
 import dev.tidemark.server.commit.ConflictStatistics;
 import dev.tidemark.server.commit.PrimaryRouter;
+import dev.tidemark.server.commit.admission.ApplyReporter;
 import dev.tidemark.server.session.Barriers;
 import dev.tidemark.server.session.CatchUpReader;
 import dev.tidemark.server.session.ClientStatus;
@@ -60,6 +61,7 @@ public final class ServerCore {
   private final List<SessionGroup> groups = new CopyOnWriteArrayList<>();
   private final StateMachine stateMachine;
   private final Barriers barriers;
+  private final ApplyReporter applyReporter;
   private final CommitContext commitContext;
   private final PrimaryRouter router;
   private final Maintenance maintenance;
@@ -119,6 +121,13 @@ public final class ServerCore {
             counters,
             conflicts);
     router = new PrimaryRouter(commitContext, () -> barriers.request(true));
+    applyReporter =
+        new ApplyReporter(
+            environment.memberId(),
+            scheduler,
+            counters.admission,
+            barriers::canGrantLeases,
+            router::sendProgress);
     stateMachine.setProposedWritesSource(router::takeProposedWrites);
     maintenance =
         new Maintenance(
@@ -155,6 +164,7 @@ public final class ServerCore {
   /** Starts the timers. */
   public void start() {
     barriers.start();
+    applyReporter.startHeartbeats();
     maintenance.start(scheduler);
   }
 
@@ -165,9 +175,9 @@ public final class ServerCore {
 
   /** See {@link LogListener#apply}. An exception goes to the failure handler. */
   public void apply(LogPosition position, byte[] entry) {
-    scheduler
-        .guard(() -> maintenance.onEntryApplied(entry.length, stateMachine.apply(position, entry)))
-        .run();
+    Runnable application =
+        () -> maintenance.onEntryApplied(entry.length, stateMachine.apply(position, entry));
+    applyReporter.timeEntry(scheduler.guard(application));
   }
 
   /** See {@link LogListener#onLeaderChanged}. */
@@ -208,7 +218,7 @@ public final class ServerCore {
 
   /** Returns whether this server is current and takes clients. */
   public boolean isServing() {
-    return isCurrent() && !barriers.isLagging() && !draining;
+    return barriers.canGrantLeases() && !draining;
   }
 
   public boolean isPrimary() {
@@ -269,7 +279,8 @@ public final class ServerCore {
   }
 
   private void onEntryApplied(Entry entry, long[] results) {
-    router.onEntryApplied(entry, results);
+    router.onEntryApplied(entry, results, applyReporter);
+    barriers.recordAppliedEntry();
     boolean confirmed = false;
     for (Command command : entry.commands()) {
       if (command instanceof Command.AllocateOids(_, long minimumOid)
@@ -296,6 +307,7 @@ public final class ServerCore {
   private void sendBarrier(long nonce) {
     int memberId = environment.memberId();
     boolean voter = listVoterIds().contains(memberId);
+    applyReporter.sendReport();
     router.submitBarrier(
         new Barrier(
             memberId,
@@ -305,7 +317,8 @@ public final class ServerCore {
             commitContext.settings().heapBytes(),
             commitContext.clock().getWallMicros(),
             commitContext.clock().getClusterMicros(),
-            formatGate.maxLevel()));
+            formatGate.maxLevel()),
+        barriers::recordProposedRound);
   }
 
   private List<Integer> listVoterIds() {

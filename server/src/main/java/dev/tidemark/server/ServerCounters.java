@@ -1,5 +1,6 @@
 package dev.tidemark.server;
 
+import dev.tidemark.server.commit.admission.AdmissionStatistics;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Totals since the server started. Thread-safe. */
@@ -13,4 +14,5 @@ public final class ServerCounters {
   public final LongAdder cacheFaults = new LongAdder();
   public final LongAdder damagedRecords = new LongAdder();
   public final LongAdder catchUpBytes = new LongAdder();
+  public final AdmissionStatistics admission = new AdmissionStatistics();
 }

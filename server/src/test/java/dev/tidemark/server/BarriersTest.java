@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.server.session.Barriers;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BarriersTest {
   private final ManualScheduler scheduler = new ManualScheduler();
@@ -25,6 +27,28 @@ class BarriersTest {
     applyDelay = Duration.ofMillis(10);
     scheduler.runFor(Duration.ofSeconds(1));
     assertThat(barriers.isLagging()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true, false", "true, false, true", "false, true, true"})
+  void serverThatAppliesABacklogIsNotStalledWhileThePrimaryTakesItsRounds(
+      boolean appliesEntries, boolean reachesPrimary, boolean expectedStalled) {
+    applyDelay = Duration.ofSeconds(10);
+    barriers.start();
+    for (int step = 0; step < 35; step++) {
+      scheduler.runFor(Duration.ofMillis(100));
+      if (appliesEntries) {
+        barriers.recordAppliedEntry();
+      }
+      if (reachesPrimary) {
+        barriers.recordProposedRound();
+      }
+      if (step == 25) {
+        assertThat(barriers.isStalled()).isEqualTo(expectedStalled);
+      }
+    }
+
+    assertThat(barriers.isStalled()).as("stalled after a lease").isTrue();
   }
 
   private void applyAfterDelay(long nonce) {

@@ -6,7 +6,7 @@ import java.util.Comparator;
 import java.util.PriorityQueue;
 
 /** Runs tasks on the test's thread, in virtual time. */
-final class ManualScheduler implements Scheduler {
+public final class ManualScheduler implements Scheduler {
   private record Task(long dueNanos, long order, Runnable action) {}
 
   private final PriorityQueue<Task> tasks =
@@ -38,7 +38,7 @@ final class ManualScheduler implements Scheduler {
     tasks.add(new Task(nowNanos + delayNanos, taskCount++, task));
   }
 
-  void runFor(Duration duration) {
+  public void runFor(Duration duration) {
     long endNanos = nowNanos + duration.toNanos();
     while (!tasks.isEmpty() && tasks.peek().dueNanos() <= endNanos) {
       Task task = tasks.remove();

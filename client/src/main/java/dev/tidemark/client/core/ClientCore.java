@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClientCore {
   private final Session session;
+  private final RetryBudget retryBudget;
 
   /**
    * Starts to connect. From now on only {@code scheduler} uses {@code random} and writes to {@code
@@ -42,6 +43,7 @@ public final class ClientCore {
       ObjectCache cache,
       SessionObserver observer) {
     session = new Session(options, scheduler, connector, random, cache, observer);
+    retryBudget = new RetryBudget(session.counters.commits::sum, session::getNanos);
     session.execute(session::start);
   }
 
@@ -167,6 +169,11 @@ public final class ClientCore {
   /** Returns the cluster to which the client is bound. Valid once a snapshot has been chosen. */
   public ClusterIdentity getClusterIdentity() {
     return session.watermark.getGeneration().getCluster();
+  }
+
+  /** Returns whether a commit that an overloaded cluster has shed may be repeated. */
+  public boolean tryAcquireOverloadRetry() {
+    return retryBudget.tryAcquireRetry();
   }
 
   public void countRetry() {

@@ -117,6 +117,11 @@ final class CommitOperation extends Operation<Long> implements Link.ReplyHandler
   }
 
   @Override
+  boolean isBatch() {
+    return request.batch();
+  }
+
+  @Override
   public boolean onReply(Message reply) {
     switch (reply) {
       case Saved saved -> {

@@ -36,6 +36,7 @@ record CommitRequest(
     String label,
     byte[] metadata,
     long reservationId,
+    boolean batch,
     boolean cacheAdmission) {
 
   /** A smaller vote costs about as much to send as to check. */
@@ -120,6 +121,7 @@ record CommitRequest(
         label,
         metadata,
         reservationId,
+        batch,
         finish,
         clientMicros);
   }

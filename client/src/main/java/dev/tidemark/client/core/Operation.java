@@ -2,6 +2,7 @@ package dev.tidemark.client.core;
 
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.UnavailableException;
+import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message.Refused;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +37,11 @@ abstract class Operation<T> {
 
   /** Returns whether the request queues for locks at the primary without holding any itself. */
   boolean queuesForLocks() {
+    return false;
+  }
+
+  /** Returns whether the request has the priority {@code BATCH}. */
+  boolean isBatch() {
     return false;
   }
 
@@ -101,6 +107,9 @@ abstract class Operation<T> {
     } else {
       fail(Refusals.toException(refused));
     }
+    if (refused.code() == ErrorCode.QUEUE_TIMEOUT) {
+      session.operations.shedQueuedLockRequests(refused);
+    }
   }
 
   final void restartAfterDelay(Refused refused) {
@@ -109,8 +118,10 @@ abstract class Operation<T> {
       return;
     }
     retryScheduled = true;
+    long delayNanos =
+        Math.max(retryDelayNanos, TimeUnit.MILLISECONDS.toNanos(refused.retryAfterMillis()));
     session.schedule(
-        session.random.nextLong(retryDelayNanos / 2, retryDelayNanos),
+        session.random.nextLong(delayNanos / 2, delayNanos),
         () -> {
           retryScheduled = false;
           restart();

@@ -1,6 +1,6 @@
 package dev.tidemark.client.core;
 
-import java.util.HashSet;
+import dev.tidemark.protocol.Message.Refused;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Operations {
   /**
-   * A server stops reading a connection with 1,024 open requests. If all of them waited for locks,
-   * the loads and votes of the lock holders could not arrive, and each lock would last until its
-   * expiry. So further lock requests queue here.
+   * A server takes 1,024 open requests from a client. If all of them waited for locks, the votes of
+   * the lock holders could not arrive, and each lock would last until its expiry. So further lock
+   * requests queue here, those of batch jobs apart from the others.
    */
   static final int MAX_LOCK_REQUESTS = 128;
 
@@ -23,8 +23,8 @@ final class Operations {
   private final Set<Operation<?>> unfinished = new LinkedHashSet<>();
   private final Set<Operation<?>> waiting = new LinkedHashSet<>();
 
-  private final Set<Operation<?>> lockRequests = new HashSet<>();
-  private final LinkedHashSet<Operation<?>> queuedLockRequests = new LinkedHashSet<>();
+  private final LockRequests lockRequests = new LockRequests(MAX_LOCK_REQUESTS);
+  private final LockRequests batchLockRequests = new LockRequests(MAX_LOCK_REQUESTS / 8);
 
   Operations(Supplier<@Nullable Link> servingLink) {
     this.servingLink = servingLink;
@@ -39,8 +39,7 @@ final class Operations {
     unfinished.remove(operation);
     waiting.remove(operation);
     if (operation.queuesForLocks()) {
-      lockRequests.remove(operation);
-      queuedLockRequests.remove(operation);
+      getLockRequests(operation).remove(operation);
     }
   }
 
@@ -48,12 +47,8 @@ final class Operations {
     if (operation.result.isDone()) {
       return;
     }
-    if (operation.queuesForLocks() && !lockRequests.contains(operation)) {
-      if (lockRequests.size() == MAX_LOCK_REQUESTS || !queuedLockRequests.isEmpty()) {
-        queuedLockRequests.add(operation);
-        return;
-      }
-      lockRequests.add(operation);
+    if (operation.queuesForLocks() && !getLockRequests(operation).tryStart(operation)) {
+      return;
     }
     Link link = servingLink.get();
     if (link == null) {
@@ -71,11 +66,13 @@ final class Operations {
 
   /** Starts queued lock requests, in arrival order, while there is room. */
   void startQueuedLockRequests() {
-    while (!queuedLockRequests.isEmpty() && lockRequests.size() < MAX_LOCK_REQUESTS) {
-      Operation<?> operation = queuedLockRequests.removeFirst();
-      lockRequests.add(operation);
-      startWhenServing(operation);
-    }
+    startQueued(lockRequests);
+    startQueued(batchLockRequests);
+  }
+
+  /** After the primary has shed a request, those behind it would wait even longer. */
+  void shedQueuedLockRequests(Refused refusal) {
+    lockRequests.listQueued().forEach(operation -> operation.fail(Refusals.toException(refusal)));
   }
 
   void startWaiting() {
@@ -132,5 +129,15 @@ final class Operations {
 
   void stopAll(Supplier<RuntimeException> cause) {
     List.copyOf(unfinished).forEach(operation -> operation.onSessionStopped(cause.get()));
+  }
+
+  private void startQueued(LockRequests requests) {
+    for (Operation<?> operation; (operation = requests.pollStartable()) != null; ) {
+      startWhenServing(operation);
+    }
+  }
+
+  private LockRequests getLockRequests(Operation<?> operation) {
+    return operation.isBatch() ? batchLockRequests : lockRequests;
   }
 }

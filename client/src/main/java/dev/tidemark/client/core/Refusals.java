@@ -5,6 +5,7 @@ import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.UnavailableException;
 import dev.tidemark.protocol.Message.Refused;
+import java.time.Duration;
 
 /** Interprets a server's refusal of a request. */
 final class Refusals {
@@ -22,6 +23,8 @@ final class Refusals {
     String message = "The server refused with " + refused.code() + ": " + refused.reason();
     return switch (refused.code()) {
       case SNAPSHOT_TOO_OLD, CHANGES_EXPIRED -> new SnapshotTooOldException(message);
+      case QUEUE_TIMEOUT ->
+          new UnavailableException(message, Duration.ofMillis(refused.retryAfterMillis()));
       default ->
           isTransient(refused)
               ? new UnavailableException(message)

@@ -52,6 +52,11 @@ final class VoteOperation extends Operation<VoteOperation.Grant> implements Link
   }
 
   @Override
+  boolean isBatch() {
+    return request.batch();
+  }
+
+  @Override
   public boolean onReply(Message reply) {
     Link usedLink = Objects.requireNonNull(link);
     if (reply instanceof Fetched current) {

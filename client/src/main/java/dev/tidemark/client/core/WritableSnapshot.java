@@ -51,6 +51,7 @@ public final class WritableSnapshot extends Snapshot {
   private final ProtectedWrites protectedWrites = new ProtectedWrites();
   private long writtenBytes;
   private boolean serializable;
+  private boolean batch;
   private boolean danglingAllowed;
   private String label = "";
   private byte[] metadata = new byte[0];
@@ -155,6 +156,11 @@ public final class WritableSnapshot extends Snapshot {
   public void setSerializable(boolean enabled) {
     checkWritable();
     serializable = enabled;
+  }
+
+  public void setBatch(boolean enabled) {
+    checkWritable();
+    batch = enabled;
   }
 
   public void allowDanglingReferences() {
@@ -378,6 +384,7 @@ public final class WritableSnapshot extends Snapshot {
             label,
             metadata,
             reservationId,
+            batch,
             isAdmittedToCache());
     return votedRequest;
   }

@@ -332,6 +332,44 @@ class CommitTest extends ScriptedSession {
   }
 
   @Test
+  void shedCommitFailsAtOnceWithThoseThatQueueBehindIt() {
+    CompletableFuture<Long> shedCommit = writeX().commit();
+    Request<Vote> vote = server.expect(Vote.class);
+    for (int count = 1; count < Operations.MAX_LOCK_REQUESTS; count++) {
+      var _ = writeX().commit();
+      server.expect(Vote.class);
+    }
+    CompletableFuture<Long> queuedCommit = writeX().commit();
+    server.expectNothing();
+
+    server.reply(vote, new Refused(ErrorCode.QUEUE_TIMEOUT, "overloaded", 500));
+
+    server.expectNothing();
+    for (CompletableFuture<Long> commit : List.of(shedCommit, queuedCommit)) {
+      assertThat(getFailure(commit))
+          .isInstanceOfSatisfying(
+              UnavailableException.class,
+              failure -> assertThat(failure.getRetryAfter()).hasMillis(500));
+    }
+  }
+
+  @Test
+  void batchCommitsLeaveRoomForTheClientsOtherCommits() {
+    for (int count = 0; count < 2 * Operations.MAX_LOCK_REQUESTS; count++) {
+      WritableSnapshot transaction = writeX();
+      transaction.setBatch(true);
+      var _ = transaction.commit();
+    }
+    for (int count = 0; count < Operations.MAX_LOCK_REQUESTS / 8; count++) {
+      assertThat(server.expect(Vote.class).message().batch()).isTrue();
+    }
+
+    var _ = writeX().commit();
+
+    assertThat(server.expect(Vote.class).message().batch()).isFalse();
+  }
+
+  @Test
   void writesPastTheCommitLimitAreRefusedAtOnce() {
     WritableSnapshot transaction = begin();
     byte[] quarter = Envelope.encode(new byte[Limits.MAX_COMMIT_BYTES / 4], new long[0]);

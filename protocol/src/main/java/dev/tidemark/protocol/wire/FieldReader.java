@@ -2,9 +2,12 @@ package dev.tidemark.protocol.wire;
 
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.HistoryPosition;
+import dev.tidemark.protocol.Write;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.UUID;
@@ -14,7 +17,10 @@ import org.jspecify.annotations.Nullable;
  * Reads the fields of one message. Every length is checked against the bytes that have really
  * arrived before anything is allocated for it.
  */
-final class FieldReader {
+class FieldReader {
+  /** The fields of a write besides its envelope. */
+  static final int WRITE_HEADER_BYTES = 2 * Long.BYTES + Integer.BYTES;
+
   private static final int MAX_STRING_BYTES = 16 << 10;
 
   private final @Nullable Queue<byte[]> chunks;
@@ -82,6 +88,11 @@ final class FieldReader {
     return readArray(getCount(1, maxLength));
   }
 
+  /** Reads the application's bytes, which an outline omits. */
+  byte[] getPayload(int maxLength) {
+    return getBytes(maxLength);
+  }
+
   String getString() {
     return decodeString(getBytes(MAX_STRING_BYTES));
   }
@@ -119,6 +130,22 @@ final class FieldReader {
     return values;
   }
 
+  List<Write> getWrites(int maxCount) {
+    int count = getCount(WRITE_HEADER_BYTES, maxCount);
+    List<Write> writes = new ArrayList<>(count);
+    for (int index = 0; index < count; index++) {
+      writes.add(new Write(getLong(), getLong(), getNullableBytes()));
+    }
+    return writes;
+  }
+
+  /** Skips bytes of a message that is in one buffer. */
+  final void skipBytes(int byteCount) {
+    checkRemaining(byteCount);
+    remainingBytes -= byteCount;
+    buffer.position(buffer.position() + byteCount);
+  }
+
   UUID getUuid() {
     return new UUID(getLong(), getLong());
   }
@@ -150,7 +177,7 @@ final class FieldReader {
     return array;
   }
 
-  private int checkCount(int count, int elementBytes, int maxCount) {
+  final int checkCount(int count, int elementBytes, int maxCount) {
     int limit = Math.min(maxCount, remainingBytes / elementBytes);
     if (count < 0 || count > limit) {
       throw new MalformedFrameException("Length " + count + " is outside 0 to " + limit);
@@ -158,7 +185,7 @@ final class FieldReader {
     return count;
   }
 
-  private static void checkSameLength(int expected, int actual) {
+  static void checkSameLength(int expected, int actual) {
     if (actual != expected) {
       throw new MalformedFrameException(
           "Parallel arrays have lengths " + expected + " and " + actual);

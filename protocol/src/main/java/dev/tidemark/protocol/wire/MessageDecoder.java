@@ -134,7 +134,7 @@ final class MessageDecoder {
               in.getLongs(MAX_ELEMENTS),
               in.getLongs(MAX_ELEMENTS),
               in.getLongs(MAX_ELEMENTS),
-              decodeWrites(in),
+              in.getWrites(MAX_ELEMENTS),
               in.getLong(),
               in.getBoolean());
       case RENEW_RESERVATION -> new RenewReservation(in.getLong());
@@ -157,7 +157,10 @@ final class MessageDecoder {
         long[] oids = in.getLongs(MAX_ELEMENTS);
         yield new Conflict(oids, in.getParallelLongs(oids), in.getBoolean(), in.getLong());
       }
-      case REFUSED -> new Refused(in.getEnum(ERROR_CODES), in.getString());
+      case REFUSED -> new Refused(in.getEnum(ERROR_CODES), in.getString(), in.getInt());
+      case APPLY_PROGRESS ->
+          new Message.ApplyProgress(
+              in.getInt(), in.getLong(), in.getLong(), in.getLong(), in.getBoolean());
       case OUTCOME_UNKNOWN -> new OutcomeUnknown();
       case OID_BLOCK -> new OidBlock(in.getLong(), in.getInt());
       case DONE -> new Done(in.getLong());
@@ -194,19 +197,10 @@ final class MessageDecoder {
     return new Audit(snapshotTid, oids, in.getParallelLongs(oids), in.getParallelInts(oids));
   }
 
-  private static List<Write> decodeWrites(FieldReader in) {
-    int count = in.getCount(2 * Long.BYTES + Integer.BYTES, MAX_ELEMENTS);
-    List<Write> writes = new ArrayList<>(count);
-    for (int index = 0; index < count; index++) {
-      writes.add(new Write(in.getLong(), in.getLong(), in.getNullableBytes()));
-    }
-    return writes;
-  }
-
   private static Vote decodeVote(FieldReader in) {
     CommitId commitId = in.getCommitId();
     long snapshotTid = in.getLong();
-    List<Write> writes = decodeWrites(in);
+    List<Write> writes = in.getWrites(MAX_ELEMENTS);
     long[] checkedOids = in.getLongs(MAX_ELEMENTS);
     return new Vote(
         commitId,
@@ -219,8 +213,9 @@ final class MessageDecoder {
         in.getLongs(MAX_ELEMENTS),
         in.getString(),
         in.getString(),
-        in.getBytes(Limits.MAX_METADATA_BYTES),
+        in.getPayload(Limits.MAX_METADATA_BYTES),
         in.getLong(),
+        in.getBoolean(),
         in.getBoolean(),
         TaggedFields.read(in).getLong(Tag.CLIENT_MICROS, 0));
   }

@@ -195,7 +195,18 @@ final class MessageEncoder {
               .putLongs(m.currentTids())
               .putBoolean(m.cacheFault())
               .putLong(m.requiredTid());
-      case Refused m -> out.putEnum(MessageType.REFUSED).putEnum(m.code()).putString(m.reason());
+      case Refused m ->
+          out.putEnum(MessageType.REFUSED)
+              .putEnum(m.code())
+              .putString(m.reason())
+              .putInt(m.retryAfterMillis());
+      case Message.ApplyProgress m ->
+          out.putEnum(MessageType.APPLY_PROGRESS)
+              .putInt(m.memberId())
+              .putLong(m.term())
+              .putLong(m.entryCount())
+              .putLong(m.busyNanos())
+              .putBoolean(m.serving());
       case OutcomeUnknown _ -> out.putEnum(MessageType.OUTCOME_UNKNOWN);
       case OidBlock m -> out.putEnum(MessageType.OID_BLOCK).putLong(m.firstOid()).putInt(m.count());
       case Done m -> out.putEnum(MessageType.DONE).putLong(m.requiredTid());
@@ -257,7 +268,7 @@ final class MessageEncoder {
     out.putLongs(vote.addedReferences()).putBoolean(vote.danglingAllowed());
     out.putLongs(vote.protectedOids());
     out.putString(vote.clientName()).putString(vote.label()).putBytes(vote.metadata());
-    out.putLong(vote.reservationId()).putBoolean(vote.finish());
+    out.putLong(vote.reservationId()).putBoolean(vote.batch()).putBoolean(vote.finish());
     TaggedFields.putLong(out, Tag.CLIENT_MICROS, vote.clientMicros(), 0);
   }
 }

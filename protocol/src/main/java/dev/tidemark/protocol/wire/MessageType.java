@@ -46,5 +46,6 @@ enum MessageType {
   FETCHED,
   LIST_OIDS,
   OID_LIST,
-  DEGRADED
+  DEGRADED,
+  APPLY_PROGRESS
 }

@@ -61,7 +61,7 @@ public final class Failures {
 
   public static ExitCode getExitCode(ErrorCode code) {
     return switch (code) {
-      case UNAVAILABLE, OVERLOADED -> ExitCode.UNAVAILABLE;
+      case UNAVAILABLE, OVERLOADED, QUEUE_TIMEOUT -> ExitCode.UNAVAILABLE;
       case DISK_FULL -> ExitCode.DISK_FULL;
       case DAMAGED_RECORD -> ExitCode.CORRUPTION;
       case PERMISSION_DENIED -> ExitCode.PERMISSION_DENIED;

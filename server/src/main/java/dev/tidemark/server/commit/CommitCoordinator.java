@@ -6,6 +6,7 @@ import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message.Abort;
 import dev.tidemark.protocol.Message.AllocateOids;
+import dev.tidemark.protocol.Message.ApplyProgress;
 import dev.tidemark.protocol.Message.Barrier;
 import dev.tidemark.protocol.Message.BarrierProposed;
 import dev.tidemark.protocol.Message.Done;
@@ -122,8 +123,14 @@ final class CommitCoordinator implements PrimaryEndpoint {
     return proposer.takeProposedWrites();
   }
 
-  void onEntryApplied(Entry entry, long[] results) {
-    proposer.onEntryApplied(entry, results);
+  void onEntryApplied(Entry entry, long[] results, ApplyProgress progress) {
+    proposer.onEntryApplied(entry, results, progress);
+  }
+
+  /** Takes the report of any member. */
+  @Override
+  public void reportProgress(ApplyProgress progress) {
+    proposer.recordProgress(progress);
   }
 
   @Override

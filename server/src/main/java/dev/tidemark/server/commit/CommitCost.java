@@ -56,6 +56,29 @@ record CommitCost(long heapBytes, long diskBytes, long leafBytes) {
   /** The stored nodes may be larger than a mistaken handle's {@code maxNodeBytes}. */
   private static final int MIN_BYTES_PER_OPERATION = 4 * NodeLimits.MAX_NODE_BYTES;
 
+  /** The work of a commit, besides that of its objects and keys: about its apply time in µs. */
+  private static final int COMMIT_WORK = 20;
+
+  private static final int WRITE_WORK = 3;
+  private static final int BYTES_PER_WORK = 1024;
+
+  /** Returns the work of copying {@code sizeBytes} once. */
+  static long computeCopyWork(long sizeBytes) {
+    return sizeBytes / BYTES_PER_WORK;
+  }
+
+  /** Returns the work of applying a commit of this cost. */
+  long computeWork(Footprint footprint) {
+    long writeCount = footprint.loggedWrites().size();
+    for (MapFootprint map : footprint.maps()) {
+      writeCount += map.write().operations().getCount();
+    }
+    return COMMIT_WORK
+        + WRITE_WORK * writeCount
+        + computeCopyWork(
+            COPY_COUNT * (long) EntryCodec.getSize(footprint.loggedWrites()) + leafBytes);
+  }
+
   /** Returns the cost of a vote without the nodes of its maps. */
   static CommitCost createFromVote(Vote vote, long voteCostBytes, List<MapFootprint> maps) {
     long loggedBytes =

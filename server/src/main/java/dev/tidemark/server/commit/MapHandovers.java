@@ -127,6 +127,7 @@ final class MapHandovers {
             LABEL,
             new byte[0],
             0,
+            false,
             true,
             0);
     voter.accept(

@@ -1,5 +1,6 @@
 package dev.tidemark.server.commit;
 
+import dev.tidemark.protocol.Message.ApplyProgress;
 import dev.tidemark.protocol.Message.PrimaryReply;
 import java.util.function.Consumer;
 
@@ -9,6 +10,9 @@ sealed interface PrimaryEndpoint permits CommitCoordinator, PrimaryLink {
 
   /** Takes a request while {@link #isReady}, and calls {@code reply} exactly once. */
   void submit(ReceivedRequest request, Consumer<PrimaryReply> reply);
+
+  /** Takes this server's report while {@link #isReady}. */
+  void reportProgress(ApplyProgress progress);
 
   /** Answers every open request. */
   void close();

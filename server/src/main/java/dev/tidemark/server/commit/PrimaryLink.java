@@ -5,6 +5,7 @@ import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.AdminRequest;
 import dev.tidemark.protocol.Message.AllocateOids;
+import dev.tidemark.protocol.Message.ApplyProgress;
 import dev.tidemark.protocol.Message.ControlHello;
 import dev.tidemark.protocol.Message.Finish;
 import dev.tidemark.protocol.Message.OidBlock;
@@ -75,6 +76,11 @@ final class PrimaryLink implements PrimaryEndpoint {
   }
 
   @Override
+  public void reportProgress(ApplyProgress progress) {
+    Objects.requireNonNull(attempt).send(0, progress);
+  }
+
+  @Override
   public void close() {
     closed = true;
     if (attempt != null) {
@@ -127,7 +133,11 @@ final class PrimaryLink implements PrimaryEndpoint {
       boolean mayCommit =
           request instanceof Finish || (request instanceof Vote vote && vote.finish());
       forwarded.put(++lastRequestId, new Forwarded(mayCommit, reply));
-      connection.send(lastRequestId, request);
+      send(lastRequestId, request);
+    }
+
+    void send(long requestId, Message message) {
+      connection.send(requestId, message);
       if (!flushScheduled) {
         flushScheduled = true;
         scheduler.execute(

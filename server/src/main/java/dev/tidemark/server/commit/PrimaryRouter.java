@@ -2,6 +2,7 @@ package dev.tidemark.server.commit;
 
 import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.Message.ApplyProgress;
 import dev.tidemark.protocol.Message.Barrier;
 import dev.tidemark.protocol.Message.BarrierProposed;
 import dev.tidemark.protocol.Message.PrimaryReply;
@@ -10,6 +11,7 @@ import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.replication.Member;
+import dev.tidemark.server.commit.admission.ApplyReporter;
 import dev.tidemark.server.state.Entry;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -71,16 +73,40 @@ public final class PrimaryRouter {
         });
   }
 
-  /** On the commit scheduler, sends a barrier if a primary is ready, and otherwise drops it. */
-  public void submitBarrier(Barrier barrier) {
+  /** Takes the report of a standby. */
+  public void recordProgress(ApplyProgress progress) {
+    scheduler.executeInline(
+        () -> {
+          if (endpoint instanceof CommitCoordinator primary) {
+            primary.reportProgress(progress);
+          }
+        });
+  }
+
+  /** On the commit scheduler, sends this server's report if a primary is ready. */
+  public void sendProgress(ApplyProgress progress) {
+    PrimaryEndpoint current = endpoint;
+    if (current != null && current.isReady()) {
+      current.reportProgress(progress);
+    }
+  }
+
+  /**
+   * On the commit scheduler, sends a barrier if a primary is ready, and otherwise drops it. Runs
+   * {@code onProposed} once the primary has taken it.
+   */
+  public void submitBarrier(Barrier barrier, Runnable onProposed) {
     PrimaryEndpoint current = endpoint;
     if (current != null && current.isReady()) {
       long sentNanos = scheduler.getNanos();
       current.submit(
           new ReceivedRequest(barrier),
           reply -> {
-            if (reply instanceof BarrierProposed(long primaryMicros) && !isPrimary()) {
-              context.clock().adoptPrimaryTime(primaryMicros, sentNanos);
+            if (reply instanceof BarrierProposed(long primaryMicros)) {
+              onProposed.run();
+              if (!isPrimary()) {
+                context.clock().adoptPrimaryTime(primaryMicros, sentNanos);
+              }
             }
           });
     }
@@ -103,14 +129,19 @@ public final class PrimaryRouter {
         : List.of();
   }
 
-  public void onEntryApplied(Entry entry, long[] results) {
+  public void onEntryApplied(Entry entry, long[] results, ApplyReporter reporter) {
+    reporter.recordEntry(entry.term(), entry.sequence());
     if (!isPrimary()) {
+      if (entry.hasCommit()) {
+        reporter.requestReport();
+      }
       return;
     }
+    ApplyProgress progress = reporter.takeReport();
     Runnable task =
         () -> {
           if (endpoint instanceof CommitCoordinator primary && primary.getTerm() == entry.term()) {
-            primary.onEntryApplied(entry, results);
+            primary.onEntryApplied(entry, results, progress);
           }
         };
     // Entries hold several commands under load, when the apply thread has no time to spare.

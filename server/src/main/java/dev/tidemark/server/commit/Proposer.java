@@ -5,8 +5,12 @@ import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.CommitTime;
+import dev.tidemark.protocol.Message.ApplyProgress;
+import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.replication.ReplicatedLog;
+import dev.tidemark.server.commit.admission.FlowKey;
+import dev.tidemark.server.commit.admission.ProposalQueue;
 import dev.tidemark.server.state.Command;
 import dev.tidemark.server.state.Entry;
 import dev.tidemark.server.state.EntryCodec;
@@ -26,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Packs one term's commands into log entries and assigns TIDs in log order. While the window of
  * entries in flight is full, commands accumulate and then share an entry: that is group commit. A
- * large commit adds one part to each entry, so small ones pass it. The commit scheduler owns it.
+ * large commit adds one part to each entry, so small ones pass it. Commits wait in the {@link
+ * ProposalQueue}, and barriers and other commands pass them all. The commit scheduler owns it.
  */
 final class Proposer {
   /** Enough that a commit reaches the followers during a slow write, and joins their next one. */
@@ -44,10 +49,39 @@ final class Proposer {
     void onAbandoned(boolean appended);
   }
 
+  /** The party that waits for a commit. */
+  interface CommitCompletion extends Completion {
+    /** The commit has left the queue, and enters the log. */
+    void onLogged();
+
+    /** Replaces all other calls: the commit has waited too long, and is not logged. */
+    void onShed(Refused refusal);
+  }
+
   /** A command that is made when its entry is, which is when its TID is known. */
   private record Queued(Supplier<Command> factory, @Nullable Completion completion) {}
 
-  private record LargeCommit(CommitId commitId, WritesEncoder writes, Completion completion) {}
+  private record QueuedCommit(
+      CommitId commitId,
+      List<Write> writes,
+      CommitRecord record,
+      long work,
+      boolean isStaged,
+      CommitCompletion completion)
+      implements ProposalQueue.Commit {}
+
+  /** The large commit whose parts are being logged. */
+  private static final class StagedCommit {
+    final QueuedCommit commit;
+    final WritesEncoder encoder;
+    long remainingWork;
+
+    StagedCommit(QueuedCommit commit) {
+      this.commit = commit;
+      this.encoder = new WritesEncoder(commit.writes(), commit.record());
+      this.remainingWork = commit.work();
+    }
+  }
 
   private record SentEntry(int sizeBytes, List<@Nullable Completion> completions) {}
 
@@ -58,16 +92,18 @@ final class Proposer {
   private final int maxInlineBytes;
   private final TidResidue residue;
   private final Queue<Queued> queue = new ArrayDeque<>();
-  private final Queue<LargeCommit> largeCommits = new ArrayDeque<>();
+  private final ProposalQueue<QueuedCommit> commits;
   private final Queue<SentEntry> entriesInFlight = new ArrayDeque<>();
 
   /** The writes of the large commits whose first part is not applied yet, in log order. */
   private final Queue<List<Write>> proposedWrites = new ConcurrentLinkedQueue<>();
 
+  private @Nullable StagedCommit staged;
   private long bytesInFlight;
   private long nextSequence;
   private long lastAssignedTid;
   private boolean flushScheduled;
+  private boolean pollScheduled;
 
   /** The time of the entry that is being built. */
   private CommitTime entryTime = CommitTime.UNKNOWN;
@@ -78,6 +114,13 @@ final class Proposer {
     this.clock = context.clock();
     this.scheduler = context.scheduler();
     this.maxInlineBytes = context.settings().maxInlineCommitBytes();
+    this.commits =
+        new ProposalQueue<>(
+            term,
+            context.environment().memberId(),
+            scheduler,
+            context.counters().admission,
+            (commit, refusal) -> commit.completion().onShed(refusal));
     ReplicatedState state = context.state().get();
     this.residue = state.getTidResidue();
     this.lastAssignedTid = state.getLastTid();
@@ -100,17 +143,30 @@ final class Proposer {
 
   /** Proposes a commit. Its time is added to {@code record} when its TID is assigned. */
   void proposeCommit(
-      CommitId commitId, List<Write> writes, CommitRecord record, Completion completion) {
-    int size = EntryCodec.getSize(writes) + EntryCodec.getSize(record);
-    if (size <= maxInlineBytes) {
-      enqueue(
-          () -> new Command.Commit(assignTid(), commitId, writes, record.withTime(entryTime)),
-          completion);
-      return;
-    }
-    proposedWrites.add(writes);
-    largeCommits.add(new LargeCommit(commitId, new WritesEncoder(writes, record), completion));
+      FlowKey flow,
+      long work,
+      CommitId commitId,
+      List<Write> writes,
+      CommitRecord record,
+      CommitCompletion completion) {
+    boolean isStaged = EntryCodec.getSize(writes) + EntryCodec.getSize(record) > maxInlineBytes;
+    commits.addCommit(
+        flow,
+        new QueuedCommit(commitId, writes, record, work, isStaged, completion),
+        scheduler.getNanos());
     scheduleFlush();
+  }
+
+  /** Returns the queue of validated commits, whose length limits the admission of further ones. */
+  ProposalQueue<?> getProposalQueue() {
+    return commits;
+  }
+
+  void recordProgress(ApplyProgress progress) {
+    commits.recordProgress(progress, scheduler.getNanos());
+    if (hasWaitingCommit()) {
+      scheduleFlush();
+    }
   }
 
   /** Returns the writes of the next large commit that is applied. The apply thread calls it. */
@@ -120,7 +176,7 @@ final class Proposer {
   }
 
   /** Completes the oldest entry in flight; the state machine accepts them only in sequence. */
-  void onEntryApplied(Entry entry, long[] results) {
+  void onEntryApplied(Entry entry, long[] results, ApplyProgress progress) {
     long expectedSequence = nextSequence - entriesInFlight.size();
     Invariant.check(
         entry.sequence() == expectedSequence,
@@ -129,6 +185,7 @@ final class Proposer {
         expectedSequence);
     SentEntry sent = entriesInFlight.remove();
     bytesInFlight -= sent.sizeBytes();
+    commits.recordProgress(progress, scheduler.getNanos());
     List<@Nullable Completion> completions = sent.completions();
     for (int index = 0; index < completions.size(); index++) {
       Completion completion = completions.get(index);
@@ -143,10 +200,13 @@ final class Proposer {
     entriesInFlight.forEach(
         sent -> sent.completions().forEach(completion -> abandon(completion, true)));
     queue.forEach(queued -> abandon(queued.completion(), false));
-    largeCommits.forEach(commit -> abandon(commit.completion(), false));
+    commits.removeAllCommits().forEach(commit -> abandon(commit.completion(), false));
+    if (staged != null) {
+      abandon(staged.commit.completion(), false);
+    }
     entriesInFlight.clear();
     queue.clear();
-    largeCommits.clear();
+    staged = null;
     proposedWrites.clear();
   }
 
@@ -184,39 +244,103 @@ final class Proposer {
         && bytesInFlight < (long) MAX_PARTS_IN_FLIGHT * maxInlineBytes;
   }
 
+  private boolean hasWaitingCommit() {
+    return staged != null || !commits.isEmpty();
+  }
+
   private void flush() {
-    while (isWindowOpen() && !(queue.isEmpty() && largeCommits.isEmpty())) {
-      entryTime = clock.readCommitTime();
-      List<Command> commands = new ArrayList<>();
-      List<@Nullable Completion> completions = new ArrayList<>();
-      for (int size = 0; size < maxInlineBytes && !queue.isEmpty(); ) {
-        Queued queued = queue.remove();
-        commands.add(queued.factory().get());
-        completions.add(queued.completion());
-        size += EntryCodec.getSize(commands.getLast());
+    while (isWindowOpen() && (!queue.isEmpty() || hasWaitingCommit())) {
+      long nowNanos = scheduler.getNanos();
+      if (!appendEntry(nowNanos)) {
+        schedulePoll(nowNanos);
+        return;
       }
-      addNextPart(commands, completions);
-      byte[] entry = EntryCodec.encode(new Entry(term, nextSequence++, commands));
-      entriesInFlight.add(new SentEntry(entry.length, completions));
-      bytesInFlight += entry.length;
-      log.append(term, entry);
     }
   }
 
-  /** An entry never starts a commit after ending one, so a checkpoint fits between any two. */
-  private void addNextPart(List<Command> commands, List<@Nullable Completion> completions) {
-    LargeCommit commit = largeCommits.peek();
+  /** The members' backlog also shrinks between their reports. */
+  private void schedulePoll(long nowNanos) {
+    if (!pollScheduled) {
+      pollScheduled = true;
+      scheduler.schedule(
+          commits.getPollDelayNanos(nowNanos),
+          () -> {
+            pollScheduled = false;
+            flush();
+          });
+    }
+  }
+
+  /** Returns false if nothing may be logged now. */
+  private boolean appendEntry(long nowNanos) {
+    entryTime = clock.readCommitTime();
+    List<Command> commands = new ArrayList<>();
+    List<@Nullable Completion> completions = new ArrayList<>();
+    for (int size = 0; size < maxInlineBytes; size += EntryCodec.getSize(commands.getLast())) {
+      Queued queued = queue.isEmpty() ? pollInlineCommit(nowNanos) : queue.remove();
+      if (queued == null) {
+        break;
+      }
+      commands.add(queued.factory().get());
+      completions.add(queued.completion());
+    }
+    addNextPart(commands, completions, nowNanos);
+    if (commands.isEmpty()) {
+      return false;
+    }
+    commits.recordEntry(nextSequence, nowNanos);
+    byte[] entry = EntryCodec.encode(new Entry(term, nextSequence++, commands));
+    entriesInFlight.add(new SentEntry(entry.length, completions));
+    bytesInFlight += entry.length;
+    log.append(term, entry);
+    return true;
+  }
+
+  /** Starts to stage a large commit if its turn comes first. */
+  private @Nullable Queued pollInlineCommit(long nowNanos) {
+    QueuedCommit commit = commits.pollCommit(staged == null, nowNanos);
     if (commit == null) {
+      return null;
+    }
+    commit.completion().onLogged();
+    if (commit.isStaged()) {
+      proposedWrites.add(commit.writes());
+      staged = new StagedCommit(commit);
+      return pollInlineCommit(nowNanos);
+    }
+    return new Queued(
+        () ->
+            new Command.Commit(
+                assignTid(),
+                commit.commitId(),
+                commit.writes(),
+                commit.record().withTime(entryTime)),
+        commit.completion());
+  }
+
+  /** An entry never starts a commit after ending one, so a checkpoint fits between any two. */
+  private void addNextPart(
+      List<Command> commands, List<@Nullable Completion> completions, long nowNanos) {
+    StagedCommit current = staged;
+    // A part joins other commands regardless, or a steady stream of them could starve it.
+    if (current == null || (commands.isEmpty() && !commits.isWindowOpen(nowNanos))) {
       return;
     }
-    commands.add(new Command.Stage(commit.writes().encodePart(maxInlineBytes)));
+    commands.add(new Command.Stage(current.encoder.encodePart(maxInlineBytes)));
     completions.add(null);
-    if (!commit.writes().hasRemaining()) {
-      largeCommits.remove();
+    boolean isLast = !current.encoder.hasRemaining();
+    long work =
+        isLast
+            ? current.remainingWork
+            : Math.min(current.remainingWork, CommitCost.computeCopyWork(maxInlineBytes));
+    current.remainingWork -= work;
+    commits.addStagedWork(work, nowNanos);
+    if (isLast) {
+      staged = null;
       commands.add(
           new Command.CommitStaged(
-              assignTid(), commit.commitId(), CommitRecord.EMPTY.withTime(entryTime)));
-      completions.add(commit.completion());
+              assignTid(), current.commit.commitId(), CommitRecord.EMPTY.withTime(entryTime)));
+      completions.add(current.commit.completion());
     }
   }
 }

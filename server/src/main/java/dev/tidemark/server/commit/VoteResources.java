@@ -217,6 +217,10 @@ final class VoteResources {
       oidBudget.recordCreatedObjects(createdCount);
     }
 
+    void recordShed() {
+      diskBudget.recordApplied(diskBytes, 0);
+    }
+
     /** Apply may be ahead, and then this commit is charged the nodes of later ones too. */
     void recordApplied() {
       long nodeBytes = store.getWrittenNodeBytes() - chargedNodeBytes;

@@ -12,6 +12,7 @@ import dev.tidemark.protocol.Message.Reserve;
 import dev.tidemark.protocol.Message.Saved;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Message.Voted;
+import dev.tidemark.server.commit.admission.FlowKey;
 import dev.tidemark.server.state.Command;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -187,7 +188,7 @@ final class Votes {
     FINISHING
   }
 
-  private final class PendingCommit implements Proposer.Completion {
+  private final class PendingCommit implements Proposer.CommitCompletion {
     final long sequence = ++voteCount;
     final Vote vote;
     final Footprint footprint;
@@ -199,6 +200,7 @@ final class Votes {
     Consumer<PrimaryReply> reply;
     Stage stage = Stage.WAITING;
     boolean blocked;
+    long work;
     long expiryNanos;
     long maxExpiryNanos;
 
@@ -251,6 +253,7 @@ final class Votes {
         reject(verdict.rejection());
         return;
       }
+      work = verdict.cost().computeWork(footprint);
       Refused refusal = charge.admitCost(verdict.cost(), nodesCounted);
       if (refusal != null) {
         end(refusal);
@@ -361,12 +364,16 @@ final class Votes {
 
     void finish(long clientMicros, long requestNanos) {
       stage = Stage.FINISHING;
-      charge.recordProposed();
       if (footprint.loggedWrites().isEmpty()) {
+        charge.recordProposed();
         // Read checks alone change nothing, but they hold only if this is still the primary.
         proposer.propose(Command.Confirm.TERM_ONLY, this);
       } else {
+        FlowKey flow = new FlowKey(vote.commitId().clientId(), vote.batch(), work > 1000, false);
+        charge.recordProposed();
         proposer.proposeCommit(
+            keyPin != null || !vote.finish() ? flow.toLockHolder() : flow,
+            work,
             vote.commitId(),
             footprint.loggedWrites(),
             CommitRecord.EMPTY
@@ -377,6 +384,15 @@ final class Votes {
                 .withAddedReferences(vote.addedReferences()),
             this);
       }
+    }
+
+    @Override
+    public void onLogged() {}
+
+    @Override
+    public void onShed(Refused refusal) {
+      charge.recordShed();
+      end(refusal);
     }
 
     @Override

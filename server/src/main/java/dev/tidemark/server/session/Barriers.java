@@ -49,6 +49,8 @@ public final class Barriers {
   private long requestedRound;
   private long lastStartNanos;
   private long waitingSinceNanos;
+  private long lastProposalNanos;
+  private volatile long lastApplyNanos;
   private boolean startScheduled;
   private boolean deposed;
   private long deposedSinceNanos;
@@ -58,6 +60,7 @@ public final class Barriers {
     this.scheduler = scheduler;
     this.nonceBase = nonceBase;
     this.sender = sender;
+    this.lastProposalNanos = scheduler.getNanos() - STALL_TIMEOUT_NANOS;
   }
 
   public void start() {
@@ -94,6 +97,16 @@ public final class Barriers {
     return confirmation;
   }
 
+  /** Records that the primary has taken a round, which this server will therefore apply. */
+  public synchronized void recordProposedRound() {
+    lastProposalNanos = scheduler.getNanos();
+  }
+
+  /** Records that this server has applied any entry. */
+  public void recordAppliedEntry() {
+    lastApplyNanos = scheduler.getNanos();
+  }
+
   /** Sets whether this server has lost the primary role and knows no successor. */
   public synchronized void setDeposed(boolean deposed) {
     this.deposed = deposed;
@@ -105,17 +118,33 @@ public final class Barriers {
     long nowNanos = scheduler.getNanos();
     return (deposed && nowNanos - deposedSinceNanos > SUCCESSOR_TIMEOUT_NANOS)
         || (startedRound > confirmation.round()
-            && nowNanos - waitingSinceNanos > STALL_TIMEOUT_NANOS);
+            && nowNanos - waitingSinceNanos > STALL_TIMEOUT_NANOS
+            && !isApplyingBacklog(nowNanos));
   }
 
   public boolean isCurrent() {
     return confirmation.round() > 0 && !isStalled();
   }
 
+  public boolean canGrantLeases() {
+    return isCurrent() && !isLagging();
+  }
+
   /** Returns whether this server applies the log so late that its leases end before they arrive. */
   public synchronized boolean isLagging() {
     return !openRounds.isEmpty()
         && scheduler.getNanos() - openRounds.getFirst().startNanos() > MAX_ROUND_NANOS;
+  }
+
+  /**
+   * Returns whether the open rounds only wait behind entries that are being applied, and can still
+   * complete within a lease. Applied entries alone prove nothing, since the log's port may work
+   * while the primary's other port is unreachable.
+   */
+  private boolean isApplyingBacklog(long nowNanos) {
+    return nowNanos - lastProposalNanos <= STALL_TIMEOUT_NANOS
+        && nowNanos - lastApplyNanos <= STALL_TIMEOUT_NANOS
+        && !isLagging();
   }
 
   private void tick() {

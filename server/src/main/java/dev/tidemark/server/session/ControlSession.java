@@ -37,6 +37,11 @@ final class ControlSession extends Session {
           sendReply(requestId, new Refused(ErrorCode.UNAVAILABLE, "This server is not current"));
         }
       }
+      case Message.ApplyProgress progress -> {
+        if (checkRole(requestId, Role.SERVER)) {
+          context.router().recordProgress(progress);
+        }
+      }
       case AdminRequest request -> startCommand(requestId, request);
       default -> closeOnUnexpected(message);
     }

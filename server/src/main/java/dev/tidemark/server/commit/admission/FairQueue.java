@@ -1,0 +1,244 @@
+package dev.tidemark.server.commit.admission;
+
+import dev.tidemark.base.concurrent.Scheduler;
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.Message.Refused;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Start-time fair queueing (F3) with load shedding (F4). Each flow is a FIFO queue, and the flows
+ * with waiting items get equal amounts of work. The commit scheduler owns it.
+ *
+ * <p>A long wait alone is no overload: a job waits behind its own commits, and everyone waits
+ * during an election or a very large commit. So a wait counts only while items are being served,
+ * and items are shed only while many flows wait (journal/commit-admission.md).
+ *
+ * @param <T> the items
+ * @param <S> the owner's state for each flow
+ */
+final class FairQueue<T, S> {
+  /** A commit passes two queues, and its refusal is due within a second. */
+  static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+  static final int MIN_OVERLOADED_FLOWS = 8;
+
+  /** An expensive item may wait for about 128 of its kind, since it is expensive to send again. */
+  private static final long WAIT_NANOS_PER_WORK = 128_000;
+
+  /** The most that one pause between two served items adds to the waits. */
+  private static final long MAX_COUNTED_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long IDLE_FLOW_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int RETRY_AFTER_MILLIS = 500;
+
+  private record Item<T>(T value, long work, long enqueueNanos, long enqueueServiceNanos) {}
+
+  /** The queue of one {@link FlowKey}. */
+  static final class Flow<T, S> {
+    final FlowKey key;
+    final S state;
+    private final Deque<Item<T>> items = new ArrayDeque<>(2);
+    private long startTag;
+    private long finishTag;
+    private long arrivalIndex;
+    private long lastUseNanos;
+    private boolean suspended;
+
+    private Flow(FlowKey key, S state) {
+      this.key = key;
+      this.state = state;
+    }
+
+    T getFirstItem() {
+      return items.getFirst().value();
+    }
+  }
+
+  private final Map<FlowKey, Flow<T, S>> flows = new LinkedHashMap<>();
+
+  /** The flows that have items and are not suspended. */
+  private final NavigableSet<Flow<T, S>> readyFlows =
+      new TreeSet<>(
+          Comparator.<Flow<T, S>>comparingLong(flow -> flow.startTag)
+              .thenComparingLong(flow -> flow.arrivalIndex));
+
+  private final Scheduler scheduler;
+  private final AdmissionStatistics statistics;
+  private final Supplier<S> stateFactory;
+  private final BiConsumer<T, Refused> onShed;
+  private long virtualTime;
+  private long arrivalCount;
+  private long lastServiceNanos;
+
+  /** A clock that runs only while items are being served. */
+  private long serviceNanos;
+
+  private boolean checkScheduled;
+
+  FairQueue(
+      Scheduler scheduler,
+      AdmissionStatistics statistics,
+      Supplier<S> stateFactory,
+      BiConsumer<T, Refused> onShed) {
+    this.scheduler = scheduler;
+    this.statistics = statistics;
+    this.stateFactory = stateFactory;
+    this.onShed = onShed;
+    this.lastServiceNanos = scheduler.getNanos();
+  }
+
+  Flow<T, S> addItem(FlowKey key, long work, T value, long nowNanos) {
+    Flow<T, S> flow = flows.get(key);
+    if (flow == null) {
+      flow = new Flow<>(key, stateFactory.get());
+      flows.put(key, flow);
+    }
+    flow.lastUseNanos = nowNanos;
+    flow.items.add(new Item<>(value, work, nowNanos, serviceNanos));
+    statistics.queuedCount.incrementAndGet();
+    if (flow.items.size() == 1) {
+      markReady(flow);
+    }
+    if (!checkScheduled) {
+      checkScheduled = true;
+      scheduler.schedule(CHECK_INTERVAL_NANOS, this::checkFlows);
+    }
+    return flow;
+  }
+
+  /** Returns the flows whose first item may be served, in the order of their turns. */
+  Iterable<Flow<T, S>> getReadyFlows() {
+    return readyFlows;
+  }
+
+  boolean hasReadyFlow() {
+    return !readyFlows.isEmpty();
+  }
+
+  /** Removes the first item of a ready flow, and charges its work to that flow. */
+  T serveFlow(Flow<T, S> flow, long nowNanos) {
+    readyFlows.remove(flow);
+    Item<T> item = flow.items.remove();
+    virtualTime = Math.max(virtualTime, flow.startTag);
+    flow.finishTag = virtualTime + item.work();
+    flow.lastUseNanos = nowNanos;
+    markReady(flow);
+    serviceNanos += Math.min(nowNanos - lastServiceNanos, MAX_COUNTED_PAUSE_NANOS);
+    lastServiceNanos = nowNanos;
+    statistics.queuedCount.decrementAndGet();
+    statistics.queueNanos.addAndGet(nowNanos - item.enqueueNanos());
+    return item.value();
+  }
+
+  /** Removes an item that will not be served, unless it has left the queue. */
+  void removeItem(Flow<T, S> flow, T value) {
+    flow.items.stream()
+        .filter(item -> item.value().equals(value))
+        .findFirst()
+        .ifPresent(item -> dropItem(flow, item));
+  }
+
+  /** A suspended flow keeps its items, and has no turns. */
+  void setSuspended(Flow<T, S> flow, boolean suspended) {
+    if (flow.suspended != suspended) {
+      readyFlows.remove(flow);
+      flow.suspended = suspended;
+      markReady(flow);
+    }
+  }
+
+  /** Returns how long the first item of the flow {@code key} has waited, or 0. */
+  long getWaitNanos(FlowKey key, long nowNanos) {
+    Flow<T, S> flow = flows.get(key);
+    return flow == null || flow.items.isEmpty()
+        ? 0
+        : nowNanos - flow.items.getFirst().enqueueNanos();
+  }
+
+  /** Empties the queue, and returns its items. */
+  List<T> removeAllItems() {
+    List<T> values = new ArrayList<>();
+    for (Flow<T, S> flow : flows.values()) {
+      flow.items.forEach(item -> values.add(item.value()));
+      flow.items.clear();
+    }
+    flows.clear();
+    readyFlows.clear();
+    statistics.queuedCount.addAndGet(-values.size());
+    return values;
+  }
+
+  private void dropItem(Flow<T, S> flow, Item<T> item) {
+    flow.items.remove(item);
+    statistics.queuedCount.decrementAndGet();
+    if (flow.items.isEmpty()) {
+      readyFlows.remove(flow);
+    }
+  }
+
+  private void markReady(Flow<T, S> flow) {
+    if (!flow.items.isEmpty() && !flow.suspended) {
+      flow.startTag = Math.max(virtualTime, flow.finishTag);
+      flow.arrivalIndex = ++arrivalCount;
+      readyFlows.add(flow);
+    }
+  }
+
+  private void checkFlows() {
+    long nowNanos = scheduler.getNanos();
+    flows
+        .values()
+        .removeIf(
+            flow -> flow.items.isEmpty() && nowNanos - flow.lastUseNanos > IDLE_FLOW_TIMEOUT_NANOS);
+    List<Flow<T, S>> delayedFlows =
+        flows.values().stream()
+            .filter(
+                flow -> flow.key.isSheddable() && getServiceWaitNanos(flow) > MAX_WAIT_NANOS / 2)
+            .toList();
+    if (delayedFlows.size() >= MIN_OVERLOADED_FLOWS) {
+      delayedFlows.forEach(flow -> shedOverdueItems(flow, delayedFlows.size(), nowNanos));
+    }
+    checkScheduled = !flows.isEmpty();
+    if (checkScheduled) {
+      scheduler.schedule(CHECK_INTERVAL_NANOS, this::checkFlows);
+    }
+  }
+
+  private void shedOverdueItems(Flow<T, S> flow, int delayedFlowCount, long nowNanos) {
+    for (Item<T> item; (item = findOverdueItem(flow)) != null; ) {
+      dropItem(flow, item);
+      statistics.shedCount.incrementAndGet();
+      String reason =
+          "The primary is overloaded: the request waited %s ms, and %s clients have a backlog. It was not saved"
+              .formatted(
+                  TimeUnit.NANOSECONDS.toMillis(nowNanos - item.enqueueNanos()), delayedFlowCount);
+      onShed.accept(item.value(), new Refused(ErrorCode.QUEUE_TIMEOUT, reason, RETRY_AFTER_MILLIS));
+    }
+  }
+
+  private @Nullable Item<T> findOverdueItem(Flow<T, S> flow) {
+    Item<T> item = flow.items.peekFirst();
+    return item != null
+            && getServiceWaitNanos(flow)
+                > Math.max(MAX_WAIT_NANOS, WAIT_NANOS_PER_WORK * item.work())
+        ? item
+        : null;
+  }
+
+  private long getServiceWaitNanos(Flow<T, S> flow) {
+    return flow.items.isEmpty() ? 0 : serviceNanos - flow.items.getFirst().enqueueServiceNanos();
+  }
+}

@@ -1,0 +1,233 @@
+package dev.tidemark.server.commit.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.protocol.Message.ApplyProgress;
+import dev.tidemark.server.ManualScheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The queue and its {@link ApplyWindow}, with three modelled members in virtual time. */
+class ProposalQueueTest {
+  private static final long MILLISECOND = 1_000_000;
+  private static final long TERM = 1;
+  private static final int EDIT_WORK = 25;
+
+  private record Commit(long work, boolean isStaged, Runnable onApplied)
+      implements ProposalQueue.Commit {}
+
+  /** Applies one entry at a time, and reports each. */
+  private final class Member {
+    final int id;
+    long nanosPerWork = 1000;
+    long freeNanos;
+    long busyNanos;
+    long maxLagNanos;
+    long lastLagNanos;
+
+    ApplyProgress lastReport;
+
+    Member(int id) {
+      this.id = id;
+      lastReport = new ApplyProgress(id, TERM, 0, 0, true);
+      sendHeartbeats();
+    }
+
+    private void sendHeartbeats() {
+      queue.recordProgress(lastReport, scheduler.getNanos());
+      scheduler.schedule(100 * MILLISECOND, this::sendHeartbeats);
+    }
+
+    void applyEntry(long sequence, Commit commit) {
+      long applyNanos = nanosPerWork * commit.work();
+      long arrivalNanos = scheduler.getNanos() + roundTripNanos;
+      lastLagNanos = Math.max(0, freeNanos - arrivalNanos);
+      maxLagNanos = Math.max(maxLagNanos, lastLagNanos);
+      freeNanos = arrivalNanos + lastLagNanos + applyNanos;
+      busyNanos += applyNanos;
+      ApplyProgress report = new ApplyProgress(id, TERM, sequence + 1, busyNanos, true);
+      scheduler.schedule(
+          freeNanos - scheduler.getNanos() + (id == 0 ? 0 : roundTripNanos),
+          () -> {
+            lastReport = report;
+
+            queue.recordProgress(report, scheduler.getNanos());
+            if (id == 0) {
+              commit.onApplied().run();
+            }
+            logCommits();
+          });
+    }
+  }
+
+  /** Threads of one client that commit in a loop. */
+  private final class Writer {
+    long savedWork;
+    long maxLatencyNanos;
+
+    Writer(long clientId, boolean batch, int threadCount, long work, long pauseNanos) {
+      FlowKey flow = new FlowKey(clientId, batch, false, false);
+      for (int index = 0; index < threadCount; index++) {
+        commit(flow, work, pauseNanos);
+      }
+    }
+
+    private void commit(FlowKey flow, long work, long pauseNanos) {
+      long startNanos = scheduler.getNanos();
+      Runnable onApplied =
+          () -> {
+            savedWork += work;
+            maxLatencyNanos = Math.max(maxLatencyNanos, scheduler.getNanos() - startNanos);
+            scheduler.schedule(pauseNanos, () -> commit(flow, work, pauseNanos));
+          };
+      queue.addCommit(flow, new Commit(work, false, onApplied), startNanos);
+      logCommits();
+    }
+  }
+
+  private final ManualScheduler scheduler = new ManualScheduler();
+  private final AdmissionStatistics statistics = new AdmissionStatistics();
+  private final ProposalQueue<Commit> queue =
+      new ProposalQueue<>(TERM, 0, scheduler, statistics, (_, _) -> {});
+  private final List<Member> members = List.of(new Member(0), new Member(1), new Member(2));
+  private final List<Writer> writers = new ArrayList<>();
+  private long roundTripNanos = MILLISECOND;
+  private long nextSequence;
+  private boolean pollScheduled;
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 2_000, 60_000})
+  void jobKeepsMostOfTheTimeAndDelaysEditsByOneOfItsCommits(int commitWork) {
+    Writer editor = addEditor();
+    Writer job = addJob(commitWork);
+    measureFor(Duration.ofSeconds(10));
+
+    assertThat(job.savedWork).isGreaterThan(7_500_000);
+    assertThat(editor.maxLatencyNanos).isLessThan(1000L * commitWork + 8 * MILLISECOND);
+    assertThat(statistics.shedCount).hasValue(0);
+  }
+
+  @Test
+  void coldStandbysPaceTheJob() {
+    addEditor();
+    runFor(Duration.ofSeconds(1));
+    members.get(1).nanosPerWork = 60_000;
+    members.get(2).nanosPerWork = 80_000;
+    Writer job = addJob(4_000);
+    runFor(Duration.ofSeconds(5));
+    assertThat(members).allMatch(member -> member.maxLagNanos < 1_500 * MILLISECOND);
+
+    measureFor(Duration.ofSeconds(30));
+
+    assertThat(members).allMatch(member -> member.maxLagNanos < 400 * MILLISECOND);
+    assertThat(job.savedWork * 80_000).isGreaterThan(22_000 * MILLISECOND);
+  }
+
+  @Test
+  void oneSlowMemberDoesNotThrottleTheOthers() {
+    members.get(2).nanosPerWork = 10_000;
+    Writer job = addJob(500);
+    measureFor(Duration.ofSeconds(10));
+
+    assertThat(job.savedWork).isGreaterThan(7_500_000);
+  }
+
+  @Test
+  void pausedMemberDelaysCommitsBrieflyAndCatchesUpUnderFullLoad() {
+    Writer editor = addEditor();
+    Writer job = addJob(500);
+    measureFor(Duration.ofSeconds(1));
+
+    members.get(2).freeNanos += 1_000 * MILLISECOND;
+    runFor(Duration.ofSeconds(8));
+
+    assertThat(editor.maxLatencyNanos).isLessThan(10 * MILLISECOND);
+    assertThat(job.maxLatencyNanos).isLessThan(300 * MILLISECOND);
+    assertThat(members.get(2).lastLagNanos).isLessThan(10 * MILLISECOND);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 200", "40, 200", "40, 5000"})
+  void roundTripIsNotTakenForABacklog(int roundTripMillis, int commitWork) {
+    roundTripNanos = roundTripMillis * MILLISECOND;
+    Writer job = new Writer(1, false, 500, commitWork, 0);
+    writers.add(job);
+    measureFor(Duration.ofSeconds(10));
+
+    assertThat(job.savedWork).isGreaterThan(7_000_000);
+  }
+
+  @Test
+  void jobsGetEqualTimeWhateverTheirThreadsAndCommits() {
+    Writer small = new Writer(1, false, 200, 300, 0);
+    Writer large = new Writer(2, false, 4, 6_000, 0);
+    writers.addAll(List.of(small, large));
+    measureFor(Duration.ofSeconds(10));
+
+    assertThat((double) small.savedWork / large.savedWork).isBetween(0.9, 1.1);
+  }
+
+  @Test
+  void batchJobYieldsOnlyWhileOthersCommit() {
+    Writer job = new Writer(1, true, 16, 1_000, 0);
+    writers.add(job);
+    measureFor(Duration.ofSeconds(4));
+    assertThat(job.savedWork).isGreaterThan(3_000_000);
+
+    Writer ownEditor = new Writer(1, false, 1, EDIT_WORK, 3 * MILLISECOND);
+    writers.add(ownEditor);
+    measureFor(Duration.ofSeconds(4));
+
+    assertThat(job.savedWork).isBetween(800_000L, 1_050_000L);
+    assertThat(ownEditor.maxLatencyNanos).isLessThan(4 * MILLISECOND);
+  }
+
+  private Writer addEditor() {
+    writers.add(new Writer(100, false, 1, EDIT_WORK, 7 * MILLISECOND));
+    return writers.getLast();
+  }
+
+  private Writer addJob(long commitWork) {
+    writers.add(new Writer(1, false, 96, commitWork, 0));
+    return writers.getLast();
+  }
+
+  /** Discards the figures of a warm-up of 2 s. */
+  private void measureFor(Duration duration) {
+    runFor(Duration.ofSeconds(2));
+    for (Writer writer : writers) {
+      writer.savedWork = 0;
+      writer.maxLatencyNanos = 0;
+    }
+    members.forEach(member -> member.maxLagNanos = 0);
+    runFor(duration);
+  }
+
+  private void runFor(Duration duration) {
+    scheduler.runFor(duration);
+  }
+
+  private void logCommits() {
+    long nowNanos = scheduler.getNanos();
+    for (Commit commit; (commit = queue.pollCommit(true, nowNanos)) != null; nextSequence++) {
+      queue.recordEntry(nextSequence, nowNanos);
+      for (Member member : members) {
+        member.applyEntry(nextSequence, commit);
+      }
+    }
+    if (!queue.isEmpty() && !pollScheduled) {
+      pollScheduled = true;
+      scheduler.schedule(
+          queue.getPollDelayNanos(nowNanos),
+          () -> {
+            pollScheduled = false;
+            logCommits();
+          });
+    }
+  }
+}
