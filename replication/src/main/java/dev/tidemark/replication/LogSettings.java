@@ -1,12 +1,11 @@
 package dev.tidemark.replication;
 
+import dev.tidemark.transport.socket.PortAccess;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
-import javax.net.ssl.KeyManager;
-import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param retainedBytes the most that is kept below the checkpoint for lagging members
  * @param bootstrap true only for the first start after {@code tidemark init}; any other start on an
  *     empty directory joins the existing cluster and never creates one
- * @param tls the credentials for mutual TLS between servers, or null for plain TCP
+ * @param access who may connect to the replication port, or null for anyone, without TLS
  */
 public record LogSettings(
     Path directory,
@@ -35,13 +34,10 @@ public record LogSettings(
     Duration markerExpiry,
     long retainedBytes,
     boolean bootstrap,
-    @Nullable Tls tls) {
+    @Nullable PortAccess access) {
   public static final Duration DEFAULT_MARKER_EXPIRY = Duration.ofSeconds(60);
   public static final Duration DEFAULT_ELECTION_TIMEOUT = Duration.ofMillis(400);
   public static final long DEFAULT_RETAINED_BYTES = 8L << 30;
-
-  /** Credentials whose {@code trustManager} accepts only the certificates of servers. */
-  public record Tls(KeyManager keyManager, TrustManager trustManager) {}
 
   public LogSettings {
     if (initialMembers.stream().noneMatch(member -> member.id() == memberId)) {
@@ -65,7 +61,7 @@ public record LogSettings(
       Duration electionTimeout,
       long retainedBytes,
       boolean bootstrap,
-      @Nullable Tls tls) {
+      @Nullable PortAccess access) {
     this(
         directory,
         databaseId,
@@ -77,7 +73,7 @@ public record LogSettings(
         DEFAULT_MARKER_EXPIRY,
         retainedBytes,
         bootstrap,
-        tls);
+        access);
   }
 
   /** Returns this server's entry in {@link #initialMembers}. */

@@ -7,7 +7,7 @@ import dev.tidemark.replication.Member;
 import dev.tidemark.server.ServerSettings;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.transport.Addresses;
-import dev.tidemark.transport.tls.Role;
+import dev.tidemark.transport.socket.PortAccess;
 import dev.tidemark.transport.tls.TlsCredentials;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -209,6 +209,10 @@ public final class ServerConfig {
         heapBytes);
   }
 
+  public PortAccess createPortAccess(@Nullable TlsCredentials credentials) {
+    return new PortAccess(get(Settings.DATABASE_ID), credentials, get(Settings.INSECURE));
+  }
+
   public LogSettings createLogSettings(
       Path logDirectory,
       ClusterKind kind,
@@ -225,10 +229,7 @@ public final class ServerConfig {
         get(Settings.MARKER_EXPIRY),
         get(Settings.RETAINED_LOG_SIZE),
         bootstrap,
-        credentials == null
-            ? null
-            : new LogSettings.Tls(
-                credentials.getKeyManager(), credentials.getTrustManager(Role.SERVER)));
+        createPortAccess(credentials));
   }
 
   private static Member parseMember(Map<String, String> table, String source) {

@@ -24,12 +24,14 @@ import java.util.zip.CRC32C;
  * count:4 (ageMillis:8 tid:8) ...                           timeline
  * clusterId:16
  * count:4 (clusterId:16 lastSharedTid:8 successorStartTid:8 skippedOids:16) ...   ancestors
+ * count:4 (nextOid:8 ageMillis:8) ...                       OID history
  * (memberId:4 heapBytes:8) ...                              up to the last field
  * lastUnalignedTid:8
  * </pre>
  *
  * Version 1 ends after the timeline. Only it has the {@code restored} flag. Version 2 has no {@code
- * formatLevel}, and may end after the ancestors. A later version must keep the first three fields.
+ * formatLevel} and no OID history, and may end after the ancestors. A later version must keep the
+ * first three fields.
  */
 public final class CheckpointCodec {
   private static final int VERSION = 3;
@@ -41,10 +43,12 @@ public final class CheckpointCodec {
 
   public static byte[] encode(ReplicatedState state) {
     List<Timeline.Sample> samples = state.timeline.samples();
+    List<OidHistory.Sample> oidSamples = state.oidHistory.samples();
     ByteBuffer out =
         ByteBuffer.allocate(
             FIXED_BYTES
-                + 32
+                + 36
+                + 16 * oidSamples.size()
                 + 48 * state.identity.ancestors().size()
                 + 32 * state.epochs.size()
                 + 24 * state.fences.size()
@@ -66,6 +70,8 @@ public final class CheckpointCodec {
     out.putInt(samples.size());
     samples.forEach(sample -> out.putLong(sample.ageMillis()).putLong(sample.tid()));
     putIdentity(out, state.identity);
+    out.putInt(oidSamples.size());
+    oidSamples.forEach(sample -> out.putLong(sample.nextOid()).putLong(sample.ageMillis()));
     state.heapBytesByMemberId.forEach((id, heapBytes) -> out.putInt(id).putLong(heapBytes));
     out.putLong(state.lastUnalignedTid);
     return out.putInt(0, computeChecksum(out.array())).array();
@@ -107,6 +113,10 @@ public final class CheckpointCodec {
         new Timeline(getList(in, () -> new Timeline.Sample(in.getLong(), in.getLong())));
     if (version > FIRST_VERSION) {
       state.identity = getIdentity(in, state.getDatabaseId());
+    }
+    if (version > VERSION_WITHOUT_LEVEL) {
+      state.oidHistory =
+          new OidHistory(getList(in, () -> new OidHistory.Sample(in.getLong(), in.getLong())));
     }
     state.heapBytesByMemberId = new TreeMap<>();
     while (in.remaining() > Long.BYTES) {

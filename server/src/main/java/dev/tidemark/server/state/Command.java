@@ -39,6 +39,12 @@ public sealed interface Command {
    */
   record AllocateOids(int count, long minimumOid) implements Command {}
 
+  /**
+   * Marks the OIDs below {@code nextOid} as issued, and starts a new {@link OidHistory}: before a
+   * cluster's first allocation, and for an import.
+   */
+  record StartOidHistory(long nextOid) implements Command {}
+
   /** Changes nothing; tells the server that chose {@code nonce} that it is current. */
   record Confirm(int memberId, long nonce) implements Command {
     /** Names no server. Once applied, it proves that its proposer was still the primary. */

@@ -1,6 +1,5 @@
 package dev.tidemark.server.state;
 
-import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Tids;
 import java.time.Duration;
 import java.time.Instant;
@@ -8,8 +7,9 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Where the data ends from which a new cluster is made, and the margins that the new cluster skips.
- * Nothing tells which OIDs and TIDs the old cluster issued afterwards. Both margins grow with the
- * age of the data, so two clusters made from one backup start at different values too.
+ * The old cluster has kept its later OIDs within the margin, by its {@link OidHistory}. Both
+ * margins grow with the age of the data, so two clusters made from one backup start at different
+ * values too.
  *
  * @param lastSharedTid the last TID of the old history that the new cluster contains
  * @param lastCommitTid the last TID of the new cluster's store
@@ -28,13 +28,6 @@ public record DataEnd(
     int restoreIndex) {
   private static final long MIN_TID_MARGIN = TimeUnit.SECONDS.toMicros(1);
   private static final long MAX_TID_MARGIN = TimeUnit.HOURS.toMicros(1);
-  private static final long MIN_OID_MARGIN = 1L << 30;
-
-  /** The age at which the OID margin reaches half of its limit. */
-  private static final long HALF_MARGIN_AGE_MICROS = TimeUnit.DAYS.toMicros(30);
-
-  /** The offsets of repeated restores wrap around, so that no number of them exhausts the OIDs. */
-  private static final int RESTORE_OFFSET_COUNT = 64;
 
   /** Describes data from which no other cluster is known to have been made. */
   public DataEnd(
@@ -58,21 +51,10 @@ public record DataEnd(
     return Math.max(Tids.fromInstant(now), endTid + computeAgeMicros(now) + margin);
   }
 
-  /**
-   * Returns the new cluster's first OID. The margin grows by about 200,000 OIDs per second at first
-   * and approaches half of the unissued OIDs, so no age and no number of restores exhausts them.
-   * Each earlier restore adds the minimum margin, which covers a burst of its allocations.
-   */
+  /** Returns the new cluster's first OID. */
   long computeFirstOid(Instant now) {
-    long maxMargin = Math.max(0, Limits.MAX_OID - nextOid) / 2;
-    long minMargin = Math.min(MIN_OID_MARGIN, maxMargin / 2);
-    double ageMicros = (double) computeAgeMicros(now);
-    double share = ageMicros / (ageMicros + HALF_MARGIN_AGE_MICROS);
-    long restoreOffset =
-        restoreIndex
-            % RESTORE_OFFSET_COUNT
-            * Math.min(MIN_OID_MARGIN, maxMargin / 4 / RESTORE_OFFSET_COUNT);
-    return nextOid + minMargin + restoreOffset + (long) (share * (maxMargin - minMargin));
+    long ageMillis = TimeUnit.MICROSECONDS.toMillis(computeAgeMicros(now));
+    return new OidMargin(nextOid).computeFirstOid(ageMillis, restoreIndex);
   }
 
   private long computeAgeMicros(Instant now) {

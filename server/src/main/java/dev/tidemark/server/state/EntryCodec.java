@@ -40,6 +40,7 @@ public final class EntryCodec {
   private static final byte ALLOCATE_OIDS = 9;
   private static final byte RECORD_HEAP = 10;
   private static final byte RAISE_FORMAT_LEVEL = 11;
+  private static final byte START_OID_HISTORY = 12;
 
   /**
    * In release 0.3, the {@code memberId} that stood for the heap of member 0. The others descend
@@ -86,7 +87,7 @@ public final class EntryCodec {
           case Command.CommitStaged commit ->
               Long.BYTES + COMMIT_ID_BYTES + getSize(commit.record());
           case Command.Fence _ -> COMMIT_ID_BYTES;
-          case Command.IssueOids _ -> Long.BYTES;
+          case Command.IssueOids _, Command.StartOidHistory _ -> Long.BYTES;
           case Command.RaiseFormatLevel _ -> Integer.BYTES;
           case Command.Confirm _, Command.RecordHeap _, Command.AllocateOids _ ->
               Integer.BYTES + Long.BYTES;
@@ -123,6 +124,7 @@ public final class EntryCodec {
         putRecord(out, record);
       }
       case Command.Fence(CommitId commitId) -> putCommitId(out.put(FENCE), commitId);
+      case Command.StartOidHistory(long nextOid) -> out.put(START_OID_HISTORY).putLong(nextOid);
       case Command.IssueOids(long nextOid) -> out.put(ISSUE_OIDS).putLong(nextOid);
       case Command.AllocateOids(int count, long minimumOid) ->
           out.put(ALLOCATE_OIDS).putInt(count).putLong(minimumOid);
@@ -146,6 +148,7 @@ public final class EntryCodec {
       case COMMIT_STAGED ->
           new Command.CommitStaged(in.getLong(), getCommitId(in), getRecord(in, version));
       case FENCE -> new Command.Fence(getCommitId(in));
+      case START_OID_HISTORY -> new Command.StartOidHistory(in.getLong());
       case ISSUE_OIDS -> new Command.IssueOids(in.getLong());
       case ALLOCATE_OIDS -> new Command.AllocateOids(in.getInt(), in.getLong());
       case CONFIRM -> {

@@ -32,6 +32,10 @@ public final class ImportGuard {
     return oid == ImportMarker.OID && oid >= state.getNextOid();
   }
 
+  public static boolean isImportUnfinished(ObjectStore store, ReplicatedState state) {
+    return store.getCurrentTid(ImportMarker.OID) > 0 && isMarker(ImportMarker.OID, state);
+  }
+
   /** Returns the refusal of {@code load}, or null. */
   public static @Nullable Refused findRefusal(Load load, ObjectStore store, ReplicatedState state) {
     return load.oids().length == 1 && load.oids()[0] == ImportMarker.OID
@@ -62,7 +66,7 @@ public final class ImportGuard {
    */
   public static @Nullable Refused findRefusal(
       AllocateOids allocation, ObjectStore store, ReplicatedState state) {
-    if (store.getCurrentTid(ImportMarker.OID) > 0 && isMarker(ImportMarker.OID, state)) {
+    if (isImportUnfinished(store, state)) {
       return allocation.count() > 0 && allocation.minimumOid() == 0 ? UNFINISHED : null;
     }
     return allocation.minimumOid() <= Math.max(Limits.MAX_CLAIMED_OID, state.getNextOid())

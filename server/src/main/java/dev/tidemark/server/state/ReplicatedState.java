@@ -48,6 +48,7 @@ public final class ReplicatedState {
   List<Epoch> epochs = List.of();
   Set<CommitId> fences = Set.of();
   Timeline timeline = Timeline.EMPTY;
+  OidHistory oidHistory = OidHistory.NOT_STARTED;
   Map<Integer, Long> heapBytesByMemberId = Map.of();
 
   ReplicatedState(ClusterIdentity identity) {
@@ -91,6 +92,7 @@ public final class ReplicatedState {
     successor.commitFloorTid = startTid;
     successor.fences = Set.of();
     successor.timeline = Timeline.EMPTY;
+    successor.oidHistory = OidHistory.NOT_STARTED;
     successor.heapBytesByMemberId = Map.of();
     return successor;
   }
@@ -110,6 +112,7 @@ public final class ReplicatedState {
     copy.epochs = epochs;
     copy.fences = fences;
     copy.timeline = timeline;
+    copy.oidHistory = oidHistory;
     copy.heapBytesByMemberId = heapBytesByMemberId;
     return copy;
   }
@@ -208,6 +211,10 @@ public final class ReplicatedState {
   /** Returns the TID at which this cluster was made from existing data, or 0 if it began empty. */
   public long getRestoredTid() {
     return identity.ancestors().isEmpty() ? 0 : identity.ancestors().getLast().successorStartTid();
+  }
+
+  public OidHistory getOidHistory() {
+    return oidHistory;
   }
 
   public Timeline getTimeline() {

@@ -185,6 +185,10 @@ public final class StateMachine {
           return firstOid;
         }
       }
+      case Command.StartOidHistory(long nextOid) -> {
+        next.nextOid = Math.max(next.nextOid, nextOid);
+        next.oidHistory = OidHistory.createAt(next.nextOid);
+      }
       case Command.Confirm _ -> {}
       case Command.RaiseFormatLevel(int level) -> {
         formatGate.enterLevel(level);
@@ -196,6 +200,7 @@ public final class StateMachine {
       }
       case Command.Tick(long elapsedMillis, long horizonTid, long commitFloorTid) -> {
         next.timeline = next.timeline.advance(elapsedMillis, next.lastTid);
+        next.oidHistory = next.oidHistory.advance(elapsedMillis, next.nextOid);
         next.horizonTid = Math.clamp(horizonTid, next.horizonTid, next.lastTid);
         next.commitFloorTid = Math.max(next.commitFloorTid, commitFloorTid);
         getMutableFences(next).removeIf(fence -> fence.baseTid() < next.commitFloorTid);

@@ -3,6 +3,9 @@ package dev.tidemark.replication.microraft.peer;
 import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.transport.Addresses;
+import dev.tidemark.transport.socket.PortAccess;
+import dev.tidemark.transport.tls.Role;
+import dev.tidemark.transport.tls.TlsCredentials;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
@@ -39,7 +42,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /** TCP connections, with TLS if the settings have credentials, on one event loop of their own. */
@@ -48,6 +50,7 @@ public final class NettyPeerTransport implements PeerTransport, Scheduler, AutoC
   private static final int MAX_UNSENT_BYTES = 32 << 20;
 
   private final LogSettings settings;
+  private final @Nullable TlsCredentials credentials;
   private final @Nullable SslContext serverTls;
   private final @Nullable SslContext clientTls;
   private final EventLoopGroup group;
@@ -55,22 +58,23 @@ public final class NettyPeerTransport implements PeerTransport, Scheduler, AutoC
 
   public NettyPeerTransport(LogSettings settings) throws IOException {
     this.settings = settings;
-    LogSettings.Tls tls = settings.tls();
+    PortAccess access = settings.access();
+    credentials = access == null ? null : access.credentials();
     serverTls =
-        tls == null
+        credentials == null
             ? null
-            : SslContextBuilder.forServer(tls.keyManager())
-                .trustManager(tls.trustManager())
+            : SslContextBuilder.forServer(credentials.getKeyManager())
+                .trustManager(credentials.getTrustManager(Role.SERVER))
                 .clientAuth(ClientAuth.REQUIRE)
                 .protocols("TLSv1.3")
                 .build();
     // The trust manager checks the role; any server of the cluster may hold any address.
     clientTls =
-        tls == null
+        credentials == null
             ? null
             : SslContextBuilder.forClient()
-                .keyManager(tls.keyManager())
-                .trustManager(tls.trustManager())
+                .keyManager(credentials.getKeyManager())
+                .trustManager(credentials.getTrustManager(Role.SERVER))
                 .endpointIdentificationAlgorithm(null)
                 .protocols("TLSv1.3")
                 .build();
@@ -173,15 +177,19 @@ public final class NettyPeerTransport implements PeerTransport, Scheduler, AutoC
             .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(4096, 65536, 1 << 20))
             .setOption(ChannelOption.TCP_NODELAY, true);
         FrameHandler handler = handlerFactory.get();
+        String refusal = findUserRefusal(channel);
+        if (refusal != null) {
+          handler.onRefusal(channel.remoteAddress(), new IOException(refusal));
+          var _ = channel.close();
+          return;
+        }
         channel.pipeline().addLast(new InputObserver(handler));
         if (tls != null) {
           SslHandler tlsHandler = tls.newHandler(channel.alloc());
           channel.pipeline().addLast(tlsHandler);
-          if (tls.isServer()) {
-            var trustManager =
-                (X509TrustManager) Objects.requireNonNull(settings.tls()).trustManager();
-            channel.pipeline().addLast(new TrustCheck(tlsHandler.engine(), trustManager));
-          }
+          channel
+              .pipeline()
+              .addLast(new TrustCheck(tlsHandler.engine(), Objects.requireNonNull(credentials)));
         }
         channel.pipeline().addLast(PeerCodec.createFrameDecoder());
         if (limit != null) {
@@ -190,6 +198,16 @@ public final class NettyPeerTransport implements PeerTransport, Scheduler, AutoC
         channel.pipeline().addLast(new SocketFrames(channel, handler));
       }
     };
+  }
+
+  /** Checks only an accepted connection, which has a parent. */
+  private @Nullable String findUserRefusal(Channel channel) {
+    PortAccess access = settings.access();
+    return access == null || channel.parent() == null
+        ? null
+        : access.findUserRefusal(
+            (InetSocketAddress) channel.localAddress(),
+            (InetSocketAddress) channel.remoteAddress());
   }
 
   /** Closes every connection and, except on the event loop, waits for the running task. */

@@ -1,37 +1,42 @@
 package dev.tidemark.replication.microraft.peer;
 
+import dev.tidemark.transport.tls.Role;
+import dev.tidemark.transport.tls.TlsCredentials;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.security.cert.CertificateException;
-import java.security.cert.X509Certificate;
-import java.util.stream.Stream;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLPeerUnverifiedException;
-import javax.net.ssl.X509TrustManager;
 
 /**
- * Checks an accepted connection's certificate after the handshake, and passes no input on unless it
- * is trusted. A resumed session skips the trust manager, and so would outlast its authority.
+ * Checks the remote certificate from the end of the handshake on. An accepted connection passes no
+ * input on until then, because a resumed session skips the trust manager.
  */
 final class TrustCheck extends ChannelInboundHandlerAdapter {
   private final SSLEngine engine;
-  private final X509TrustManager trustManager;
+  private final TlsCredentials credentials;
 
-  TrustCheck(SSLEngine engine, X509TrustManager trustManager) {
+  TrustCheck(SSLEngine engine, TlsCredentials credentials) {
     this.engine = engine;
-    this.trustManager = trustManager;
+    this.credentials = credentials;
   }
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
       try {
-        X509Certificate[] chain =
-            Stream.of(engine.getSession().getPeerCertificates()).toArray(X509Certificate[]::new);
-        trustManager.checkClientTrusted(chain, chain[0].getPublicKey().getAlgorithm());
+        if (!engine.getUseClientMode()) {
+          credentials.checkClient(engine.getSession(), Role.SERVER);
+        }
+        Channel channel = context.channel();
+        credentials.watchPeer(
+            engine,
+            channel::isOpen,
+            reason -> channel.pipeline().fireExceptionCaught(new DecoderException(reason)));
       } catch (CertificateException | SSLPeerUnverifiedException failure) {
         throw new DecoderException(failure);
       }
