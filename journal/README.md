@@ -46,6 +46,7 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [Exact values](exact-values.md)
 - [Word rules](word-rules.md)
 - [Unknown fields: refusing instead of guessing](unknown-fields.md)
+- [Migrating data that lacks its types](type-migration.md)
 
 ## Storage
 

@@ -22,10 +22,7 @@ normalizes stored values now makes them unreadable until it is changed. A handle
 **Tests.** `SchemaMismatchTest`, `ValueKindTest.bulkRemovalDoesNotRemoveValuesOfAnotherKind`, `ExactValueTest` and
 `FieldHistoryPropertyTest`.
 
-**Remainder.** `adoptKeyType` (bug 56) names the enums of an old handle, after which `String` keys are refused
-(`SchemaMismatchTest.adoptedEnumNameRefusesStringKeys`). Before that, a set of the enum constant `NEWS` and a set of the string "NEWS"
-have identical bytes in the handle and the nodes, except for the root's OID (compared on data that 0.2.0 wrote). So code that declares
-`String` cannot distinguish them, and must accept or refuse both. Refusing both would stop every program of 0.2 that writes string keys, to prevent an exception that loses
-nothing. A migration has the same bytes as its input, so it needs the application to state the type, which is `adoptKeyType`. A handle format that
-0.2 cannot rewrite would stop its clients.
-Expected failure: `handleWithoutEnumNameRefusesWritesOfStrings`.
+**Remainder, closed later.** A set of the enum constant `NEWS` and a set of the string "NEWS" of 0.2 have identical bytes in the handle and the nodes, except for the root's
+OID. So code that declares `String` must accept or refuse both. Release 0.3 accepted both, to keep clients of 0.2 working. Now every write through such a handle is refused until
+[the application states the type](../type-migration.md), which also replaced the sample before writes.
+Test: `TypeMigrationTest.handleWithoutEnumNameRefusesWritesUntilItIsMigrated`.

@@ -12,5 +12,4 @@ whichever declaration came first.
 
 **Cost.** A correct program with such a collection needs one upgrade step. Names that 0.2 has already stored are trusted.
 
-**Tests.** `SchemaMismatchTest.ambiguousHandleOfFirstFormatRefusesKeysAlsoAfterARewrite` and
-`reorderedKeyComponentsOfFirstFormatAreRefusedBeforeAndAfterAdoption`. They replace a test that expected only the wrong declaration to fail.
+**Superseded** by [one migration](../type-migration.md) for all data of 0.1. Test: `TypeMigrationTest.collectionGetsItsKeyNamesAndValueKind`.

@@ -7,6 +7,7 @@ import static dev.tidemark.cli.fixtures.FixtureContents.COUNTER_VALUE;
 import static dev.tidemark.cli.fixtures.FixtureContents.DELETED_OID;
 import static dev.tidemark.cli.fixtures.FixtureContents.SEQUENCE_OIDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.base.io.FileTrees;
 import dev.tidemark.cli.fixtures.FixtureContents;
@@ -17,6 +18,7 @@ import dev.tidemark.cli.fixtures.IndexedFixtureContents.Post;
 import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.objects.IndexedCollection;
+import dev.tidemark.objects.MigrationReport;
 import dev.tidemark.objects.ObjectDatabase;
 import dev.tidemark.objects.ObjectSnapshot;
 import dev.tidemark.objects.ObjectTransaction;
@@ -50,6 +52,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 @StartsProcesses
 class FormatFixturesTest {
   private static final String RELEASE_WITHOUT_INDEXES = "4bc15b7";
+  private static final List<String> UNTYPED_RELEASES = List.of("4bc15b7", "ded1b2f");
 
   @Parameter Path archive;
   @TempDir Path root;
@@ -79,6 +82,7 @@ class FormatFixturesTest {
       try (TidemarkClient client = connectClient(cluster, "cache")) {
         assertByteObjects(client);
         assertThat(client.getStatistics().missCount()).isZero();
+        migrateTypes(client);
         assertTypedObjects(client, ARTICLE_COUNT, COUNTER_VALUE);
         // The commit in flight at the kill may or may not be saved.
         assertThat(readSequence(client) - readFact("acknowledgedSequence")).isIn(0L, 1L);
@@ -107,6 +111,7 @@ class FormatFixturesTest {
   void theBackupRestores() {
     try (LocalCluster cluster = restoreBackup();
         TidemarkClient client = connectClient(cluster, "empty-cache")) {
+      migrateTypes(client);
       assertContentsTakeWrites(client);
     }
   }
@@ -118,6 +123,7 @@ class FormatFixturesTest {
         ReadTransaction tx = client.beginRead()) {
       assertThat(tx.load(1)).isEqualTo(new byte[1]);
       assertThat(tx.load(DELETED_OID)).isEqualTo(FixtureContents.createData(DELETED_OID));
+      migrateTypes(client);
       assertTypedObjects(client, ARTICLE_COUNT / 2, 1_000);
     }
   }
@@ -127,6 +133,7 @@ class FormatFixturesTest {
     String time = Tids.toInstant(readFact("baseTid") + 1).toString();
     try (LocalCluster cluster = restoreBackup("--to", time);
         TidemarkClient client = connectClient(cluster, "empty-cache")) {
+      migrateTypes(client);
       assertTypedObjects(client, ARTICLE_COUNT / 2, 1_000);
     }
   }
@@ -137,6 +144,7 @@ class FormatFixturesTest {
       runSuccessfully(
           "import", "--servers", cluster.start().getServers(), "--input", root.resolve("export"));
       try (TidemarkClient client = connectClient(cluster, "empty-cache")) {
+        migrateTypes(client);
         assertContentsTakeWrites(client);
       }
     }
@@ -148,6 +156,25 @@ class FormatFixturesTest {
         Stream.of("restore", "--input", root.resolve("backup"), "--directory", directory);
     runSuccessfully(Stream.concat(command, Stream.of(options)).toArray());
     return LocalCluster.builder(directory).serverCount(1).create().start();
+  }
+
+  /** Runs the documented upgrade step, which must have no effect on data of 0.3 or later. */
+  private void migrateTypes(TidemarkClient client) {
+    ObjectDatabase database = ObjectDatabase.open(client, Library.class);
+    boolean isUntyped =
+        UNTYPED_RELEASES.stream().anyMatch(archive.getFileName().toString()::startsWith);
+    if (isUntyped) {
+      assertThatThrownBy(
+              () ->
+                  database.execute(
+                      tx ->
+                          FixtureContents.addArticle(
+                              tx, tx.get(tx.getRoot("library", Library.class)), 0)))
+          .hasMessageContaining("migrateTypes");
+    }
+    MigrationReport report = database.migrateTypes();
+    assertThat(report.failures()).isEmpty();
+    assertThat(report.rewrittenCount() > 0).isEqualTo(isUntyped);
   }
 
   private void assertContentsTakeWrites(TidemarkClient client) {

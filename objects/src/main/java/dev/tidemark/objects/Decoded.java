@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param sizeBytes the encoded size, or 0 if {@code value} has no CBOR
  * @param formerTypeHashes see {@link ObjectHeader}; empty unless {@code value} is a whole object
  * @param membership null unless {@code value} is a member of an indexed collection
+ * @param isUntyped whether a declared type was assumed for a part that was stored without its type
  */
 record Decoded(
     Object value,
@@ -21,9 +22,10 @@ record Decoded(
     int valueCount,
     int sizeBytes,
     List<Integer> formerTypeHashes,
-    @Nullable Membership membership) {
+    @Nullable Membership membership,
+    boolean isUntyped) {
   Decoded(Object value, List<UnknownFields> unknownFields, boolean immutable, int valueCount) {
-    this(value, unknownFields, immutable, valueCount, 0, List.of(), null);
+    this(value, unknownFields, immutable, valueCount, 0, List.of(), null, false);
   }
 
   /** Notes that the snapshot {@code snapshotTid} has this value, and returns it. */

@@ -18,6 +18,8 @@ final class Decoder {
   private final ValueSource source;
   private final List<UnknownFields> unknownFields = new ArrayList<>();
   private boolean immutable = true;
+  private boolean assumesDeclaredTypes;
+  private boolean isUntyped;
   private int valueCount;
   private List<Integer> formerTypeHashes = List.of();
   private @Nullable Membership membership;
@@ -43,7 +45,8 @@ final class Decoder {
           decoder.valueCount,
           data.length,
           decoder.formerTypeHashes,
-          decoder.membership);
+          decoder.membership,
+          decoder.isUntyped);
     } catch (JacksonException e) {
       throw new SchemaException(e.getOriginalMessage(), e);
     }
@@ -51,7 +54,32 @@ final class Decoder {
 
   @Nullable Object readNullable(ValueCodec codec) {
     valueCount++;
-    return parser.hasToken(JsonToken.VALUE_NULL) ? codec.readNull(this) : codec.read(this);
+    if (!parser.hasToken(JsonToken.VALUE_NULL)) {
+      return codec.read(this);
+    }
+    if (parser.getCurrentTag() != Cbor.ABSENT_TAG) {
+      acceptUntyped("a null, which may stand for an empty collection,");
+    }
+    return codec.readNull(this);
+  }
+
+  /** See {@link ObjectDatabase#assumeDeclaredTypes}. */
+  void setAssumesDeclaredTypes(boolean isEnabled) {
+    assumesDeclaredTypes = isEnabled;
+  }
+
+  boolean assumesDeclaredTypes() {
+    return assumesDeclaredTypes;
+  }
+
+  /** Throws unless the declared type is assumed for {@code subject}, which has no stored type. */
+  void acceptUntyped(String subject) {
+    if (!assumesDeclaredTypes) {
+      throw new SchemaException(
+          "version 0.1 stored %s without its type. Call ObjectDatabase.migrateTypes once, with the types that wrote it"
+              .formatted(subject));
+    }
+    isUntyped = true;
   }
 
   /** Returns the parser after checking its current token. */
@@ -114,7 +142,14 @@ final class Decoder {
   /** Applies {@code reader} to {@code cbor} as if that stood at the current position. */
   @Nullable Object readDeferred(Bytes cbor, Function<Decoder, @Nullable Object> reader) {
     Decoded decoded =
-        decode(cbor.array, source, nested -> Optional.ofNullable(reader.apply(nested)));
+        decode(
+            cbor.array,
+            source,
+            nested -> {
+              nested.assumesDeclaredTypes = assumesDeclaredTypes;
+              return Optional.ofNullable(reader.apply(nested));
+            });
+    isUntyped |= decoded.isUntyped();
     unknownFields.addAll(decoded.unknownFields());
     immutable &= decoded.immutable();
     valueCount += decoded.valueCount();

@@ -27,7 +27,8 @@ sealed interface EntryValueCodec {
   /** Encodes {@code value}, and adds the written records to {@code changes}. */
   Encoded encode(Object value, RecordChanges changes);
 
-  Decoded decode(MapHandle map, TreeEntry entry);
+  /** For {@code assumesDeclaredTypes}, see {@link ObjectDatabase#assumeDeclaredTypes}. */
+  Decoded decode(MapHandle map, TreeEntry entry, boolean assumesDeclaredTypes);
 
   /** Returns whether a stored value may have fields that its replacement must keep. */
   boolean needsPreviousEntry();
@@ -60,7 +61,7 @@ sealed interface EntryValueCodec {
     }
 
     @Override
-    public Decoded decode(MapHandle map, TreeEntry entry) {
+    public Decoded decode(MapHandle map, TreeEntry entry, boolean assumesDeclaredTypes) {
       if (entry.value().length > 0
           || entry.referencedOids().length != keyReferenceCount + (isReference ? 1 : 0)) {
         throw new SchemaException(
@@ -112,13 +113,15 @@ sealed interface EntryValueCodec {
     }
 
     @Override
-    public Decoded decode(MapHandle map, TreeEntry entry) {
+    public Decoded decode(MapHandle map, TreeEntry entry, boolean assumesDeclaredTypes) {
       try {
         return Decoder.decode(
             entry.value().length > 0 ? entry.value() : encodeReference(entry),
             createSource(map, entry.key()),
-            decoder ->
-                Objects.requireNonNull(decoder.readNullable(codec), "it is an empty Optional"));
+            decoder -> {
+              decoder.setAssumesDeclaredTypes(assumesDeclaredTypes);
+              return Objects.requireNonNull(decoder.readNullable(codec), "it is an empty Optional");
+            });
       } catch (RuntimeException e) {
         throw new SchemaException("Cannot decode the map value: " + e.getMessage(), e);
       }
@@ -129,7 +132,9 @@ sealed interface EntryValueCodec {
           map.rootOid(),
           snapshot -> {
             TreeEntry entry = snapshot.openMap(map).findEntry(key);
-            return entry == null ? null : decode(map, entry);
+            return entry == null
+                ? null
+                : decode(map, entry, snapshot.database.codec.assumesDeclaredTypes);
           });
     }
 

@@ -143,16 +143,6 @@ record KeyCodec(
     return type.isRecord() && type != Ref.class;
   }
 
-  /** Returns whether another order of the scalar components has the same layout. */
-  boolean hasAmbiguousLayout() {
-    List<String> scalars = List.of(layout.split(",", -1));
-    return Set.copyOf(scalars).size() < scalars.size();
-  }
-
-  boolean containsEnum() {
-    return type.isEnum() || components.stream().anyMatch(KeyCodec::containsEnum);
-  }
-
   Object decode(byte[] key) {
     return reader.apply(new KeyReader(key));
   }

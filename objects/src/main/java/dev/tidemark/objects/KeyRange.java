@@ -74,7 +74,7 @@ public final class KeyRange<K, E> {
 
   /** Keeps the record keys whose first components equal {@code components}. */
   public KeyRange<K, E> withPrefix(Object... components) {
-    byte[] prefix = map.getCheckedKeyCodec().encodePrefix(components);
+    byte[] prefix = map.keyCodec.encodePrefix(components);
     // No component's encoding starts with 0xff.
     return new KeyRange<>(this, prefix, appendByte(prefix, 0xff), descending);
   }

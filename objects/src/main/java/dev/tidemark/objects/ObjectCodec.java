@@ -35,15 +35,32 @@ final class ObjectCodec {
           StoredCollection.class,
           Node.class);
 
-  private final TypeNames names = new TypeNames();
+  /** See {@link ObjectDatabase#assumeDeclaredTypes}. */
+  final boolean assumesDeclaredTypes;
+
+  private final TypeNames names;
 
   /** Registers {@code types} and the target of every {@code Ref} that is reachable from them. */
   ObjectCodec(Collection<Class<?>> types) {
+    this(new TypeNames(), false);
     Set<Type> visitedTypes = new HashSet<>();
     for (Class<?> type : Stream.concat(BUILT_IN_TYPES.stream(), types.stream()).toList()) {
       names.addType(type);
       visitType(type, null, visitedTypes);
     }
+  }
+
+  private ObjectCodec(TypeNames names, boolean assumesDeclaredTypes) {
+    this.names = names;
+    this.assumesDeclaredTypes = assumesDeclaredTypes;
+  }
+
+  ObjectCodec assumeDeclaredTypes() {
+    return new ObjectCodec(names, true);
+  }
+
+  boolean isRegistered(String typeName) {
+    return names.findType(typeName) != null;
   }
 
   /**
@@ -145,6 +162,11 @@ final class ObjectCodec {
     Class<?> type = names.getType(header.typeName());
     if (type == Node.class) {
       throw new SchemaException("it is a node of a sorted collection or a counter");
+    }
+    // Only this library declares the built-in types, which keep the first format.
+    decoder.setAssumesDeclaredTypes(assumesDeclaredTypes || header.isBuiltIn());
+    if (header.formatVersion() == ObjectHeader.FIRST_FORMAT_VERSION) {
+      decoder.acceptUntyped("the object");
     }
     decoder.expectToken(JsonToken.START_OBJECT);
     return RecordCodec.getInstance(type).readFields(decoder, true);

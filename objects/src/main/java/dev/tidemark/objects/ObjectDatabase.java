@@ -27,6 +27,8 @@ public final class ObjectDatabase {
    */
   private static final int DECODED_CACHE_DIVISOR = 4;
 
+  private static final long ASSUMED_TYPES_CACHE_BYTES = 4 << 20;
+
   /** A transaction body without a result. */
   @FunctionalInterface
   public interface Action<T extends ObjectSnapshot> {
@@ -174,6 +176,36 @@ public final class ObjectDatabase {
   /** Gives typed access to a byte-level transaction. */
   public ObjectTransaction wrap(Transaction transaction) {
     return new ObjectTransaction(this, transaction);
+  }
+
+  /**
+   * Stores the registered types in the objects and sorted collections that version 0.1 or 0.2 wrote
+   * without them. Those types must be the ones that wrote the data, or compatible changes of them.
+   * Open every indexed collection first.
+   *
+   * <p>It reads every object, past the caches, and writes in short transactions beside other
+   * writers. After an interruption, call it again: it rewrites only what remains.
+   */
+  public MigrationReport migrateTypes() {
+    return migrateTypes(planScan());
+  }
+
+  /** Migrates the OIDs of one {@linkplain ScanPosition#split part} of a scan, as they are now. */
+  public MigrationReport migrateTypes(ScanPosition part) {
+    return new TypeMigration(this).migrateRange(part.nextOid(), part.endOidExclusive());
+  }
+
+  /**
+   * Returns a view that reads the data that needs {@link #migrateTypes} as the declared types,
+   * which it cannot check. It serves earlier snapshots, and values that the migration reported. It
+   * can write the members of the collections that are open now.
+   */
+  public ObjectDatabase assumeDeclaredTypes() {
+    ObjectDatabase view =
+        new ObjectDatabase(
+            client, codec.assumeDeclaredTypes(), new DecodedCache(ASSUMED_TYPES_CACHE_BYTES));
+    view.collectionByOid.putAll(collectionByOid);
+    return view;
   }
 
   /** Returns the position at which a scan of all objects starts, at the current snapshot. */

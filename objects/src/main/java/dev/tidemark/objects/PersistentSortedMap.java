@@ -39,23 +39,13 @@ public final class PersistentSortedMap<K, V> {
   /** Null unless this handle was read from a record. */
   final @Nullable ValueKinds valueKinds;
 
-  final KeyDescription keyDescription;
+  /** False for a handle of version 0.2, which does not tell strings and enums from each other. */
+  final boolean hasKeyTypeNames;
 
   private final EntryValueCodec valueCodec;
 
-  /** Whether a write must first compare the key's enums with stored keys. */
-  private volatile boolean needsKeySample;
-
   PersistentSortedMap(MapHandle handle, KeyCodec keyCodec, EntryValueCodec valueCodec) {
-    this(handle, keyCodec, valueCodec, null);
-  }
-
-  PersistentSortedMap(
-      MapHandle handle,
-      KeyCodec keyCodec,
-      EntryValueCodec valueCodec,
-      @Nullable ValueKinds valueKinds) {
-    this(handle, keyCodec, valueCodec, valueKinds, KeyDescription.COMPLETE);
+    this(handle, keyCodec, valueCodec, null, true);
   }
 
   PersistentSortedMap(
@@ -63,9 +53,8 @@ public final class PersistentSortedMap<K, V> {
       KeyCodec keyCodec,
       EntryValueCodec valueCodec,
       @Nullable ValueKinds valueKinds,
-      KeyDescription keyDescription) {
-    this.keyDescription = keyDescription;
-    needsKeySample = keyDescription != KeyDescription.COMPLETE && keyCodec.containsEnum();
+      boolean hasKeyTypeNames) {
+    this.hasKeyTypeNames = hasKeyTypeNames;
     this.valueKinds = valueKinds;
     this.handle = handle;
     this.keyCodec = keyCodec;
@@ -108,7 +97,7 @@ public final class PersistentSortedMap<K, V> {
 
   /** Returns the value of {@code key}. If that is a reference, a miss also fetches its object. */
   public Optional<V> get(ObjectSnapshot snapshot, K key) {
-    Encoded encodedKey = getCheckedKeyCodec().encode(key);
+    Encoded encodedKey = keyCodec.encode(key);
     boolean hasOneReference =
         valueCodec instanceof EntryValueCodec.WithoutBytes codec
             && codec.isReference()
@@ -147,7 +136,7 @@ public final class PersistentSortedMap<K, V> {
     return transaction.runOrDoom(
         () -> {
           MapWriter map = openForWriting(transaction);
-          Encoded encodedKey = getCheckedKeyCodec().encode(key);
+          Encoded encodedKey = keyCodec.encode(key);
           TreeEntry previous = map.findEntry(encodedKey.data());
           map.put(createEntry(transaction, encodedKey, value, previous));
           return decodeOptionalValue(transaction, previous);
@@ -178,10 +167,7 @@ public final class PersistentSortedMap<K, V> {
         });
   }
 
-  /**
-   * Removes all {@code keys}. It loads nothing if the values are scalars or references, unless
-   * version 0.1 created the map.
-   */
+  /** Removes all {@code keys}. It loads nothing if the values are scalars or references. */
   public PersistentSortedMap<K, V> removeAll(
       ObjectTransaction transaction, Collection<? extends K> keys) {
     runOrDoom(
@@ -189,15 +175,13 @@ public final class PersistentSortedMap<K, V> {
         () -> {
           MapWriter map = openForWriting(transaction);
           List<byte[]> encodedKeys = keys.stream().map(this::encodeKey).toList();
-          boolean needsPrevious = needsPreviousEntries();
+          boolean needsPrevious = hasCompositeValues();
           if (needsPrevious) {
             map.loadPaths(encodedKeys);
           }
           for (byte[] key : encodedKeys) {
             TreeEntry previous = needsPrevious ? map.findEntry(key) : null;
-            if (isKindUnknown()) {
-              var _ = recordRemoval(transaction, previous); // Throws if it has another type.
-            } else if (previous != null) {
+            if (previous != null) {
               recordUnreadRemoval(transaction, previous);
             }
             map.remove(key);
@@ -228,11 +212,6 @@ public final class PersistentSortedMap<K, V> {
         transaction,
         () -> {
           var _ = openForWriting(transaction);
-          if (isKindUnknown()) {
-            var _ =
-                new KeyRange<>(transaction, this, entry -> valueCodec.decode(handle, entry))
-                    .findFirst(); // Throws if it has another type.
-          }
           openForClearing(transaction).clear();
         });
     return this;
@@ -264,19 +243,17 @@ public final class PersistentSortedMap<K, V> {
   }
 
   /**
-   * States that the declared key type wrote the keys of a map of version 0.1 or 0.2. Returns a
-   * handle that names its components and enums; once that is stored, any other key type is refused.
+   * States that the declared key type wrote the keys of a map of version 0.2. Returns a handle that
+   * accepts writes; once that is stored, any other key type is refused. {@link
+   * ObjectDatabase#migrateTypes} does this for every stored handle.
    *
-   * @throws SchemaException if that type can read neither the lowest nor the highest key
+   * @throws SchemaException if the declared types can read neither the lowest nor the highest entry
    */
   public PersistentSortedMap<K, V> adoptKeyType(ObjectSnapshot snapshot) {
-    PersistentSortedMap<K, V> adopted =
-        new PersistentSortedMap<>(
-            handle, keyCodec, valueCodec, valueKinds, KeyDescription.COMPLETE);
-    if (keyDescription != KeyDescription.COMPLETE) {
-      var _ = adopted.checkKeySample(snapshot);
+    if (!hasKeyTypeNames) {
+      checkDeclaredTypes(snapshot);
     }
-    return adopted;
+    return new PersistentSortedMap<>(handle, keyCodec, valueCodec, valueKinds, true);
   }
 
   /** Returns whether {@code other} is a handle of the same stored map. */
@@ -295,23 +272,13 @@ public final class PersistentSortedMap<K, V> {
     return "PersistentSortedMap(" + handle.rootOid() + ")";
   }
 
-  /** Returns the codec of the keys, or throws if it could exchange their components. */
-  KeyCodec getCheckedKeyCodec() {
-    if (keyDescription == KeyDescription.AMBIGUOUS) {
-      throw new SchemaException(
-          "Version 0.1 stored the keys of collection %s as (%s), without component names. If %s declares its components in the order that wrote them, replace this handle in its record with the result of adoptKeyType"
-              .formatted(handle.rootOid(), keyCodec.layout(), keyCodec.type().getName()));
-    }
-    return keyCodec;
-  }
-
   byte[] encodeKey(K key) {
-    return getCheckedKeyCodec().encode(key).data();
+    return keyCodec.encode(key).data();
   }
 
   @SuppressWarnings("unchecked")
   K decodeKey(TreeEntry entry) {
-    return (K) getCheckedKeyCodec().decode(entry.key());
+    return (K) keyCodec.decode(entry.key());
   }
 
   @SuppressWarnings("unchecked")
@@ -319,9 +286,13 @@ public final class PersistentSortedMap<K, V> {
     return (V) readValue(snapshot, entry).value();
   }
 
-  private Decoded readValue(ObjectSnapshot snapshot, TreeEntry entry) {
-    Decoded decoded = valueCodec.decode(handle, entry);
-    return valueCodec.needsPreviousEntry() ? snapshot.recordRead(decoded) : decoded;
+  Decoded readValue(ObjectSnapshot snapshot, TreeEntry entry) {
+    Decoded decoded = decodeEntry(snapshot, entry);
+    return hasCompositeValues() ? snapshot.recordRead(decoded) : decoded;
+  }
+
+  private Decoded decodeEntry(ObjectSnapshot snapshot, TreeEntry entry) {
+    return valueCodec.decode(handle, entry, snapshot.database.codec.assumesDeclaredTypes);
   }
 
   private Optional<V> decodeOptionalValue(ObjectSnapshot snapshot, @Nullable TreeEntry entry) {
@@ -341,8 +312,7 @@ public final class PersistentSortedMap<K, V> {
 
   private MapWriter openForClearing(ObjectTransaction transaction) {
     MapWriter map = transaction.openMap(handle);
-    if (!valueCodec.needsPreviousEntry()
-        || map.openCursor(KeyInterval.ALL, false).readNext() == null) {
+    if (!hasCompositeValues() || map.openCursor(KeyInterval.ALL, false).readNext() == null) {
       return map;
     }
     // A cursor of the transaction retains a checksum of each entry, so only own writes use one.
@@ -355,11 +325,7 @@ public final class PersistentSortedMap<K, V> {
   }
 
   private void recordUnreadRemoval(ObjectTransaction transaction, TreeEntry entry) {
-    transaction.fieldLossCheck.recordUnreadRemoval(() -> valueCodec.decode(handle, entry));
-  }
-
-  private boolean needsPreviousEntries() {
-    return isKindUnknown() || valueCodec.needsPreviousEntry();
+    transaction.fieldLossCheck.recordUnreadRemoval(() -> decodeEntry(transaction, entry));
   }
 
   void putEach(ObjectTransaction transaction, Collection<? extends K> keys, Function<K, V> values) {
@@ -367,16 +333,13 @@ public final class PersistentSortedMap<K, V> {
         transaction,
         () -> {
           MapWriter map = openForWriting(transaction);
-          boolean needsPrevious = needsPreviousEntries();
+          boolean needsPrevious = hasCompositeValues();
           if (needsPrevious) {
             preload(transaction, keys);
           }
           for (K key : keys) {
-            Encoded encodedKey = getCheckedKeyCodec().encode(key);
+            Encoded encodedKey = keyCodec.encode(key);
             TreeEntry previous = needsPrevious ? map.findEntry(encodedKey.data()) : null;
-            if (isKindUnknown()) {
-              var _ = decodeOptionalValue(transaction, previous); // Throws if it has another type.
-            }
             map.put(createEntry(transaction, encodedKey, values.apply(key), previous));
           }
         });
@@ -386,27 +349,40 @@ public final class PersistentSortedMap<K, V> {
     if (valueKinds != null) {
       valueKinds.checkWritable();
     }
-    if (needsKeySample) {
-      needsKeySample = !checkKeySample(transaction);
+    if (!hasKeyTypeNames) {
+      throw new SchemaException(
+          "Version 0.2 did not store whether the keys of collection %s hold strings or which enums. Call ObjectDatabase.migrateTypes once, with the types that wrote it, or store the result of adoptKeyType"
+              .formatted(handle.rootOid()));
     }
     return transaction.openMap(handle);
   }
 
-  /** Throws unless the lowest or the highest stored key decodes. Returns false if there is none. */
-  private boolean checkKeySample(ObjectSnapshot snapshot) {
+  /** Returns whether a value can have records or nulls inside. */
+  boolean hasCompositeValues() {
+    return valueCodec.needsPreviousEntry();
+  }
+
+  /** Throws if the map has entries, and neither the lowest nor the highest one decodes. */
+  void checkDeclaredTypes(ObjectSnapshot snapshot) {
     // A snapshot of its own keeps these reads out of a serializable transaction's checks.
     try (ObjectSnapshot separate = snapshot.beginSeparateSnapshot()) {
-      KeyRange<K, K> keys = new KeyRange<>(separate, this, this::decodeKey);
       try {
-        return keys.findFirst().isPresent();
+        var _ = select(separate).findFirst();
       } catch (SchemaException _) {
-        return keys.descending().findFirst().isPresent();
+        var _ = select(separate).descending().findFirst();
       }
     }
   }
 
-  private boolean isKindUnknown() {
-    return valueKinds != null && valueKinds.stored() == null;
+  /**
+   * Writes the {@code stored} value of {@code entry} again. A failure leaves the transaction
+   * usable.
+   */
+  void rewriteEntry(ObjectTransaction transaction, TreeEntry entry, Decoded stored) {
+    long[] oids = entry.referencedOids();
+    long[] keyOids = Arrays.copyOfRange(oids, oids.length - keyCodec.referenceCount(), oids.length);
+    openForWriting(transaction)
+        .put(encodeEntry(transaction, new Encoded(entry.key(), keyOids), stored.value(), stored));
   }
 
   private void fillMap(ObjectTransaction transaction, Iterator<? extends Map.Entry<K, V>> entries) {
@@ -419,8 +395,7 @@ public final class PersistentSortedMap<K, V> {
     for (long index = 0; entries.hasNext(); index++) {
       Map.Entry<K, V> next = entries.next();
       TreeEntry entry =
-          createEntry(
-              transaction, getCheckedKeyCodec().encode(next.getKey()), next.getValue(), null);
+          createEntry(transaction, keyCodec.encode(next.getKey()), next.getValue(), null);
       if (previousKey != null && Arrays.compareUnsigned(previousKey, entry.key()) >= 0) {
         throw new IllegalArgumentException(
             "Keys must be strictly ascending, but the key at index "
@@ -432,14 +407,16 @@ public final class PersistentSortedMap<K, V> {
     }
   }
 
-  /** The entry lists the references in the value, and then those in the key. */
   private TreeEntry createEntry(
       ObjectTransaction transaction, Encoded key, V value, @Nullable TreeEntry previous) {
     Decoded replaced =
-        previous == null || !valueCodec.needsPreviousEntry()
-            ? null
-            : valueCodec.decode(handle, previous);
-    Objects.requireNonNull(value, "value");
+        previous == null || !hasCompositeValues() ? null : decodeEntry(transaction, previous);
+    return encodeEntry(transaction, key, Objects.requireNonNull(value, "value"), replaced);
+  }
+
+  /** The entry lists the references in the value, and then those in the key. */
+  private TreeEntry encodeEntry(
+      ObjectTransaction transaction, Encoded key, Object value, @Nullable Decoded replaced) {
     Encoded encoded =
         transaction.fieldLossCheck.encodeWrite(
             replaced, changes -> valueCodec.encode(value, changes));

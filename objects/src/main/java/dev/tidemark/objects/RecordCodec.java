@@ -156,6 +156,7 @@ final class RecordCodec implements ValueCodec {
     Map<String, Bytes> unknownValues = null;
     int firstNestedIndex = decoder.countUnknownFields();
     boolean hasId = decoder.parser.nextName(ID_FIELD);
+    boolean hasType = isTypeKnown || hasId;
     if (hasId) {
       decoder.parser.nextToken();
       identity.checkId(decoder.readLong());
@@ -180,6 +181,7 @@ final class RecordCodec implements ValueCodec {
         identity.checkId(decoder.readLong());
       } else if (name.equals(TypeIdentity.NAME_FIELD)) {
         identity.checkName(decoder.readString());
+        hasType = true;
       } else if (removedFields.contains(name)) {
         decoder.parser.skipChildren();
       } else {
@@ -189,10 +191,13 @@ final class RecordCodec implements ValueCodec {
         unknownValues.put(name, decoder.readRawValue());
       }
     }
-    if (unknownValues != null) {
-      if (!isTypeKnown && !hasId) {
+    if (!hasType) {
+      if (unknownValues != null) {
         checkNotHandle(unknownValues.keySet(), present);
       }
+      decoder.acceptUntyped("a nested record");
+    }
+    if (unknownValues != null) {
       readAliases(decoder, unknownValues, values, present);
     }
     for (int index = 0; index < values.length; index++) {

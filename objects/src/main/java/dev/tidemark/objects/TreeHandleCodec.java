@@ -9,10 +9,8 @@ import tools.jackson.core.JsonToken;
 /**
  * Stores a {@link PersistentSortedMap} or {@link PersistentSortedSet} in a record's field, as
  * {@code {"root": ref, "maxNodeBytes": int, "key": layout, "keyType": description, "value": kind}}.
- * Version 0.1 stored neither of the last two. Such a handle gets a description when its record is
- * next written, unless its layout is ambiguous, but never a kind, because only its entries tell
- * which kinds it holds. Only {@link PersistentSortedMap#adoptKeyType} describes an ambiguous
- * layout, or names the enums in a handle of version 0.1 or 0.2.
+ * Version 0.1 stored neither of the last two, and 0.2 did not name the strings and enums in a
+ * description. {@link TypeMigration} completes such handles.
  */
 final class TreeHandleCodec implements ValueCodec {
   static final List<String> REQUIRED_FIELDS = List.of("root", "maxNodeBytes", "key");
@@ -42,14 +40,10 @@ final class TreeHandleCodec implements ValueCodec {
     encoder.writeReference(map.handle.rootOid());
     encoder.generator.writeNumberProperty("maxNodeBytes", map.handle.maxNodeBytes());
     encoder.generator.writeStringProperty("key", keyCodec.layout());
-    if (map.keyDescription != KeyDescription.AMBIGUOUS) {
-      encoder.generator.writeName("keyType");
-      writeKeyType(encoder, keyCodec, map.keyDescription == KeyDescription.COMPLETE);
-    }
-    String valueKind = map.valueKinds == null ? valueCodec.getValueKind() : map.valueKinds.stored();
-    if (valueKind != null) {
-      encoder.generator.writeStringProperty("value", valueKind);
-    }
+    encoder.generator.writeName("keyType");
+    writeKeyType(encoder, keyCodec, map.hasKeyTypeNames);
+    encoder.generator.writeStringProperty(
+        "value", map.valueKinds == null ? valueCodec.getValueKind() : map.valueKinds.stored());
     encoder.generator.writeEndObject();
   }
 
@@ -68,15 +62,9 @@ final class TreeHandleCodec implements ValueCodec {
               .formatted(layout, keyCodec.type().getName(), keyCodec.layout()));
     }
     String storedKind = null;
-    KeyDescription description =
-        keyCodec.hasAmbiguousLayout()
-            ? KeyDescription.AMBIGUOUS
-            : KeyDescription.WITHOUT_TYPE_NAMES;
+    boolean hasKeyTypeNames = false;
     if ("keyType".equals(decoder.parser.nextName())) {
-      description =
-          checkKeyType(decoder, keyCodec)
-              ? KeyDescription.COMPLETE
-              : KeyDescription.WITHOUT_TYPE_NAMES;
+      hasKeyTypeNames = checkKeyType(decoder, keyCodec);
       if ("value".equals(decoder.parser.nextName())) {
         decoder.parser.nextToken();
         storedKind = decoder.readString();
@@ -84,13 +72,15 @@ final class TreeHandleCodec implements ValueCodec {
       }
     }
     decoder.expectToken(JsonToken.END_OBJECT);
+    // Only the entries tell the kind, so no earlier version added it to a handle of version 0.1.
+    if (storedKind == null || (!hasKeyTypeNames && decoder.assumesDeclaredTypes())) {
+      decoder.acceptUntyped("a sorted collection");
+      hasKeyTypeNames = true;
+    }
+    String declaredKind = valueCodec.getValueKind();
+    ValueKinds kinds = new ValueKinds(storedKind == null ? declaredKind : storedKind, declaredKind);
     PersistentSortedMap<Object, Boolean> map =
-        new PersistentSortedMap<>(
-            handle,
-            keyCodec,
-            valueCodec,
-            new ValueKinds(storedKind, valueCodec.getValueKind()),
-            description);
+        new PersistentSortedMap<>(handle, keyCodec, valueCodec, kinds, hasKeyTypeNames);
     return isSet ? new PersistentSortedSet<>(map) : map;
   }
 

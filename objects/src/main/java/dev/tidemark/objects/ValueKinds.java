@@ -1,17 +1,13 @@
 package dev.tidemark.objects;
 
-import org.jspecify.annotations.Nullable;
-
 /**
  * Compares the {@linkplain EntryValueCodec#getValueKind kind of values} in a stored handle with the
  * declared one. All values of a map have one kind, so a write need not read what it replaces.
- *
- * @param stored null in a handle of version 0.1, whose map may hold values of any kind
  */
-record ValueKinds(@Nullable String stored, String declared) {
+record ValueKinds(String stored, String declared) {
   /** Throws unless this code version may add values to the map, or remove them unread. */
   void checkWritable() {
-    if (stored != null && !stored.equals(declared)) {
+    if (!stored.equals(declared)) {
       throw new SchemaException(
           "The collection's stored value kind is \"%s\", but the component declares \"%s\"; a PersistentSortedSet has \"none\". Declare the type that created it, or build a new collection"
               .formatted(stored, declared));

@@ -4,12 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.client.MapHandle;
-import dev.tidemark.testing.ExpectedFailure;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -137,16 +135,6 @@ class SchemaMismatchTest {
   @StoredType(name = "Site")
   record ReorderedSite(PersistentSortedSet<ReorderedKey> keys) {}
 
-  record Edge(int source, int target) {}
-
-  @StoredType(name = "Edge")
-  record ReorderedEdge(int target, int source) {}
-
-  record Graph(PersistentSortedMap<Edge, String> edges) {}
-
-  @StoredType(name = "Graph")
-  record ReorderedGraph(PersistentSortedMap<ReorderedEdge, String> edges) {}
-
   @StoredType(name = "Links")
   record LinkSet(PersistentSortedSet<Ref<Object>> links) {}
 
@@ -233,15 +221,17 @@ class SchemaMismatchTest {
   }
 
   @Test
-  void firstFormatStaysReadable() {
+  void firstFormatIsReadOnlyWithAssumedTypes() {
     // [1, "Box", {"value": null}]
     byte[] nullBox = HexFormat.of().parseHex("d9d9f7830163426f78bf6576616c7565f6ff");
-    assertThat(decodeObject(nullBox, ListBox.class)).isEqualTo(new ListBox(List.of()));
-    assertThatThrownBy(() -> decodeObject(nullBox, LongBox.class))
+    assertThat(decodeAssumingType(nullBox, ListBox.class)).isEqualTo(new ListBox(List.of()));
+    assertThatThrownBy(() -> decodeAssumingType(nullBox, LongBox.class))
         .hasMessageContaining("a primitive cannot hold");
     // [1, "Account", {"name": "a"}]
     byte[] account = HexFormat.of().parseHex("d9d9f78301674163636f756e74bf646e616d656161ff");
-    assertThat(decodeObject(account, Login.Account.class)).isEqualTo(new Login.Account("a"));
+    assertThatThrownBy(() -> decodeObject(account, Login.Account.class))
+        .hasMessageContaining("migrateTypes");
+    assertThat(decodeAssumingType(account, Login.Account.class)).isEqualTo(new Login.Account("a"));
   }
 
   @Test
@@ -252,100 +242,6 @@ class SchemaMismatchTest {
             .run(tx -> tx.create(new Site(PersistentSortedSet.create(tx, StoryKey.class))));
     assertThatThrownBy(() -> SERVER.openDatabase(ReorderedSite.class).read(tx -> tx.get(site)))
         .hasMessageContainingAll("stored keys have section", "has slug");
-  }
-
-  @Test
-  void ambiguousHandleOfFirstFormatRefusesKeysAlsoAfterARewrite() {
-    // [1, "Graph", {"edges": {"root": 39(1), "maxNodeBytes": 4096, "key": "integer,integer"}}]
-    byte[] graph =
-        HexFormat.of()
-            .parseHex(
-                "d9d9f78301654772617068bf656564676573bf64726f6f74d827016c6d61784e6f64654279746573"
-                    + "191000636b65796f696e74656765722c696e7465676572ffff");
-    byte[] rewritten = encodeObject(decodeObject(graph, ReorderedGraph.class));
-    for (byte[] data : List.of(graph, rewritten)) {
-      var edges = ((Graph) decodeObject(data, Graph.class)).edges();
-      assertThatThrownBy(() -> edges.encodeKey(new Edge(1, 2)))
-          .isInstanceOf(SchemaException.class)
-          .hasMessageContaining("adoptKeyType");
-    }
-  }
-
-  @Test
-  void reorderedKeyComponentsOfFirstFormatAreRefusedBeforeAndAfterAdoption() {
-    ObjectDatabase database = SERVER.openDatabase(Graph.class);
-    ObjectDatabase reorderedCode = ObjectDatabase.open(database.getClient(), ReorderedGraph.class);
-    Ref<Graph> graph =
-        database.run(
-            tx -> {
-              var map =
-                  PersistentSortedMap.create(tx, Edge.class, String.class)
-                      .putAll(tx, Map.of(new Edge(1, 2), "a"));
-              return tx.create(
-                  new Graph(
-                      new PersistentSortedMap<>(
-                          map.handle,
-                          map.keyCodec,
-                          EntryValueCodec.create(String.class),
-                          new ValueKinds(null, "text"),
-                          KeyDescription.AMBIGUOUS)));
-            });
-    Ref<ReorderedGraph> reordered = new Ref<>(graph.oid());
-    assertThatThrownBy(
-            () -> reorderedCode.run(tx -> tx.get(reordered).edges().select(tx).findFirst()))
-        .hasMessageContaining("adoptKeyType");
-
-    database.run(tx -> tx.update(graph, old -> new Graph(old.edges().adoptKeyType(tx))));
-
-    Optional<Edge> first =
-        database.run(tx -> tx.get(graph).edges().select(tx).findFirst().map(Map.Entry::getKey));
-    assertThat(first).contains(new Edge(1, 2));
-    assertThatThrownBy(() -> reorderedCode.read(tx -> tx.get(reordered)))
-        .hasMessageContaining("stored keys have source");
-  }
-
-  @Test
-  void adoptedEnumNameRefusesStringKeys() {
-    ObjectDatabase sectionCode = SERVER.openDatabase(SectionsBox.class);
-    ObjectDatabase regionCode = ObjectDatabase.open(sectionCode.getClient(), RegionsBox.class);
-    ObjectDatabase stringCode = ObjectDatabase.open(sectionCode.getClient(), NamesBox.class);
-    Ref<SectionsBox> sections = createSetWithoutEnumName(sectionCode);
-    assertThatThrownBy(
-            () ->
-                regionCode.run(
-                    tx -> tx.get(new Ref<RegionsBox>(sections.oid())).value().adoptKeyType(tx)))
-        .hasMessageContaining("no constant NEWS");
-    sectionCode.run(
-        tx -> tx.update(sections, old -> new SectionsBox(old.value().adoptKeyType(tx))));
-    assertThatThrownBy(
-            () ->
-                stringCode.run(
-                    tx -> tx.get(new Ref<NamesBox>(sections.oid())).value().add(tx, "east")))
-        .hasMessageContaining("the stored keys have the type Section");
-  }
-
-  @Test
-  void handleWithoutEnumNameRefusesWritesOfAnotherEnum() {
-    ObjectDatabase sectionCode = SERVER.openDatabase(SectionsBox.class);
-    ObjectDatabase regionCode = ObjectDatabase.open(sectionCode.getClient(), RegionsBox.class);
-    Ref<SectionsBox> sections = createSetWithoutEnumName(sectionCode);
-    Ref<RegionsBox> regions = new Ref<>(sections.oid());
-    regionCode.run(tx -> tx.update(regions, same -> same));
-    assertThatThrownBy(() -> regionCode.run(tx -> tx.get(regions).value().add(tx, Region.EAST)))
-        .isInstanceOf(SchemaException.class)
-        .hasMessageContaining("no constant NEWS");
-    boolean isAdded = sectionCode.run(tx -> tx.get(sections).value().add(tx, Section.NEWS));
-    assertThat(isAdded).isFalse();
-  }
-
-  @Test
-  @ExpectedFailure(bug = 20, message = "Expecting code to raise a throwable")
-  void handleWithoutEnumNameRefusesWritesOfStrings() {
-    Ref<NamesBox> names =
-        new Ref<>(createSetWithoutEnumName(SERVER.openDatabase(SectionsBox.class)).oid());
-    ObjectDatabase stringCode = SERVER.openDatabase(NamesBox.class);
-    assertThatThrownBy(() -> stringCode.run(tx -> tx.get(names).value().add(tx, "east")))
-        .isInstanceOf(SchemaException.class);
   }
 
   @Test
@@ -384,24 +280,6 @@ class SchemaMismatchTest {
         .isInstanceOf(SchemaException.class);
   }
 
-  /** Stores the handle as version 0.2 does. */
-  private static Ref<SectionsBox> createSetWithoutEnumName(ObjectDatabase sectionCode) {
-    return sectionCode.run(
-        tx -> {
-          var map =
-              PersistentSortedSet.create(tx, Section.class).addAll(tx, List.of(Section.NEWS)).map;
-          return tx.create(
-              new SectionsBox(
-                  new PersistentSortedSet<>(
-                      new PersistentSortedMap<>(
-                          map.handle,
-                          map.keyCodec,
-                          EntryValueCodec.NONE,
-                          null,
-                          KeyDescription.WITHOUT_TYPE_NAMES))));
-        });
-  }
-
   private static <K> PersistentSortedSet<K> createHandle(Class<K> keyType) {
     return new PersistentSortedSet<>(
         new PersistentSortedMap<>(
@@ -410,6 +288,10 @@ class SchemaMismatchTest {
 
   private static byte[] encodeObject(Object value) {
     return new ObjectCodec(List.of(value.getClass())).encodeObject(value, null).data();
+  }
+
+  private static Object decodeAssumingType(byte[] data, Class<?> type) {
+    return new ObjectCodec(List.of(type)).assumeDeclaredTypes().decodeObject(1, data).value();
   }
 
   private static Object decodeObject(byte[] data, Class<?> type) {

@@ -8,8 +8,6 @@ import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bulk writes through a handle that declares other values than its map has. */
 class ValueKindTest {
@@ -33,10 +31,9 @@ class ValueKindTest {
 
   private final ObjectDatabase database = SERVER.openDatabase(ProfileMap.class);
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void bulkPutDoesNotReplaceValuesOfAnotherKind(boolean hasStoredKind) {
-    Ref<ProfileMap> holder = createProfiles(hasStoredKind);
+  @Test
+  void bulkPutDoesNotReplaceValuesOfAnotherKind() {
+    Ref<ProfileMap> holder = createProfiles();
     PersistentSortedSet<Long> set = rewriteHolder(holder, KeySet.class).entries();
     PersistentSortedMap<Long, Long> numbers = rewriteHolder(holder, LongMap.class).entries();
 
@@ -52,15 +49,14 @@ class ValueKindTest {
 
   @Test
   void setHandleDoesNotRemoveValues() {
-    PersistentSortedSet<Long> set = rewriteHolder(createProfiles(true), KeySet.class).entries();
+    PersistentSortedSet<Long> set = rewriteHolder(createProfiles(), KeySet.class).entries();
     assertThatThrownBy(() -> database.run(tx -> set.removeAll(tx, List.of(1L))))
         .hasMessageContainingAll("\"record\"", "\"none\"");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void bulkRemovalDoesNotRemoveValuesOfAnotherKind(boolean hasStoredKind) {
-    Ref<ProfileMap> holder = createProfiles(hasStoredKind);
+  @Test
+  void bulkRemovalDoesNotRemoveValuesOfAnotherKind() {
+    Ref<ProfileMap> holder = createProfiles();
     PersistentSortedSet<Long> set = rewriteHolder(holder, KeySet.class).entries();
     assertThatThrownBy(() -> database.run(tx -> set.removeAll(tx, List.of(1L))))
         .isInstanceOf(SchemaException.class);
@@ -85,21 +81,12 @@ class ValueKindTest {
     assertThat(stored).contains(Optional.of(0.5));
   }
 
-  /** Without {@code hasStoredKind}, it stores the handle as one that version 0.1 created. */
-  private Ref<ProfileMap> createProfiles(boolean hasStoredKind) {
+  private Ref<ProfileMap> createProfiles() {
     return database.run(
         tx -> {
           var map = PersistentSortedMap.create(tx, Long.class, Profile.class);
           map.put(tx, 1L, PROFILE);
-          return tx.create(
-              new ProfileMap(
-                  hasStoredKind
-                      ? map
-                      : new PersistentSortedMap<>(
-                          map.handle,
-                          map.keyCodec,
-                          EntryValueCodec.create(Profile.class),
-                          new ValueKinds(null, "record"))));
+          return tx.create(new ProfileMap(map));
         });
   }
 
