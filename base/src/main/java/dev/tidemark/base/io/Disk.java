@@ -76,6 +76,12 @@ public interface Disk {
   /** Returns the free space of the file system that holds {@code directory}. */
   long getUsableBytes(Path directory) throws IOException;
 
+  /**
+   * Throws unless a {@link OpenFlag#DIRECT} read of the existing {@code file} shows what is
+   * durable. After a failed sync, the page cache holds bytes that never reach the device.
+   */
+  default void checkDirectIo(Path file) throws IOException {}
+
   default boolean fileExists(Path path) throws IOException {
     return findStatus(path) != null;
   }

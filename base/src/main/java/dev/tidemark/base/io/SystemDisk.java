@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
@@ -49,9 +50,33 @@ final class SystemDisk implements Disk {
     return new ChannelFile(channel, directChannel != null);
   }
 
+  /** A tmpfs has no device from which its page cache could differ. */
+  @Override
+  public void checkDirectIo(Path file) throws IOException {
+    FileStore fileSystem = Files.getFileStore(file);
+    try {
+      if (!fileSystem.type().equals("tmpfs")) {
+        openDirect(file, Set.of(StandardOpenOption.READ)).close();
+      }
+    } catch (IOException | UnsupportedOperationException e) {
+      throw new IOException(
+          ("%s is on a file system (%s) without O_DIRECT in blocks of 4 KiB, on which a failed sync"
+                  + " could lose commits undetected. Move it to another, such as ext4 or XFS. Cause: %s")
+              .formatted(file, fileSystem.type(), e.getMessage()),
+          e);
+    }
+  }
+
   /** Returns null if the file system does not support direct I/O in blocks of 4 KiB. */
-  private @Nullable FileChannel tryOpenDirect(Path path, Set<OpenOption> options)
-      throws IOException {
+  private @Nullable FileChannel tryOpenDirect(Path path, Set<OpenOption> options) {
+    try {
+      return openDirect(path, options);
+    } catch (IOException | UnsupportedOperationException _) {
+      return null;
+    }
+  }
+
+  private FileChannel openDirect(Path path, Set<OpenOption> options) throws IOException {
     Path directory = Objects.requireNonNull(path.toAbsolutePath().getParent());
     Object device = Files.getAttribute(directory, "unix:dev");
     Long blockSize = blockSizesByDevice.get(device);
@@ -60,15 +85,11 @@ final class SystemDisk implements Disk {
       blockSizesByDevice.put(device, blockSize);
     }
     if (BLOCK_BYTES % blockSize != 0) {
-      return null;
+      throw new IOException("its block size is " + blockSize + " bytes");
     }
     Set<OpenOption> directOptions = new HashSet<>(options);
     directOptions.add(getDirectOption());
-    try {
-      return FileChannel.open(path, directOptions);
-    } catch (IOException | UnsupportedOperationException _) {
-      return null;
-    }
+    return FileChannel.open(path, directOptions);
   }
 
   /** The JDK exports this option, but naming it draws a warning that cannot be suppressed. */

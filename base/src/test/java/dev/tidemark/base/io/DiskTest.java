@@ -30,6 +30,20 @@ class DiskTest {
     return Stream.of(Disk.SYSTEM, new MemoryDisk(1));
   }
 
+  @Test
+  void refusesFileSystemWithoutDirectIoExceptTmpfs() throws IOException {
+    assertThatThrownBy(() -> Disk.SYSTEM.checkDirectIo(Path.of("/proc/self/status")))
+        .hasMessageContainingAll("(proc)", "without O_DIRECT");
+
+    Disk.SYSTEM.checkDirectIo(Files.createFile(directory.resolve("file")));
+    Path memoryFile = Files.createTempFile(Path.of("/dev/shm"), "tidemark-", ".test");
+    try {
+      Disk.SYSTEM.checkDirectIo(memoryFile);
+    } finally {
+      Files.delete(memoryFile);
+    }
+  }
+
   @ParameterizedTest
   @MethodSource("listDisks")
   void readsAnyRangeDirectly(Disk disk) throws IOException {

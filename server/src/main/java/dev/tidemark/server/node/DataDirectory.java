@@ -1,5 +1,6 @@
 package dev.tidemark.server.node;
 
+import dev.tidemark.base.io.Disk;
 import dev.tidemark.base.io.DurableFiles;
 import dev.tidemark.base.io.FileTrees;
 import dev.tidemark.replication.ClusterKind;
@@ -86,6 +87,7 @@ public final class DataDirectory implements AutoCloseable {
     DataDirectory directory = lockDirectory(config, maxFormatLevel);
     try {
       directory.identity.checkNotRetired(directory.path);
+      Disk.SYSTEM.checkDirectIo(directory.path.resolve(DirectoryIdentity.FILE_NAME));
       directory.upgradeIdentity(config);
       directory.checkHasInitialState();
       directory.getFormatGate().enterLevel(FormatLevels.MIN);

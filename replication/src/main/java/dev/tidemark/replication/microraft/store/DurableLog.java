@@ -94,6 +94,7 @@ public final class DurableLog implements AutoCloseable {
    * refused.
    */
   public void recover(LogPosition checkpoint) throws IOException {
+    environment.disk().checkDirectIo(settings.directory().resolve(StateFile.FILE_NAME));
     boolean isNew = files.getList().segments().isEmpty() && stateFile.getSegmentSequence() == 0;
     boolean standalone = settings.kind() == ClusterKind.STANDALONE;
     LogScan scan = scanSegments(checkpoint, _ -> standalone);
