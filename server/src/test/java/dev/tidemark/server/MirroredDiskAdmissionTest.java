@@ -1,20 +1,25 @@
 package dev.tidemark.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.base.io.FileTrees;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.segment.NodeMirrorRebuilder;
+import dev.tidemark.storage.segment.NodeMirroringStore;
 import dev.tidemark.storage.segment.NodeMirrors;
 import dev.tidemark.storage.segment.SegmentObjectStore;
+import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.MapWrite;
 import dev.tidemark.tree.TreeEntry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -51,6 +56,36 @@ class MirroredDiskAdmissionTest {
       assertThat(sumSegmentBytes(directory) - initialBytes)
           .as("the bytes added to the store and the mirror")
           .isBetween(AVAILABLE_BYTES / 2L, (long) AVAILABLE_BYTES);
+    }
+  }
+
+  @Test
+  void onlyWritesOfMapsAreRefusedUntilTheMirrorIsRebuilt(@TempDir Path directory) {
+    Path mirrorDirectory = directory.resolve("mirror");
+    try (SegmentObjectStore store = SegmentObjectStore.open(directory.resolve("objects"));
+        NodeMirroringStore mirroredStore =
+            NodeMirrors.openOrBuildMirror(store, mirrorDirectory, 0, () -> true, () -> {});
+        NodeMirrorRebuilder rebuilder =
+            new NodeMirrorRebuilder(store, mirroredStore, mirrorDirectory, () -> true)) {
+      ScriptedServer.Client client =
+          new ScriptedServer(256 << 20, 1 << 20, mirroredStore).connect();
+      client.call(new Message.AllocateOids(2, 0));
+      client.commit(
+          CommitAdmissionTest.createWrite(1, 256, map -> map.reset(MapWrite.Action.CREATE)));
+      // The store then behaves as after a failed write to its mirror.
+      mirroredStore.close();
+
+      assertThat(putKeys(client, 0, KEY_COUNT))
+          .isInstanceOfSatisfying(
+              Message.Refused.class, refusal -> assertThat(refusal.reason()).contains("mirror"));
+      Write check =
+          CommitAdmissionTest.createWrite(1, 256, map -> map.checkCurrent(KeyInterval.ALL));
+      assertThat(client.call(client.createCommit(check, ScriptedServer.write(2, Write.BLIND))))
+          .isInstanceOf(Message.Saved.class);
+
+      rebuilder.startChecks();
+      await().atMost(Duration.ofMinutes(1)).until(() -> !mirroredStore.lacksNodeMirror());
+      assertThat(putKeys(client, 0, KEY_COUNT)).isInstanceOf(Message.Saved.class);
     }
   }
 

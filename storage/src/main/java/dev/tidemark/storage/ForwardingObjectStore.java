@@ -111,6 +111,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   }
 
   @Override
+  public boolean lacksNodeMirror() {
+    return store.lacksNodeMirror();
+  }
+
+  @Override
   public long getSizeBytes() {
     return store.getSizeBytes();
   }

@@ -126,6 +126,11 @@ public interface ObjectStore extends AutoCloseable {
     return 1;
   }
 
+  /** Returns whether this store must keep a second copy of each node, and at present does not. */
+  default boolean lacksNodeMirror() {
+    return false;
+  }
+
   /** Returns the disk space in use. */
   long getSizeBytes();
 

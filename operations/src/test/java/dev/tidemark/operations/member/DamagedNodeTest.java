@@ -15,7 +15,6 @@ import dev.tidemark.client.Transaction;
 import dev.tidemark.operations.backup.BackupCommand;
 import dev.tidemark.operations.backup.RestoreCommand;
 import dev.tidemark.server.command.ExitCode;
-import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.testkit.EmbeddedServer;
 import dev.tidemark.testkit.LocalCluster;
@@ -285,15 +284,47 @@ class DamagedNodeTest {
     }
   }
 
+  /**
+   * The limit "Loss of every copy" of docs/consistency.md. The log has only the operations on keys,
+   * which do not determine the leaf.
+   */
   @Test
-  @ExpectedFailure(bug = 9, message = "needs a damaged node of a map")
-  void restartsAfterTheLossOfALeafAndItsCopy() throws IOException {
+  void lossOfALeafAndItsCopyRefusesTheStartAndIsReportedAfterRecovery() throws IOException {
     writeLeafAndKillServer();
     damageLeaf();
     damageMirroredLeaf();
 
+    assertThatThrownBy(cluster::start)
+        .hasMessageContainingAll("needs a damaged node of a map", "member recover");
+    Path configFile = cluster.getDirectory().getConfigFile(0);
+    TestCluster.runMember(
+        ExitCode.SUCCESS, "recover", "--config", configFile, "--accept-data-loss");
+
     try (TidemarkClient client = CheckedLoad.connect(cluster.start().getServers())) {
       assertThat(hasKey(client, handle, FIRST_KEY + 1)).isTrue();
+      assertThat(isLost(client, DAMAGED_KEY)).isTrue();
+    }
+  }
+
+  @Test
+  void runningServerBuildsTheMirrorForWhichItsStartLackedSpace() throws IOException {
+    cluster.stop();
+    Path mirrorDirectory = cluster.getDataDirectory(0).resolve("state/node-mirror");
+    try (EmbeddedServer server = EmbeddedServer.start(cluster.getDirectory().path(), Map.of())) {
+      server.setDiskFull(true);
+      FileTrees.deleteTree(mirrorDirectory);
+      server.restart();
+      assertThat(mirrorDirectory).doesNotExist();
+
+      server.setDiskFull(false);
+
+      TestCluster.waitUntil(
+          "the mirror is built",
+          () -> !server.getServer().getReplica().getMirroredStore().lacksNodeMirror());
+    }
+    damageLeaf();
+    try (TidemarkClient client = CheckedLoad.connect(cluster.start().getServers())) {
+      assertThat(listInitialKeys()).allMatch(key -> hasKey(client, handle, key));
     }
   }
 

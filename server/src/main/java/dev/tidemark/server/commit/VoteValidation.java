@@ -55,6 +55,7 @@ final class VoteValidation {
     }
     Refused tooOld = state.findSnapshotError(vote.snapshotTid());
     Refused refusal = tooOld != null ? tooOld : ImportGuard.findRefusal(vote, store, state);
+    refusal = refusal != null ? refusal : NodeMirrorGuard.findRefusal(footprint, store);
     return refusal != null
         ? refusal
         : new VoteValidation(footprint, store, recentCommits, recentKeys).validate(state);

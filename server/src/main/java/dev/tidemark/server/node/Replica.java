@@ -18,15 +18,18 @@ import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.FileChangeLog;
 import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.segment.NodeMirrorRebuilder;
 import dev.tidemark.storage.segment.NodeMirroringStore;
 import dev.tidemark.storage.segment.NodeMirrors;
 import dev.tidemark.storage.segment.SegmentObjectStore;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 
 /** The object store, the change log and the protocol core over one state directory. Thread-safe. */
 public final class Replica implements AutoCloseable {
@@ -55,7 +58,7 @@ public final class Replica implements AutoCloseable {
       store = resources.add(SegmentObjectStore.open(state.getObjectsDirectory()));
       NodeMirroringStore mirroringStore =
           node.directory().getClusterKind() == ClusterKind.STANDALONE
-              ? resources.add(openNodeMirror(node, checkpoint))
+              ? openNodeMirror(node, checkpoint)
               : null;
       mirroredStore = mirroringStore == null ? store : mirroringStore;
       // The core refuses a change log that is missing and so ends before the checkpoint.
@@ -111,12 +114,20 @@ public final class Replica implements AutoCloseable {
   private NodeMirroringStore openNodeMirror(NodeResources node, ReplicatedState checkpoint) {
     StateDirectory state = node.directory().getState();
     long minFreeBytes = node.config().get(Settings.MIN_FREE_SPACE);
-    return NodeMirrors.openOrBuildMirror(
-        store,
-        state.getNodeMirrorDirectory(),
-        checkpoint.getLastCommitTid(),
-        () -> node.diskSpace().get().freeBytes() > minFreeBytes,
-        () -> getCore().getCounters().damagedRecords.increment());
+    BooleanSupplier hasFreeSpace = () -> node.diskSpace().get().freeBytes() > minFreeBytes;
+    Path directory = state.getNodeMirrorDirectory();
+    NodeMirroringStore mirroringStore =
+        resources.add(
+            NodeMirrors.openOrBuildMirror(
+                store,
+                directory,
+                checkpoint.getLastCommitTid(),
+                hasFreeSpace,
+                () -> getCore().getCounters().damagedRecords.increment()));
+    resources
+        .add(new NodeMirrorRebuilder(store, mirroringStore, directory, hasFreeSpace))
+        .startChecks();
+    return mirroringStore;
   }
 
   public ObjectStore getStore() {

@@ -9,7 +9,11 @@ import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.Patch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,19 +26,28 @@ import org.slf4j.LoggerFactory;
  * <p>The mirror retains the same history as the store, because a superseded version cannot be
  * repaired in place. So {@link #apply} need not read the versions that it supersedes.
  *
- * <p>A mirror that fails is no longer used. It then ends before the next checkpoint, and {@link
- * NodeMirrors} rebuilds it at the next start.
+ * <p>A mirror that fails is no longer used. The server then refuses writes of maps, so that the
+ * nodes stay unchanged while a {@link NodeMirrorRebuilder} copies them.
  */
 public final class NodeMirroringStore extends ForwardingObjectStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeMirroringStore.class);
 
-  private final @Nullable SegmentObjectStore mirrorStore;
   private final Runnable onRepair;
-  private volatile boolean mirrorFailed;
+
+  /** Shared by each use of {@link #mirrorStore}, and exclusive while it is replaced. */
+  private final ReadWriteLock mirrorLock = new ReentrantReadWriteLock();
+
+  /** Null unless the mirror has every node. */
+  private volatile @Nullable SegmentObjectStore mirrorStore;
+
+  /** The last mirror, also after its failure. Guarded by the exclusive {@link #mirrorLock}. */
+  private @Nullable SegmentObjectStore openMirror;
+
   private volatile long checkpointTid;
 
-  /** Confined to the apply thread. */
-  private long previousCommitTid;
+  // Only the apply thread writes these, under the shared mirrorLock.
+  private volatile long previousCommitTid;
+  private volatile long lastUnmirroredNodeTid;
 
   /** {@code checkpointTid} is the last commit that the log does not replay. */
   NodeMirroringStore(
@@ -44,6 +57,7 @@ public final class NodeMirroringStore extends ForwardingObjectStore {
       Runnable onRepair) {
     super(store);
     this.mirrorStore = mirrorStore;
+    openMirror = mirrorStore;
     this.onRepair = onRepair;
     previousCommitTid = checkpointTid;
     this.checkpointTid = checkpointTid;
@@ -63,13 +77,18 @@ public final class NodeMirroringStore extends ForwardingObjectStore {
   /** Includes the mirror's history, which shares the disk and the horizon. */
   @Override
   public long getHistoryBytes() {
-    return store.getHistoryBytes()
-        + (mirrorStore == null || mirrorFailed ? 0 : mirrorStore.getHistoryBytes());
+    Long mirrorBytes = readMirror(SegmentObjectStore::getHistoryBytes);
+    return store.getHistoryBytes() + (mirrorBytes == null ? 0 : mirrorBytes);
   }
 
   @Override
   public int getNodeCopyCount() {
-    return mirrorStore == null || mirrorFailed ? 1 : 2;
+    return lacksNodeMirror() ? 1 : 2;
+  }
+
+  @Override
+  public boolean lacksNodeMirror() {
+    return mirrorStore == null;
   }
 
   /** The mirror goes first, so that it has every version that a concurrent load can find. */
@@ -81,13 +100,52 @@ public final class NodeMirroringStore extends ForwardingObjectStore {
 
   @Override
   public void replayStoredCommit(long tid, List<Write> writes, List<Patch> patches) {
-    updateMirror(
-        mirror -> {
-          if (tid > mirror.getLastTid()) {
-            applyToMirror(mirror, tid, writes, patches);
-          }
-        });
-    previousCommitTid = tid;
+    mirrorLock.readLock().lock();
+    try {
+      updateMirror(
+          mirror -> {
+            if (tid > mirror.getLastTid()) {
+              applyToMirror(mirror, tid, writes, patches);
+            }
+          });
+      if (lacksNodeMirror()
+          && (!patches.isEmpty() || writes.stream().anyMatch(this::changesNode))) {
+        lastUnmirroredNodeTid = tid;
+      }
+      previousCommitTid = tid;
+    } finally {
+      mirrorLock.readLock().unlock();
+    }
+  }
+
+  private boolean changesNode(Write write) {
+    return isNode(write.envelope()) || !store.getCurrentKind(write.oid()).isObject();
+  }
+
+  /**
+   * Closes a failed mirror, and calls {@code builder} for a new one with the nodes at a TID. Uses
+   * that unless a commit has changed a node since. One caller at a time.
+   */
+  void replaceMirror(LongFunction<SegmentObjectStore> builder) {
+    close();
+    long tid = store.getLastTid();
+    // The replay has not reached the store's last commit, or a commit of nodes is being applied.
+    if (tid > previousCommitTid || tid < lastUnmirroredNodeTid) {
+      return;
+    }
+    SegmentObjectStore mirror = builder.apply(tid);
+    mirrorLock.writeLock().lock();
+    try {
+      openMirror = mirror;
+      if (lastUnmirroredNodeTid <= tid) {
+        if (previousCommitTid > tid) {
+          mirror.apply(previousCommitTid, List.of());
+        }
+        mirrorStore = mirror;
+      }
+    } finally {
+      mirrorLock.writeLock().unlock();
+    }
   }
 
   private void applyToMirror(
@@ -123,7 +181,7 @@ public final class NodeMirroringStore extends ForwardingObjectStore {
     try {
       return store.load(oid, snapshotTid);
     } catch (DamagedRecordException damage) {
-      Version version = findMirroredVersion(oid, snapshotTid);
+      Version version = readMirror(mirror -> findMirroredVersion(mirror, oid, snapshotTid));
       if (version == null) {
         throw damage;
       }
@@ -140,17 +198,14 @@ public final class NodeMirroringStore extends ForwardingObjectStore {
     }
   }
 
-  private @Nullable Version findMirroredVersion(long oid, long snapshotTid) {
-    if (mirrorStore == null || mirrorFailed) {
-      return null;
-    }
+  private @Nullable Version findMirroredVersion(ObjectStore mirror, long oid, long snapshotTid) {
     long signedTid = store.getCurrentTid(oid);
     long currentTid = Math.abs(signedTid);
     // The mirror's tombstone alone could also stand for a plain object that replaced the node.
-    if (signedTid < 0 && currentTid <= snapshotTid && mirrorStore.getCurrentTid(oid) == signedTid) {
+    if (signedTid < 0 && currentTid <= snapshotTid && mirror.getCurrentTid(oid) == signedTid) {
       return new Version(oid, currentTid, Version.OPEN, null);
     }
-    Version version = findIntactVersion(mirrorStore, oid, Math.min(snapshotTid, currentTid));
+    Version version = findIntactVersion(mirror, oid, Math.min(snapshotTid, currentTid));
     if (version == null || version.startTid() == currentTid) {
       return version;
     }
@@ -212,23 +267,47 @@ public final class NodeMirroringStore extends ForwardingObjectStore {
     store.sync();
   }
 
-  private void updateMirror(Consumer<SegmentObjectStore> update) {
-    if (mirrorStore == null || mirrorFailed) {
-      return;
-    }
+  /** Returns null if there is no mirror. */
+  private <T> @Nullable T readMirror(Function<SegmentObjectStore, @Nullable T> read) {
+    mirrorLock.readLock().lock();
     try {
-      update.accept(mirrorStore);
-    } catch (RuntimeException failure) {
-      mirrorFailed = true;
-      LOGGER.error("The node mirror has failed; map nodes have one copy until a restart", failure);
+      SegmentObjectStore mirror = mirrorStore;
+      return mirror == null ? null : read.apply(mirror);
+    } finally {
+      mirrorLock.readLock().unlock();
     }
+  }
+
+  private void updateMirror(Consumer<SegmentObjectStore> update) {
+    var _ =
+        readMirror(
+            mirror -> {
+              try {
+                update.accept(mirror);
+              } catch (RuntimeException failure) {
+                mirrorStore = null;
+                LOGGER.error(
+                    "The node mirror has failed; writes of maps are refused until it is rebuilt",
+                    failure);
+              }
+              return mirror;
+            });
   }
 
   /** Closes only the mirror. The caller owns the store. */
   @Override
   public void close() {
-    if (mirrorStore != null) {
-      mirrorStore.close();
+    SegmentObjectStore mirror;
+    mirrorLock.writeLock().lock();
+    try {
+      mirror = openMirror;
+      openMirror = null;
+      mirrorStore = null;
+    } finally {
+      mirrorLock.writeLock().unlock();
+    }
+    if (mirror != null) {
+      mirror.close();
     }
   }
 }

@@ -53,11 +53,10 @@ public final class NodeMirrors {
     }
     if (mirror == null && store.getLastTid() >= checkpointTid) {
       try {
-        buildMirror(store, directory, checkpointTid, hasFreeSpace);
-        mirror = SegmentObjectStore.open(directory);
+        mirror = buildMirror(store, directory, checkpointTid, hasFreeSpace);
       } catch (DamagedRecordException | UncheckedIOException failure) {
         LOGGER.error(
-            "Cannot build the node mirror in {}; map nodes have one copy until a restart: {}",
+            "Cannot build the node mirror in {}; writes of maps are refused until it is built: {}",
             directory,
             failure.getMessage());
       }
@@ -82,8 +81,15 @@ public final class NodeMirrors {
     return null;
   }
 
+  /** Replaces {@code directory} with the nodes at {@code checkpointTid}, and opens it. */
+  static SegmentObjectStore buildMirror(
+      SegmentObjectStore store, Path directory, long checkpointTid, BooleanSupplier hasFreeSpace) {
+    copyNodes(store, directory, checkpointTid, hasFreeSpace);
+    return SegmentObjectStore.open(directory);
+  }
+
   /** The last TID is set last, so a start discards the result of an interrupted build. */
-  private static void buildMirror(
+  private static void copyNodes(
       SegmentObjectStore store, Path directory, long checkpointTid, BooleanSupplier hasFreeSpace) {
     FileTrees.deleteTree(directory);
     checkFreeSpace(hasFreeSpace);

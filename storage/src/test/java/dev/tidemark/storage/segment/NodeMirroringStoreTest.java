@@ -277,6 +277,78 @@ final class NodeMirroringStoreTest {
     assertThat(mirroringStore.load(LEAF_OID, 2).envelope()).isEqualTo(encodeLeaf(2));
   }
 
+  @Test
+  void missingMirrorIsRebuiltOnceThereIsSpace() throws IOException {
+    hasFreeSpace = () -> false;
+    reopenStores(1);
+    mirroringStore.apply(2, List.of(), createPatches(1, 2));
+    runRebuilder(() -> false);
+    assertThat(mirroringStore.lacksNodeMirror()).isTrue();
+
+    runRebuilder(() -> true);
+
+    assertThat(mirroringStore.lacksNodeMirror()).isFalse();
+    mirroringStore.apply(3, List.of(), createPatches(2, 3));
+    mirroringStore.sync();
+    reopenStores(3);
+    checkMirrorSuppliesLeaf(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyACommitOfANodeInvalidatesARunningBuild(boolean changesNode) throws IOException {
+    mirroringStore.replaceMirror(
+        tid -> {
+          SegmentObjectStore mirror =
+              NodeMirrors.buildMirror(store, mirrorDirectory, tid, hasFreeSpace);
+          long oid = changesNode ? LEAF_OID : LEAF_OID + 1;
+          mirroringStore.apply(2, List.of(new Write(oid, Write.BLIND, null)));
+          return mirror;
+        });
+    assertThat(mirroringStore.lacksNodeMirror()).isEqualTo(changesNode);
+
+    runRebuilder(() -> true);
+
+    mirroringStore.apply(3, List.of());
+    assertThat(readMirroredTid(3)).isEqualTo(changesNode ? 0 : 1);
+  }
+
+  @Test
+  void mirrorIsNotRebuiltBeforeTheReplayHasReachedTheStore() {
+    hasFreeSpace = () -> false;
+    reopenStores(0);
+    runRebuilder(() -> true);
+    assertThat(mirroringStore.lacksNodeMirror()).isTrue();
+
+    mirroringStore.replayStoredCommit(
+        1, List.of(new Write(LEAF_OID, Write.BLIND, encodeLeaf(1))), List.of());
+    runRebuilder(() -> true);
+
+    assertThat(readMirroredTid(1)).isEqualTo(1);
+  }
+
+  @Test
+  void buildThatDoesNotFitIsRepeatedAtGrowingIntervals() {
+    AtomicInteger attemptCount = new AtomicInteger();
+    // The disk is full as soon as the mirror's directory exists.
+    BooleanSupplier fitsNoMirror =
+        () -> !Files.exists(mirrorDirectory) || attemptCount.incrementAndGet() < 0;
+    try (NodeMirrorRebuilder rebuilder =
+        new NodeMirrorRebuilder(store, mirroringStore, mirrorDirectory, fitsNoMirror)) {
+      for (int checkCount = 0; checkCount < 1 + 4 + 8 + 16; checkCount++) {
+        rebuilder.checkMirror();
+      }
+    }
+    assertThat(attemptCount).hasValue(4);
+  }
+
+  private void runRebuilder(BooleanSupplier hasSpace) {
+    try (NodeMirrorRebuilder rebuilder =
+        new NodeMirrorRebuilder(store, mirroringStore, mirrorDirectory, hasSpace)) {
+      rebuilder.checkMirror();
+    }
+  }
+
   /** Discards everything that is not synced, as a power loss does. */
   private void reopenStores(long checkpointTid) {
     closeStores();
