@@ -25,4 +25,8 @@ public final class BlockingTransactions {
             true,
             ScopedValue.newInstance());
   }
+
+  public static void linkUnknownOutcome() {
+    BlockingTransaction.linkUnknownOutcome();
+  }
 }
