@@ -3,7 +3,6 @@ from contextlib import closing
 import pytest
 import ZODB
 from BTrees.Length import Length
-from expected_failures import expected_failure
 from helpers import open_connection
 from ZODB.blob import BlobStorage
 from ZODB.DemoStorage import DemoStorage
@@ -215,7 +214,6 @@ class MixedRecordStorage(HexStorage):
         return super().untransform_record_data(data) if data.startswith(b".h") else data
 
 
-@expected_failure(bug=107, message="UnpicklingError")
 def test_bypassed_read_only_wrapper_is_refused_with_an_untransformed_root(deployment):
     with (
         closing(ZODB.DB(TidemarkStorage(deployment.socket_path))) as database,

@@ -8,6 +8,7 @@ from typing import Final, NamedTuple
 from ZODB.POSException import ReadConflictError
 
 from tidemark_zodb.errors import AgentError, CommitOutcomeUnknownError, UnavailableError
+from tidemark_zodb.metadata import CommitDetails
 from tidemark_zodb.tid_floor import get_tid_floor
 from tidemark_zodb.transport import Transport
 
@@ -21,7 +22,7 @@ MAX_CLAIMED_OID: Final = (2**40 - 1 - 2**38).to_bytes(8, "big")
 
 MAX_CONFLICT_OIDS: Final = 4096
 
-_GREETING = b"TMAG\0\0\0\3"
+_GREETING = b"TMAG\0\0\0\4"
 (
     _BEGIN,
     _RELEASE,
@@ -37,7 +38,8 @@ _GREETING = b"TMAG\0\0\0\3"
     _LOAD_AT,
     _LIST_OIDS,
     _FINISH_IF_HELD,
-) = (bytes([code]) for code in range(14))
+    _FIND_COMMIT,
+) = (bytes([code]) for code in range(15))
 _OK, _CONFLICT, _UNAVAILABLE, _SNAPSHOT_TOO_OLD, _OUTCOME_UNKNOWN, _ERROR, _DANGLING = range(7)
 
 _COUNT = struct.Struct(">I")
@@ -48,6 +50,7 @@ _WRITE = struct.Struct(">8sq?")
 
 _MAX_COMMIT_BYTES = 256 << 20
 _MAX_COMMIT_OBJECTS = 1_000_000
+_MAX_METADATA_BYTES = 256 << 10
 
 # The stored bytes (None if the object is absent), the start TID and the end TID.
 Version = tuple[bytes | None, int, int]
@@ -81,7 +84,7 @@ class AgentConnection(Transport):
             greeting = self._call(b"")
             if not greeting.startswith(_GREETING):
                 raise AgentError(
-                    f"{socket_path} is not a Tidemark agent of protocol version 3;"
+                    f"{socket_path} is not a Tidemark agent of protocol version 4;"
                     " run the same release of the agent and of tidemark-zodb"
                 )
         except BaseException:
@@ -123,12 +126,17 @@ class AgentConnection(Transport):
         """Return the next OIDs that may exist in ``snapshot``, in order; none at the end."""
         return _split_oids(self._call(_LIST_OIDS + first_oid.to_bytes(8, "big") + snapshot))
 
+    def find_commit(self, tid: int, snapshot: bytes) -> CommitDetails:
+        body = self._call(_FIND_COMMIT + _TID.pack(tid) + snapshot + self._pack_tid_floor())
+        label_end = _COUNT.size + _COUNT.unpack_from(body)[0]
+        return CommitDetails(body[_COUNT.size : label_end].decode(), body[label_end:])
+
     def get_last_tid(self) -> int:
         return self._call_for_tid(_LAST_TID + self._pack_tid_floor())
 
     def vote(
         self,
-        label: str,
+        details: CommitDetails,
         writes: Mapping[bytes, Write],
         checks: Mapping[bytes, int],
         snapshot: bytes,
@@ -144,8 +152,10 @@ class AgentConnection(Transport):
         _check_limit("objects in a commit", len(writes) + len(checks), _MAX_COMMIT_OBJECTS)
         _check_limit("bytes in an object", max(sizes, default=0), MAX_OBJECT_BYTES)
         _check_limit("bytes in a commit", sum(sizes), _MAX_COMMIT_BYTES)
-        encoded_label = label[:128].encode()
-        parts = [_VOTE, _COUNT.pack(len(encoded_label)), encoded_label, _COUNT.pack(len(writes))]
+        label, metadata = details.label.encode(), details.metadata
+        _check_limit("bytes of user, description and extension", len(metadata), _MAX_METADATA_BYTES)
+        parts = [_VOTE, _COUNT.pack(len(label)), label, _COUNT.pack(len(metadata)), metadata]
+        parts.append(_COUNT.pack(len(writes)))
         for oid, (read_tid, stored_bytes, referenced_oids) in writes.items():
             parts.append(_WRITE.pack(oid, read_tid, stored_bytes is not None))
             if referenced_oids and max(referenced_oids) > MAX_OID:

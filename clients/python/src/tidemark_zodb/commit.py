@@ -22,6 +22,7 @@ from tidemark_zodb.agent import (
 from tidemark_zodb.callers import find_caller
 from tidemark_zodb.conflicts import Store, WriteBuilder
 from tidemark_zodb.errors import CommitOutcomeUnknownError, FinishFailedError, UnavailableError
+from tidemark_zodb.metadata import CommitDetails
 from tidemark_zodb.pool import ConnectionPool
 from tidemark_zodb.serials import to_tid
 
@@ -64,7 +65,7 @@ class PendingCommit:
         self._may_merge = True
         # The same transaction's next vote, in another database.
         self._next_commit: PendingCommit | None = None
-        self._label = ""
+        self._details = CommitDetails()
         self._writes: dict[bytes, Write] = {}
         self._checked_tids: dict[bytes, int] = {}
         self._builder: WriteBuilder | None = None
@@ -82,13 +83,13 @@ class PendingCommit:
     def add_store(self, oid: bytes, read_serial: bytes, record: bytes) -> None:
         self.stores[oid] = Store(read_serial, record, self._imported_serials.get(oid))
 
-    def vote(self, builder: WriteBuilder, label: str, may_merge_later: bool) -> None:
+    def vote(self, builder: WriteBuilder, details: CommitDetails, may_merge_later: bool) -> None:
         if self._builder is None:
             self._record_vote_order()
         self._has_voted = False
         self._may_merge = True
         self._builder = builder
-        self._label = label
+        self._details = details
         for oid, store in self.stores.items():
             self._writes[oid] = builder.create_write(oid, store)
         self._checked_tids = {
@@ -208,7 +209,7 @@ class PendingCommit:
             self._release_connection()
             self._connection = self._pool.take_connection()
         return self._connection.vote(
-            self._label,
+            self._details,
             self._writes,
             self._checked_tids,
             snapshot,

@@ -5,7 +5,6 @@ import itertools
 import os
 from collections.abc import Iterator
 
-from ZODB.Connection import TransactionMetaData
 from ZODB.FileStorage import FileStorage
 from ZODB.POSException import POSKeyError
 from ZODB.utils import u64, z64
@@ -30,7 +29,7 @@ def export_file_storage(storage: TidemarkStorage, path: str) -> int:
         deleted_oid = _find_last_deletion(snapshot, max((key[8:] for key in keys), default=z64))
         with contextlib.closing(FileStorage(partial_path, create=True)) as target:
             for serial, group in itertools.groupby(records, key=lambda record: record[2]):
-                transaction = TransactionMetaData(description="tidemark-zodb export")
+                transaction = snapshot.find_transaction(serial)
                 target.tpc_begin(transaction, serial)
                 for oid, data, _ in group:
                     target.store(oid, z64, data, "", transaction)

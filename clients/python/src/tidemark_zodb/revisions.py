@@ -3,9 +3,11 @@
 from collections.abc import Iterator
 from typing import NamedTuple
 
+from ZODB.Connection import TransactionMetaData
 from ZODB.POSException import POSKeyError, ReadConflictError
 
 from tidemark_zodb.agent import NO_SNAPSHOT, Version
+from tidemark_zodb.metadata import decode_details
 from tidemark_zodb.pool import ConnectionPool
 from tidemark_zodb.records import decode_record
 from tidemark_zodb.serials import MAX_TID, to_serial, to_tid
@@ -77,6 +79,12 @@ class RevisionReader:
                 tid = revision.start_tid - 1
         except ReadConflictError:
             return
+
+    def find_transaction(self, tid: int) -> TransactionMetaData:
+        """Return the user, description and extension of a commit, as far as they are retained."""
+        return decode_details(
+            self._pool.call(lambda connection: connection.find_commit(tid, self._snapshot))
+        )
 
     def _load_version(self, oid: bytes, tid: int) -> Version:
         return self._pool.call(lambda connection: connection.load_at(oid, tid, self._snapshot))

@@ -35,6 +35,7 @@ from tidemark_zodb.conflicts import WriteBuilder
 from tidemark_zodb.errors import UnavailableError
 from tidemark_zodb.export_errors import defer_error_in_export
 from tidemark_zodb.historical import HistoricalInstance
+from tidemark_zodb.metadata import encode_details
 from tidemark_zodb.oids import OidAllocator
 from tidemark_zodb.pool import ConnectionPool, Endpoint
 from tidemark_zodb.records import decode_record
@@ -46,6 +47,7 @@ from tidemark_zodb.wrapper_checks import (
     ProbeStored,
     ProbeTransaction,
     check_connection_is_wrapped,
+    check_record_is_pickle,
     check_snapshots_are_exposed,
     find_probe_record,
 )
@@ -82,6 +84,7 @@ class TidemarkStorage:
         self._wrapping = Wrapping()
         self._reads_snapshots = False
         self._is_explicit_begin = True
+        self._checks_pickles = False
         # The server orders concurrent commits, so there is no commit lock to be left held.
         self._commits: weakref.WeakKeyDictionary[TransactionMetaData, PendingCommit] = (
             weakref.WeakKeyDictionary()
@@ -132,6 +135,8 @@ class TidemarkStorage:
         connection = find_caller(Connection, "newTransaction")
         if connection is not None and not self._snapshots.was_polled:
             check_connection_is_wrapped(connection, self._load_stored_root)
+            # That check is complete only if the wrappers can store its probe.
+            self._checks_pickles = connection._storage is self and self.isReadOnly()
         return self._snapshots.advance(self._is_explicit_begin, connection)
 
     def _load_stored_root(self) -> bytes | None:
@@ -185,7 +190,10 @@ class TidemarkStorage:
             record, serial = decode_record(stored_bytes, start_tid)
         else:
             record, serial, _ = self._revisions.load_current(oid)
-        return self._wrapping.applied.untransform(record), serial
+        record = self._wrapping.applied.untransform(record)
+        if self._checks_pickles:
+            check_record_is_pickle(oid, record)
+        return record, serial
 
     def loadBefore(self, oid: bytes, tid: bytes) -> tuple[bytes, bytes, bytes | None] | None:
         try:
@@ -210,18 +218,27 @@ class TidemarkStorage:
         return self._revisions.load_current(oid).serial
 
     def history(self, oid: bytes, size: int = 1) -> list[dict[str, object]]:
-        """Return the retained revisions, newest first. Tidemark stores no user or description."""
-        self._revisions.load_current(oid)  # Raises for an absent object.
-        return [
-            {
-                "tid": revision.serial,
-                "time": TimeStamp(revision.serial).timeTime(),
-                "size": len(revision.record),
-                "user_name": b"",
-                "description": b"",
-            }
-            for revision in itertools.islice(self._revisions.iterate_history(oid), size)
-        ]
+        """Return the retained revisions, newest first."""
+        revisions = self._revisions
+        revisions.load_current(oid)  # Raises for an absent object.
+        entries = []
+        for revision in itertools.islice(revisions.iterate_history(oid), size):
+            transaction = revisions.find_transaction(revision.start_tid)
+            entries.append(
+                {
+                    **transaction.extension,
+                    "tid": revision.serial,
+                    "time": TimeStamp(revision.serial).timeTime(),
+                    "size": len(revision.record),
+                    "user_name": transaction.user,
+                    "description": transaction.description,
+                }
+            )
+        return entries
+
+    def find_transaction(self, serial: bytes) -> TransactionMetaData:
+        """Return the user, description and extension of a commit; empty if none is retained."""
+        return self._revisions.find_transaction(to_tid(serial))
 
     def prefetch(self, oids: Iterable[bytes]) -> None:
         oid_list = list(oids)
@@ -295,9 +312,10 @@ class TidemarkStorage:
     def tpc_vote(self, transaction: TransactionMetaData) -> list[bytes]:
         commit = self._get_commit(transaction)
         builder = WriteBuilder(self._pool, self._require_snapshot(), self._wrapping.stored)
-        label = transaction.description.decode(errors="replace")
         # Only an invalidation can report a merge after the vote.
-        commit.vote(builder, label, may_merge_later=self._snapshots.was_polled)
+        commit.vote(
+            builder, encode_details(transaction), may_merge_later=self._snapshots.was_polled
+        )
         return list(commit.merged_oids)
 
     def tpc_finish(

@@ -16,10 +16,11 @@ from ZODB.DemoStorage import DemoStorage
 from ZODB.interfaces import IMVCCStorage, IStorage, IStorageWrapper
 from ZODB.mvccadapter import MVCCAdapterInstance
 from ZODB.POSException import Unsupported
-from ZODB.utils import z64
+from ZODB.utils import oid_repr, z64
 
 from tidemark_zodb.callers import find_caller, list_callers_with
 from tidemark_zodb.errors import UnavailableError
+from tidemark_zodb.records import starts_like_pickle
 
 # Above every valid OID. The probe record never reaches the agent.
 PROBE_OID = b"tidemark"
@@ -107,6 +108,15 @@ def check_connection_is_wrapped(
         raise refusal from error
     if is_bypassed:
         raise refusal
+
+
+def check_record_is_pickle(oid: bytes, record: bytes) -> None:
+    """Refuse a record on its way to the unpickler if a wrapper still has to decode it."""
+    if not starts_like_pickle(record):
+        raise Unsupported(
+            f"Object {oid_repr(oid)} is no pickle: the wrapper that stored it is missing, or"
+            " connections bypass it because it does not call registerDB on its base"
+        )
 
 
 def _untransform_samples(storage: IStorage, stored_root: bytes | None) -> dict[bytes, bytes]:

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 record VoteRequest(
     String label,
+    byte[] metadata,
     List<ObjectWrite> writes,
     long[] checks,
     @Nullable SnapshotToken snapshot,
@@ -42,6 +43,7 @@ record VoteRequest(
   static VoteRequest read(WorkerChannel channel) throws IOException {
     String label =
         new String(channel.readBytes(4 * Limits.MAX_LABEL_CHARS), StandardCharsets.UTF_8);
+    byte[] metadata = channel.readBytes(Limits.MAX_METADATA_BYTES);
     List<ObjectWrite> writes = new ArrayList<>();
     int remainingBytes = Limits.MAX_COMMIT_BYTES;
     int remainingReferences = Limits.MAX_COMMIT_BYTES / Long.BYTES;
@@ -63,6 +65,7 @@ record VoteRequest(
     long[] checks = channel.readLongs(2 * channel.readCount(Limits.MAX_COMMIT_OBJECTS));
     return new VoteRequest(
         label,
+        metadata,
         writes,
         checks,
         SnapshotToken.read(channel.in),
@@ -95,7 +98,7 @@ record VoteRequest(
 
   void addTo(Transaction transaction, TidemarkClient client) {
     Set<Long> usedOids = null;
-    transaction.setLabel(label);
+    transaction.setLabel(label).setMetadata(metadata);
     if (allowsDanglingReferences) {
       transaction.allowDanglingReferences();
     }

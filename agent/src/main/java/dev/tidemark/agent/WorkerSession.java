@@ -4,6 +4,7 @@ import static dev.tidemark.agent.WorkerChannel.createReply;
 import static dev.tidemark.agent.WorkerChannel.putUuid;
 
 import dev.tidemark.agent.WorkerChannel.Status;
+import dev.tidemark.client.CommitDetails;
 import dev.tidemark.client.CommitOutcomeUnknownException;
 import dev.tidemark.client.ConflictException;
 import dev.tidemark.client.HistoryDivergedException;
@@ -23,12 +24,14 @@ import dev.tidemark.protocol.Limits;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Executes one worker's requests in order, on that worker's thread. */
 final class WorkerSession implements AutoCloseable {
-  private static final long GREETING = 0x544d_4147_0000_0003L; // "TMAG", version 3
+  private static final long GREETING = 0x544d_4147_0000_0004L; // "TMAG", version 4
 
   /** The first byte of a request. The wire carries the ordinal: append only. */
   private enum Opcode {
@@ -45,7 +48,8 @@ final class WorkerSession implements AutoCloseable {
     LAST_TID,
     LOAD_AT,
     LIST_OIDS,
-    FINISH_IF_HELD
+    FINISH_IF_HELD,
+    FIND_COMMIT
   }
 
   private static final Opcode[] OPCODES = Opcode.values();
@@ -122,7 +126,10 @@ final class WorkerSession implements AutoCloseable {
       // A restore has ended the snapshot. If the client has failed for good, the next BEGIN says
       // so.
       boolean usesSnapshot =
-          opcode == Opcode.LOAD || opcode == Opcode.LOAD_AT || opcode == Opcode.VOTE;
+          opcode == Opcode.LOAD
+              || opcode == Opcode.LOAD_AT
+              || opcode == Opcode.FIND_COMMIT
+              || opcode == Opcode.VOTE;
       return createReply(usesSnapshot ? Status.UNAVAILABLE : Status.ERROR, e);
     } catch (RefusedException e) {
       boolean isDangling = e.getCode() == ErrorCode.DANGLING_REFERENCE;
@@ -152,6 +159,8 @@ final class WorkerSession implements AutoCloseable {
               channel.in.readLong(),
               SnapshotToken.read(channel.in),
               channel.in.readLong());
+      case FIND_COMMIT ->
+          findCommit(channel.in.readLong(), SnapshotToken.read(channel.in), channel.in.readLong());
       case PREFETCH -> {
         prefetch(channel.readLongs(channel.readCount(Limits.MAX_COMMIT_OBJECTS)));
         yield null;
@@ -228,6 +237,19 @@ final class WorkerSession implements AutoCloseable {
       }
       return load(oid, transaction);
     }
+  }
+
+  private ByteBuffer findCommit(long tid, @Nullable SnapshotToken token, long floorTid) {
+    awaitTid(floorTid);
+    ReadTransaction pinned = token == null ? null : snapshot.resume(token);
+    Optional<CommitDetails> details = client.findCommit(tid);
+    if (pinned != null && pinned.getCacheGeneration() != client.getCacheGeneration()) {
+      throw WorkerSnapshot.createEndedHistoryError(pinned.getSnapshotTid());
+    }
+    byte[] label = details.map(CommitDetails::label).orElse("").getBytes(StandardCharsets.UTF_8);
+    byte[] metadata = details.map(CommitDetails::metadata).orElse(new byte[0]);
+    ByteBuffer reply = createReply(Status.OK, Integer.BYTES + label.length + metadata.length);
+    return reply.putInt(label.length).put(label).put(metadata);
   }
 
   private static ByteBuffer load(long oid, ReadTransaction transaction) {

@@ -6,6 +6,7 @@ import dev.tidemark.client.core.SnapshotPoint;
 import dev.tidemark.client.core.WritableSnapshot;
 import dev.tidemark.protocol.ClusterIdentity;
 import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.Message.FoundCommit;
 import dev.tidemark.protocol.Message.OidList;
 import java.time.Duration;
 import java.time.Instant;
@@ -161,6 +162,17 @@ final class BlockingClient implements TidemarkClient {
   @Override
   public Stream<Change> changesSince(long tid) {
     return ChangeReader.streamChanges(core, tid, Futures.await(core.chooseSnapshotAtLeast(tid)));
+  }
+
+  @Override
+  public Optional<CommitDetails> findCommit(long tid) {
+    SnapshotPoint point =
+        Futures.await(
+            tid > core.getWatermark() ? core.chooseLatestSnapshot() : core.chooseSnapshot());
+    FoundCommit found = Futures.await(core.findCommit(point.generation(), tid));
+    return found.retained()
+        ? Optional.of(new CommitDetails(tid, found.clientName(), found.label(), found.metadata()))
+        : Optional.empty();
   }
 
   @Override

@@ -177,6 +177,12 @@ public interface TidemarkClient extends AutoCloseable {
   Stream<Change> changesSince(long tid);
 
   /**
+   * Returns what was recorded with the commit {@code tid}. It is empty if no commit has that TID,
+   * or if the server's change log no longer has it.
+   */
+  Optional<CommitDetails> findCommit(long tid);
+
+  /**
    * Reports every commit above the returned TID to {@code listener}, on a thread of its own, until
    * it is removed.
    */

@@ -107,7 +107,9 @@ public interface Transaction extends ReadTransaction {
   /** Sets a short description that the servers record with the commit and show in diagnostics. */
   Transaction setLabel(String label);
 
-  /** Sets up to 4 KiB of the application's own bytes, which the servers record with the commit. */
+  /**
+   * Sets up to 256 KiB of the application's own bytes, which the servers record with the commit.
+   */
   Transaction setMetadata(byte[] metadata);
 
   /**

@@ -40,7 +40,7 @@ public final class Limits {
   public static final int MAX_REFERENCE_DEPTH = 4;
 
   public static final int MAX_LABEL_CHARS = 256;
-  public static final int MAX_METADATA_BYTES = 4096;
+  public static final int MAX_METADATA_BYTES = 256 << 10;
 
   private Limits() {}
 }

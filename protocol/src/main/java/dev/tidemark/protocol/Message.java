@@ -202,6 +202,13 @@ public sealed interface Message {
   /** Answers {@link FindTid}, with {@code minimumTid} itself if the server no longer knows. */
   record FoundTid(long tid) implements Message {}
 
+  /** Asks for what the client of the commit {@code tid} recorded with it. */
+  record FindCommit(long tid) implements Message {}
+
+  /** Answers {@link FindCommit}. The other fields are empty unless {@code retained}. */
+  record FoundCommit(boolean retained, String clientName, String label, byte[] metadata)
+      implements Bulk {}
+
   // Commits.
 
   /**

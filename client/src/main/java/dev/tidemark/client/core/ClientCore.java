@@ -9,6 +9,8 @@ import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.AllocateOids;
 import dev.tidemark.protocol.Message.Changes;
+import dev.tidemark.protocol.Message.FindCommit;
+import dev.tidemark.protocol.Message.FoundCommit;
 import dev.tidemark.protocol.Message.ListOids;
 import dev.tidemark.protocol.Message.OidBlock;
 import dev.tidemark.protocol.Message.OidList;
@@ -140,6 +142,10 @@ public final class ClientCore {
   public CompletableFuture<Changes> readChanges(Generation generation, long afterTid) {
     return session.submit(
         new Call<>(session, new ReadChanges(afterTid), Changes.class, generation));
+  }
+
+  public CompletableFuture<FoundCommit> findCommit(Generation generation, long tid) {
+    return session.submit(new Call<>(session, new FindCommit(tid), FoundCommit.class, generation));
   }
 
   /** Lists the first OIDs in {@code [firstOid, endOid)} that may exist at {@code point}. */

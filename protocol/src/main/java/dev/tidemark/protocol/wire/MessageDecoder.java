@@ -19,8 +19,10 @@ import dev.tidemark.protocol.Message.ControlHello;
 import dev.tidemark.protocol.Message.Done;
 import dev.tidemark.protocol.Message.Fetch;
 import dev.tidemark.protocol.Message.Fetched;
+import dev.tidemark.protocol.Message.FindCommit;
 import dev.tidemark.protocol.Message.FindTid;
 import dev.tidemark.protocol.Message.Finish;
+import dev.tidemark.protocol.Message.FoundCommit;
 import dev.tidemark.protocol.Message.FoundTid;
 import dev.tidemark.protocol.Message.Goodbye;
 import dev.tidemark.protocol.Message.Hello;
@@ -96,6 +98,13 @@ final class MessageDecoder {
       case IDENTIFY -> new Identify();
       case IDENTITY -> decodeIdentity(in);
       case FIND_TID -> new FindTid(in.getLong());
+      case FIND_COMMIT -> new FindCommit(in.getLong());
+      case FOUND_COMMIT ->
+          new FoundCommit(
+              in.getBoolean(),
+              in.getString(),
+              in.getString(),
+              in.getBytes(Limits.MAX_METADATA_BYTES));
       case FOUND_TID -> new FoundTid(in.getLong());
       case INVALIDATIONS -> decodeInvalidations(in);
       case CHANGE_SUMMARY ->

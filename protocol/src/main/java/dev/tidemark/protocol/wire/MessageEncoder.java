@@ -18,8 +18,10 @@ import dev.tidemark.protocol.Message.ControlHello;
 import dev.tidemark.protocol.Message.Done;
 import dev.tidemark.protocol.Message.Fetch;
 import dev.tidemark.protocol.Message.Fetched;
+import dev.tidemark.protocol.Message.FindCommit;
 import dev.tidemark.protocol.Message.FindTid;
 import dev.tidemark.protocol.Message.Finish;
+import dev.tidemark.protocol.Message.FoundCommit;
 import dev.tidemark.protocol.Message.FoundTid;
 import dev.tidemark.protocol.Message.Goodbye;
 import dev.tidemark.protocol.Message.Hello;
@@ -69,6 +71,7 @@ final class MessageEncoder {
           estimateVersionBytes(fetched.versions()) + estimateObjectBytes(fetched.page());
       case Vote vote -> {
         long bytes = Long.BYTES * (2L * vote.checkedOids().length + vote.addedReferences().length);
+        bytes += (long) Long.BYTES * vote.protectedOids().length + vote.metadata().length;
         for (Write write : vote.writes()) {
           bytes += estimateObjectBytes(write.envelope());
         }
@@ -80,6 +83,7 @@ final class MessageEncoder {
                   .mapToLong(write -> estimateObjectBytes(write.envelope()))
                   .sum();
       case Changes changes -> changes.batch().records().length;
+      case FoundCommit found -> found.metadata().length;
       case AdminRequest request -> request.body().length;
       case AdminReply reply -> reply.body().length;
     };
@@ -127,6 +131,13 @@ final class MessageEncoder {
         TaggedFields.putLong(out, Tag.SENDER_INDEX, m.senderIndex(), Identity.NO_INDEX);
       }
       case FindTid m -> out.putEnum(MessageType.FIND_TID).putLong(m.minimumTid());
+      case FindCommit m -> out.putEnum(MessageType.FIND_COMMIT).putLong(m.tid());
+      case FoundCommit m ->
+          out.putEnum(MessageType.FOUND_COMMIT)
+              .putBoolean(m.retained())
+              .putString(m.clientName())
+              .putString(m.label())
+              .putBytes(m.metadata());
       case FoundTid m -> out.putEnum(MessageType.FOUND_TID).putLong(m.tid());
       case Goodbye m -> out.putEnum(MessageType.GOODBYE).putEnum(m.code()).putString(m.reason());
       case ChangeSummary m ->

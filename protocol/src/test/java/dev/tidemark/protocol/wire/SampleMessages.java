@@ -83,6 +83,8 @@ public final class SampleMessages {
         identity,
         new Message.FindTid(3),
         new Message.FoundTid(4),
+        new Message.FindCommit(5),
+        new Message.FoundCommit(true, "client", "label", bytes),
         new Welcome(Verdict.DIVERGED, position, identity, Duration.ofHours(6).toMillis()),
         new Goodbye(ErrorCode.OVERLOADED, "reason"),
         batch,

@@ -1,6 +1,8 @@
 package dev.tidemark.server.session;
 
+import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.InvalidationRecords;
+import dev.tidemark.protocol.Message.FoundCommit;
 import dev.tidemark.protocol.Message.Invalidations;
 import dev.tidemark.server.ServerCounters;
 import dev.tidemark.server.state.ChangeTail;
@@ -8,6 +10,7 @@ import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.transport.control.ControlException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -96,6 +99,20 @@ public final class CatchUpReader {
       damagedThroughTid = tail.getLastTid();
       return null;
     }
+  }
+
+  /** Returns the record of the commit {@code tid}, if this server's change log has it. */
+  FoundCommit findCommit(long tid) {
+    List<CommitRecord> records = new ArrayList<>(1);
+    if (tid > 0 && tid <= tail.getLastTid()) {
+      var _ =
+          readIfIntact(
+              tid - 1,
+              () -> changeLog.visitCommits(tid - 1, tid, commit -> records.add(commit.record())));
+    }
+    CommitRecord record = records.isEmpty() ? CommitRecord.EMPTY : records.getFirst();
+    return new FoundCommit(
+        !records.isEmpty(), record.getClientName(), record.getLabel(), record.getMetadata());
   }
 
   /**

@@ -8,6 +8,7 @@ import dev.tidemark.protocol.Message.Audit;
 import dev.tidemark.protocol.Message.Barrier;
 import dev.tidemark.protocol.Message.Changes;
 import dev.tidemark.protocol.Message.Fetch;
+import dev.tidemark.protocol.Message.FindCommit;
 import dev.tidemark.protocol.Message.FindTid;
 import dev.tidemark.protocol.Message.FoundTid;
 import dev.tidemark.protocol.Message.Hello;
@@ -117,6 +118,8 @@ final class ClientSession extends Session {
       }
       case ReadChanges(long afterTid) ->
           answerFromChangeLog(requestId, () -> readChanges(afterTid));
+      case FindCommit(long tid) ->
+          answerFromChangeLog(requestId, () -> context.catchUpReader().findCommit(tid));
       case FindTid(long minimumTid) ->
           answerFromChangeLog(
               requestId, () -> new FoundTid(context.catchUpReader().findTid(minimumTid)));

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.client.Change;
+import dev.tidemark.client.CommitDetails;
 import dev.tidemark.client.CommitOutcomeUnknownException;
 import dev.tidemark.client.ConflictException;
 import dev.tidemark.client.InvalidationListener;
@@ -74,6 +75,23 @@ class TransactionTest {
   void closeClients() {
     first.close();
     second.close();
+  }
+
+  @Test
+  void findCommitReturnsTheLabelAndTheLargestMetadata() {
+    byte[] metadata = new byte[Limits.MAX_METADATA_BYTES];
+    new Random(1).nextBytes(metadata);
+    Transaction transaction = first.begin().setLabel("edit").setMetadata(metadata);
+    transaction.create(new byte[1]);
+    long tid = transaction.commit();
+
+    CommitDetails details = first.findCommit(tid).orElseThrow();
+
+    assertThat(details.label()).isEqualTo("edit");
+    assertThat(details.metadata()).isEqualTo(metadata);
+    for (long otherTid : new long[] {Long.MIN_VALUE, 0, tid - 1, tid + 1, Long.MAX_VALUE}) {
+      assertThat(first.findCommit(otherTid)).isEmpty();
+    }
   }
 
   @Test
