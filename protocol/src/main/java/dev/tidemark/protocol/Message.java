@@ -31,6 +31,12 @@ public sealed interface Message {
   // Opening and closing.
 
   /**
+   * May precede a connection's first message. A server of another database then closes the
+   * connection. Without TLS, a connection from another host needs it.
+   */
+  record SelectDatabase(UUID databaseId) implements Message {}
+
+  /**
    * Opens a client session. Only pings may precede the {@link Welcome}.
    *
    * @param position how far the client's cache is valid, or null if it has none
@@ -57,15 +63,32 @@ public sealed interface Message {
    * The cluster to which a server belongs.
    *
    * @param serverAddresses the client addresses of the current members
+   * @param retiredServers the servers that forced recoveries have replaced with this cluster
    * @param senderIndex the sender's index in {@code serverAddresses}, or {@link #NO_INDEX}. Tagged
    */
   record Identity(
-      ClusterIdentity cluster, boolean standalone, List<String> serverAddresses, int senderIndex)
+      ClusterIdentity cluster,
+      boolean standalone,
+      List<String> serverAddresses,
+      List<RetiredServer> retiredServers,
+      int senderIndex)
       implements Message {
     public static final int NO_INDEX = -1;
 
     public Identity(ClusterIdentity cluster, boolean standalone, List<String> serverAddresses) {
-      this(cluster, standalone, serverAddresses, NO_INDEX);
+      this(cluster, standalone, serverAddresses, List.of(), NO_INDEX);
+    }
+
+    public Identity(
+        ClusterIdentity cluster,
+        boolean standalone,
+        List<String> serverAddresses,
+        int senderIndex) {
+      this(cluster, standalone, serverAddresses, List.of(), senderIndex);
+    }
+
+    public boolean hasRetired(UUID clusterId) {
+      return retiredServers.stream().anyMatch(server -> server.clusterId().equals(clusterId));
     }
   }
 
@@ -201,6 +224,12 @@ public sealed interface Message {
 
   /** Answers {@link FindTid}, with {@code minimumTid} itself if the server no longer knows. */
   record FoundTid(long tid) implements Message {}
+
+  /** Asks for the epoch that contains {@code tid}, which is at most the client's watermark. */
+  record FindEpoch(long tid) implements Message {}
+
+  /** Answers {@link FindEpoch}, with null for a TID before or between this cluster's epochs. */
+  record FoundEpoch(@Nullable UUID epochId) implements Message {}
 
   /** Asks for what the client of the commit {@code tid} recorded with it. */
   record FindCommit(long tid) implements Message {}
@@ -352,10 +381,20 @@ public sealed interface Message {
   /**
    * Answered by an {@link OidBlock} that starts at or above {@code minimumOid}. A {@code count} of
    * 0 reports the lowest OID not issued yet.
+   *
+   * @param minimumOid above 0, the highest OID of a claim
+   * @param clientId the client that pools the rest of the block, or drops its pool for the claim
    */
-  record AllocateOids(int count, long minimumOid) implements PrimaryRequest {
+  record AllocateOids(int count, long minimumOid, long clientId) implements PrimaryRequest {
+    /** The {@code clientId} of a sender that has no pool. */
+    public static final long NO_CLIENT_ID = 0;
+
     /** Asks for the lowest unissued OID, and issues none. */
     public static final AllocateOids QUERY = new AllocateOids(0, 0);
+
+    public AllocateOids(int count, long minimumOid) {
+      this(count, minimumOid, NO_CLIENT_ID);
+    }
   }
 
   /**
@@ -429,7 +468,12 @@ public sealed interface Message {
   /** The finish may or may not be saved; only a {@link QueryOutcome} can tell. */
   record OutcomeUnknown() implements PrimaryReply {}
 
-  record OidBlock(long firstOid, int count) implements PrimaryReply {}
+  /** A claim is in effect after {@code waitMillis}, when no client's pool holds a claimed OID. */
+  record OidBlock(long firstOid, int count, long waitMillis) implements PrimaryReply {
+    public OidBlock(long firstOid, int count) {
+      this(firstOid, count, 0);
+    }
+  }
 
   /** {@code clusterMicros} is the cluster's time on the primary, or 0 if it is unknown. */
   record BarrierProposed(long clusterMicros) implements PrimaryReply {}

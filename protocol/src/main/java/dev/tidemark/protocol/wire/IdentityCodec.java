@@ -4,12 +4,14 @@ import dev.tidemark.protocol.ClusterIdentity;
 import dev.tidemark.protocol.ClusterIdentity.Ancestor;
 import dev.tidemark.protocol.Message.Identity;
 import dev.tidemark.protocol.OidRange;
+import dev.tidemark.protocol.RetiredServer;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** The fixed fields of an {@link Identity}, which is a message and also part of a welcome. */
 final class IdentityCodec {
   private static final int ANCESTOR_BYTES = 48;
+  private static final int MIN_RETIRED_SERVER_BYTES = 20;
   private static final int MAX_SERVER_ADDRESSES = 1024;
 
   private IdentityCodec() {}
@@ -26,6 +28,10 @@ final class IdentityCodec {
     }
     out.putBoolean(identity.standalone()).putInt(identity.serverAddresses().size());
     identity.serverAddresses().forEach(out::putString);
+    out.putInt(identity.retiredServers().size());
+    identity
+        .retiredServers()
+        .forEach(server -> out.putUuid(server.clusterId()).putString(server.clientAddress()));
   }
 
   static Identity decode(FieldReader in) {
@@ -34,7 +40,11 @@ final class IdentityCodec {
         in.getBoolean(),
         Stream.generate(in::getString)
             .limit(in.getCount(Integer.BYTES, MAX_SERVER_ADDRESSES))
-            .toList());
+            .toList(),
+        Stream.generate(() -> new RetiredServer(in.getUuid(), in.getString()))
+            .limit(in.getCount(MIN_RETIRED_SERVER_BYTES, MAX_SERVER_ADDRESSES))
+            .toList(),
+        Identity.NO_INDEX);
   }
 
   private static List<Ancestor> decodeAncestors(FieldReader in) {

@@ -20,9 +20,11 @@ import dev.tidemark.protocol.Message.Done;
 import dev.tidemark.protocol.Message.Fetch;
 import dev.tidemark.protocol.Message.Fetched;
 import dev.tidemark.protocol.Message.FindCommit;
+import dev.tidemark.protocol.Message.FindEpoch;
 import dev.tidemark.protocol.Message.FindTid;
 import dev.tidemark.protocol.Message.Finish;
 import dev.tidemark.protocol.Message.FoundCommit;
+import dev.tidemark.protocol.Message.FoundEpoch;
 import dev.tidemark.protocol.Message.FoundTid;
 import dev.tidemark.protocol.Message.Goodbye;
 import dev.tidemark.protocol.Message.Hello;
@@ -46,6 +48,7 @@ import dev.tidemark.protocol.Message.RenewVote;
 import dev.tidemark.protocol.Message.Reserve;
 import dev.tidemark.protocol.Message.Reserved;
 import dev.tidemark.protocol.Message.Saved;
+import dev.tidemark.protocol.Message.SelectDatabase;
 import dev.tidemark.protocol.Message.Verdict;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Message.Voted;
@@ -97,6 +100,9 @@ final class MessageDecoder {
               in.getEnum(VERDICTS), in.getPosition(), IdentityCodec.decode(in), in.getLong());
       case IDENTIFY -> new Identify();
       case IDENTITY -> decodeIdentity(in);
+      case SELECT_DATABASE -> new SelectDatabase(in.getUuid());
+      case FIND_EPOCH -> new FindEpoch(in.getLong());
+      case FOUND_EPOCH -> new FoundEpoch(in.getNullableUuid());
       case FIND_TID -> new FindTid(in.getLong());
       case FIND_COMMIT -> new FindCommit(in.getLong());
       case FOUND_COMMIT ->
@@ -148,7 +154,7 @@ final class MessageDecoder {
               in.getBoolean());
       case RENEW_RESERVATION -> new RenewReservation(in.getLong());
       case RESERVED -> new Reserved(in.getLong(), in.getLongs(MAX_ELEMENTS), in.getLong());
-      case ALLOCATE_OIDS -> new AllocateOids(in.getInt(), in.getLong());
+      case ALLOCATE_OIDS -> new AllocateOids(in.getInt(), in.getLong(), in.getLong());
       case BARRIER ->
           new Barrier(
               in.getInt(),
@@ -171,7 +177,7 @@ final class MessageDecoder {
           new Message.ApplyProgress(
               in.getInt(), in.getLong(), in.getLong(), in.getLong(), in.getBoolean());
       case OUTCOME_UNKNOWN -> new OutcomeUnknown();
-      case OID_BLOCK -> new OidBlock(in.getLong(), in.getInt());
+      case OID_BLOCK -> new OidBlock(in.getLong(), in.getInt(), in.getLong());
       case DONE -> new Done(in.getLong());
       case ADMIN_REQUEST -> new AdminRequest(in.getString(), in.getBytes());
       case ADMIN_REPLY -> new AdminReply(in.getBytes());
@@ -184,6 +190,7 @@ final class MessageDecoder {
         identity.cluster(),
         identity.standalone(),
         identity.serverAddresses(),
+        identity.retiredServers(),
         (int) TaggedFields.read(in).getLong(Tag.SENDER_INDEX, Identity.NO_INDEX));
   }
 

@@ -19,9 +19,11 @@ import dev.tidemark.protocol.Message.Done;
 import dev.tidemark.protocol.Message.Fetch;
 import dev.tidemark.protocol.Message.Fetched;
 import dev.tidemark.protocol.Message.FindCommit;
+import dev.tidemark.protocol.Message.FindEpoch;
 import dev.tidemark.protocol.Message.FindTid;
 import dev.tidemark.protocol.Message.Finish;
 import dev.tidemark.protocol.Message.FoundCommit;
+import dev.tidemark.protocol.Message.FoundEpoch;
 import dev.tidemark.protocol.Message.FoundTid;
 import dev.tidemark.protocol.Message.Goodbye;
 import dev.tidemark.protocol.Message.Hello;
@@ -45,6 +47,7 @@ import dev.tidemark.protocol.Message.RenewVote;
 import dev.tidemark.protocol.Message.Reserve;
 import dev.tidemark.protocol.Message.Reserved;
 import dev.tidemark.protocol.Message.Saved;
+import dev.tidemark.protocol.Message.SelectDatabase;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Message.Voted;
 import dev.tidemark.protocol.Message.Welcome;
@@ -130,6 +133,9 @@ final class MessageEncoder {
         IdentityCodec.encode(m, out.putEnum(MessageType.IDENTITY));
         TaggedFields.putLong(out, Tag.SENDER_INDEX, m.senderIndex(), Identity.NO_INDEX);
       }
+      case SelectDatabase m -> out.putEnum(MessageType.SELECT_DATABASE).putUuid(m.databaseId());
+      case FindEpoch m -> out.putEnum(MessageType.FIND_EPOCH).putLong(m.tid());
+      case FoundEpoch m -> out.putEnum(MessageType.FOUND_EPOCH).putNullableUuid(m.epochId());
       case FindTid m -> out.putEnum(MessageType.FIND_TID).putLong(m.minimumTid());
       case FindCommit m -> out.putEnum(MessageType.FIND_COMMIT).putLong(m.tid());
       case FoundCommit m ->
@@ -185,7 +191,10 @@ final class MessageEncoder {
               .putLongs(m.changedOids())
               .putLong(m.requiredTid());
       case AllocateOids m ->
-          out.putEnum(MessageType.ALLOCATE_OIDS).putInt(m.count()).putLong(m.minimumOid());
+          out.putEnum(MessageType.ALLOCATE_OIDS)
+              .putInt(m.count())
+              .putLong(m.minimumOid())
+              .putLong(m.clientId());
       case Barrier m -> {
         out.putEnum(MessageType.BARRIER)
             .putInt(m.memberId())
@@ -219,7 +228,11 @@ final class MessageEncoder {
               .putLong(m.busyNanos())
               .putBoolean(m.serving());
       case OutcomeUnknown _ -> out.putEnum(MessageType.OUTCOME_UNKNOWN);
-      case OidBlock m -> out.putEnum(MessageType.OID_BLOCK).putLong(m.firstOid()).putInt(m.count());
+      case OidBlock m ->
+          out.putEnum(MessageType.OID_BLOCK)
+              .putLong(m.firstOid())
+              .putInt(m.count())
+              .putLong(m.waitMillis());
       case Done m -> out.putEnum(MessageType.DONE).putLong(m.requiredTid());
       case AdminRequest m ->
           out.putEnum(MessageType.ADMIN_REQUEST).putString(m.command()).putBytes(m.body());

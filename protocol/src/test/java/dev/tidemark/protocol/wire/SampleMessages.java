@@ -22,9 +22,12 @@ import dev.tidemark.protocol.Message.ControlHello;
 import dev.tidemark.protocol.Message.Done;
 import dev.tidemark.protocol.Message.Fetch;
 import dev.tidemark.protocol.Message.Fetched;
+import dev.tidemark.protocol.Message.FindEpoch;
 import dev.tidemark.protocol.Message.Finish;
+import dev.tidemark.protocol.Message.FoundEpoch;
 import dev.tidemark.protocol.Message.Goodbye;
 import dev.tidemark.protocol.Message.Hello;
+import dev.tidemark.protocol.Message.Identity;
 import dev.tidemark.protocol.Message.Invalidations;
 import dev.tidemark.protocol.Message.KeepAlive;
 import dev.tidemark.protocol.Message.ListOids;
@@ -43,11 +46,13 @@ import dev.tidemark.protocol.Message.RenewVote;
 import dev.tidemark.protocol.Message.Reserve;
 import dev.tidemark.protocol.Message.Reserved;
 import dev.tidemark.protocol.Message.Saved;
+import dev.tidemark.protocol.Message.SelectDatabase;
 import dev.tidemark.protocol.Message.Verdict;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Message.Voted;
 import dev.tidemark.protocol.Message.Welcome;
 import dev.tidemark.protocol.OidRange;
+import dev.tidemark.protocol.RetiredServer;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
 import java.time.Duration;
@@ -127,7 +132,18 @@ public final class SampleMessages {
         new Reserve(1, 2, oids, oids, oids, List.of(new Write(3, 0, new byte[4])), 5, true),
         new Reserved(1, oids, 2),
         new RenewReservation(1),
-        new AllocateOids(1, 2),
+        new AllocateOids(1, 2, 3),
+        new OidBlock(1, 2, 3),
+        new SelectDatabase(new UUID(1, 2)),
+        new FindEpoch(1),
+        new FoundEpoch(new UUID(1, 2)),
+        new FoundEpoch(null),
+        new Identity(
+            ClusterIdentity.createInitial(new UUID(1, 2)),
+            false,
+            List.of("a:1"),
+            List.of(new RetiredServer(new UUID(3, 4), "b:1")),
+            0),
         new Barrier(1, 2, 3, 4, 5, 6, 7, 8),
         new BarrierProposed(7),
         new Voted(2000),

@@ -26,7 +26,7 @@ final class RequestChecks {
   static @Nullable String findError(PrimaryRequest request, List<MapFootprint> maps) {
     return switch (request) {
       case Vote vote -> findVoteError(vote, maps);
-      case AllocateOids(int count, long minimumOid)
+      case AllocateOids(int count, long minimumOid, _)
           when count < 0
               || count > Limits.MAX_COMMIT_OBJECTS
               || minimumOid < 0
