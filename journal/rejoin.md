@@ -213,7 +213,7 @@ Five of the six cases in `DiskFenceTest` failed before the change; the sixth gua
 
 | Option | Verdict |
 |---|---|
-| Markers expire | No time is safe, and a short one blocks elections after ordinary restarts |
+| Markers expire | No time is safe, and a short one blocks elections after ordinary restarts. They do expire now, for [another reason](bugs/bug-51-second-cluster.md#expiring-markers) |
 | A new member ID for each disk | Turns each reboot into a membership change, since a reboot cannot be told from a move |
 | Peers store the incarnation from each hello | Followers do not talk to each other, and a wiped peer forgets it |
 | Peers discount replies that name an older incarnation | Needs a second way to rejoin, for a server that believes it is verified |

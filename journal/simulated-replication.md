@@ -59,3 +59,21 @@ One false alarm: a disk image included pages that a failed sync had dropped.
 
 At e8a263e, with map operations and patches, 100,800 more runs had no safety violation, and **one of liveness, which is not fixed**.
 In seed 8005101 a primary that loses packets hands over to a member with a slow link, and nothing commits for 8 s.
+
+## Scripted tests on simulated time
+
+The tests of `replication` took 214 s, of which `SickMemberTest`, `MembershipRulesTest` and `SlowLeaderTest` took 126 s, nearly all of it waiting for
+timeouts. A test of a marker's expiry would have added minutes.
+
+| Option | Verdict |
+|---|---|
+| Shorter timeouts | A busy host then causes elections ([leader changes](leader-changes-in-tests.md)) |
+| The simulator of `testkit` | It depends on this module, draws its own faults, and cannot reach the log's package-private state |
+| Real threads that take turns | A write that blocks while it holds a lock would block the thread whose turn is next |
+| An event queue behind the same `FaultyCluster` | Chosen: the scenarios keep their text |
+
+A simulated task cannot block. A slow write on the Raft thread therefore completes at once, and that thread's frames and later tasks are held back instead.
+
+The three classes now take 1.8 s. `RejoinTest`, `DiskFenceTest`, `DivergedHistoryTest` and `LeadershipTransferTest` moved too, and the module takes about 40 s with 25 more
+tests. Waits for "no leader" became longer, since they are free; at 30 s each, two of them expired the markers of a scenario's stopped servers, so they take 10 s.
+`RandomFaultTest`, `ResourceLimitTest` and `MicroRaftLogTest` stay on real threads, files and sockets, whose races and limits are their subject.

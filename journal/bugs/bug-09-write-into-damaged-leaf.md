@@ -32,9 +32,13 @@ Verifying and copying nodes took 168 of their 245 CPU samples. The files held 22
 log's synchronous writes. And a vote knows neither the merges of concurrent commits nor the checkpoint from which its commit will be replayed.
 The mirror writes the patch instead, at apply, where the changed nodes are known.
 
-**What remains.** The server needs `member recover` after a crash if a node that the replay reads is damaged in both stores, or if it ran without a
-mirror for lack of space or after a failed write. With every copy gone, nothing tells the leaf's other keys, or where it split. That decides the
+**What remains.** The server needs `member recover` after a crash if a node that the replay reads is damaged in both stores. With every copy gone, nothing tells the leaf's other keys, or where it split. That decides the
 contents and OIDs of later nodes, which clients have cached under the same TIDs, so only a new cluster can continue.
+
+**Without a mirror.** A server that lacked the space for one, or whose write to it failed, used to log an error and continue until its next start. It now refuses
+writes of maps. Refusing until a restart would have made one full disk a lasting outage, so `NodeMirrorRebuilder` builds the mirror in the background. The refusal is what
+makes that simple: the nodes do not change during the copy. A vote that was granted earlier can still change one, and the build is then repeated. A build that does
+not fit takes the free space before it fails, so attempts back off. Stopping the server was rejected, since reads and plain objects need no mirror.
 
 **Cost.** Each written key costs the primary a second search of the inner nodes. A vote with an uncached leaf or more than 2,048
 operations is validated on a load thread. A removal beside a damaged node is refused even if it would not merge.
@@ -48,4 +52,4 @@ for their references, does not count the mirror; `storage.min_free_space` absorb
 of its store was overwritten with zeros. Each start succeeded, and all 20,000 keys matched a model.
 
 **Tests.** `DamagedNodeTest`, which replaces a test that expected the stop. Its `restartsAfterDamageInAStoreThatIsAheadOfTheCheckpoint` fails with
-the copies at the vote, and `restartsAfterTheLossOfALeafAndItsCopy` is an expected failure. `NodeMirroringStoreTest`, and `PatchChainTest.aDamagedFullChainFailsOnlyItsLoadsUntilItIsRepaired`.
+the copies at the vote, and `lossOfALeafAndItsCopyRefusesTheStartAndIsReportedAfterRecovery` shows the remainder. `NodeMirroringStoreTest`, and `PatchChainTest.aDamagedFullChainFailsOnlyItsLoadsUntilItIsRepaired`.

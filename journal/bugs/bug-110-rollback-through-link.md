@@ -10,3 +10,4 @@
 - **Limit:** A copy that last ran under a third path, or under 0.2, and is started under yet another equals such an original, and starts.
 - **Cost:** `state` has one more trailing field, a hash of the path.
 - **Test:** `RolledBackDirectoryTest`.
+- **Replaced** by the rule of [bug 200](bug-200-moved-copy-escapes-rollback-check.md), under which no copy starts.

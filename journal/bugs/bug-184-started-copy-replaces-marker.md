@@ -11,3 +11,4 @@
 - **Limit.** A log that last ran under 0.1 or 0.2 has no hash of its directory, so no renamed marker applies to it.
 - **Cost.** One small file in the marker directory for each directory that has run the database.
 - **Test.** `RolledBackDirectoryTest.refusesRollbackAfterCopyHasStarted` fails without the fix.
+- **Replaced** by the rule of [bug 200](bug-200-moved-copy-escapes-rollback-check.md), under which no copy starts.

@@ -1,4 +1,4 @@
-# Bug 224: repeated restarts fill a nearly full disk with log segments (open)
+# Bug 224: repeated restarts fill a nearly full disk with log segments
 
 - **Found by** an independent model-written test of restarts on a nearly full disk, at 9bea3a01.
 - **Symptom.** A standalone server whose free space was at `storage.min_free_space` restarted repeatedly, without commits. Each start allocated another
@@ -6,8 +6,12 @@
   Once space was freed, the server started with its data intact. Replicated servers and release 0.2 were not tested.
 - **Cause.** Every start begins a new segment. `SegmentFiles.purgeThrough` releases segments only in memory, and their headers stay valid until the files
   are reused or deleted. The next start therefore links them into the log again, and cannot reuse them. Surplus spare files are deleted only after a minute.
-- **Remedy.** Free space on the log's file system, and start the server again. Never delete segment files manually. A longer uptime helps only in part:
-  in one run, 8 segments fell to 6 within 75 s, and there were 9 after the next start.
-- **No fix was attempted,** for lack of time before the release.
-- **Test.** `SegmentReuseTest.reusesPurgedFilesAcrossRestarts`, an expected failure: 20 restarts, each after a purge, leave 22 files.
-  Its control, `reusesPurgedFilesWithoutRestarts`, begins as many segments in one process and leaves at most 6. They cover the file count, not the exit on a full disk.
+- **Fix.** The background task that prepares spare files writes the oldest segment's sequence to `state`. A start releases the segments before it, except those
+  that its checkpoint needs, so neither an older checkpoint nor a reused sequence number can cost an entry.
+- **A second cause.** With only that, the test still failed. A record stores the commits that preceded it, so each start began its segment at the same old
+  commit point, and nothing could be purged at all. A start now commits through its checkpoint, if the log has that entry in the same term.
+- **Rejected.** Zeroing the headers of purged files would damage their hard links in `damaged/`. Purging at the start by the usual policy would ignore the holds of
+  store copies, which their owners renew within 3 s. Saving the point only with other writes of `state` misses a follower, which may make none.
+- **Cost.** One write of 4 KiB for each purge, on no commit's thread.
+- **Limit.** Processes that each end before their first checkpoint still add a segment each.
+- **Tests.** `SegmentReuseTest.reusesPurgedFilesAcrossRestarts`, in which 20 restarts left 22 files and now leave at most 6, and `startKeepsPurgedSegmentsThatAnOlderCheckpointNeeds`.

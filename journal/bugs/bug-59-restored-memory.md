@@ -19,7 +19,8 @@
 - **Not covered, by reading:** the check compares indexes and not terms, so uncommitted entries in the snapshot hide as many later ones.
 - **No complete fix exists** if the snapshot is from the outage of C, or from an idle period that lasted until it. Take a second execution, in which B only pauses at the snapshot, and A stops before any commit. B and C have the
   same disks, memory and messages in both. In the second they are a healthy majority and must elect a primary, so they do in the first.
-- **Rejected.** Only an input from outside the snapshot separates the two. A clock jump does not: a pause causes one too, and
-  a clock step on two of three machines would stop commits while the third is down. A hypervisor's generation ID does, but needs a virtual machine to test.
-- **Test:** `DiskFenceTest.machineThatIsRestoredWithItsMarkerIsFencedByAnEntryThatItAcknowledged`. For the remainder,
-  the expected failures `serverThatIsRestoredWithItsMarkerElectsNobody` and `serverThatIsRestoredToJustBeforeAnOutageElectsNobody` in `MembershipRulesTest`.
+- **Narrowed by time.** Only an input from outside the snapshot separates the two. A clock jump was first rejected, since a pause causes one too, and
+  a clock step then stops commits while a third machine is down. [Bug 51](bug-51-second-cluster.md#expiring-markers) accepts that cost for 60 s and more, so an older
+  snapshot is unverified once its wall clock is correct. A hypervisor's generation ID would cover the rest, but Linux does not reliably show it to programs.
+- **Test:** `DiskFenceTest.machineThatIsRestoredWithItsMarkerIsFencedByAnEntryThatItAcknowledged`. `MarkerExpiryTest` has
+  `serverThatIsRestoredWithAnExpiredMarkerElectsNobody`, and `serverThatIsRestoredWithAnUnexpiredMarkerCountsAsIntact` for the remainder.
