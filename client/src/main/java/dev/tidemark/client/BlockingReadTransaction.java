@@ -13,6 +13,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,11 @@ class BlockingReadTransaction implements ReadTransaction {
   @Override
   public UUID getClusterId() {
     return snapshot.getClusterId();
+  }
+
+  @Override
+  public Optional<UUID> findEpochId(long tid) {
+    return Optional.ofNullable(Futures.await(snapshot.findEpoch(tid)).epochId());
   }
 
   @Override

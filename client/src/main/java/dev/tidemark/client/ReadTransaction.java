@@ -1,6 +1,7 @@
 package dev.tidemark.client;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,13 @@ public interface ReadTransaction extends AutoCloseable {
 
   /** Returns the ID of the cluster whose history contains this snapshot. A restore changes it. */
   UUID getClusterId();
+
+  /**
+   * Returns the random ID of the epoch that contains {@code tid}, which must not be above this
+   * snapshot's. Equal TIDs of different histories have different epochs, so store it with a TID.
+   * The result is empty for a value before or between this cluster's epochs. It takes a round trip.
+   */
+  Optional<UUID> findEpochId(long tid);
 
   /** Returns a copy of the object's bytes. */
   byte[] load(long oid);

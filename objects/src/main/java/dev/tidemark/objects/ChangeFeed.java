@@ -70,8 +70,14 @@ public final class ChangeFeed<T> implements AutoCloseable {
   }
 
   /**
-   * Returns the TID to pass to the next {@code changesSince}, once the returned batches are used.
+   * Returns the position to store and pass to the next {@code changesSince}, once the returned
+   * batches are used. It takes a round trip.
    */
+  public FeedPosition getPosition() {
+    return FeedPosition.locateTid(snapshot.unwrap(), resumeTid);
+  }
+
+  /** Returns the bare TID of {@link #getPosition}, without a round trip. */
   public long getResumeTid() {
     return resumeTid;
   }

@@ -1,6 +1,8 @@
 package dev.tidemark.objects;
 
 import dev.tidemark.client.ObjectVersion;
+import dev.tidemark.client.ReadTransaction;
+import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.protocol.Limits;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,6 +32,27 @@ public final class ObjectScan<T> implements AutoCloseable {
     loader = new BatchLoader<>(snapshot, type, filter);
   }
 
+  /** Returns the position at which a scan of all objects starts, at the current snapshot. */
+  static ScanPosition planScan(TidemarkClient client) {
+    FeedPosition start =
+        client.read(
+            (ReadTransaction snapshot) ->
+                FeedPosition.locateTid(snapshot, snapshot.getSnapshotTid()));
+    return new ScanPosition(start.tid(), 0, client.claimOids(0), start.epochId());
+  }
+
+  /** Begins the snapshot of {@code position}, in the history in which it was checked. */
+  static ReadTransaction beginSnapshot(TidemarkClient client, ScanPosition position) {
+    try (ReadTransaction checked = position.toFeedPosition().beginCheckedRead(client)) {
+      ReadTransaction snapshot = client.beginAt(position.snapshotTid());
+      if (!snapshot.getClusterId().equals(checked.getClusterId())) {
+        snapshot.close();
+        throw position.toFeedPosition().createDivergedError();
+      }
+      return snapshot;
+    }
+  }
+
   /**
    * Returns the next objects, about a megabyte of them at most, or an empty list at the end. After
    * an exception the call can be repeated.
@@ -48,7 +71,9 @@ public final class ObjectScan<T> implements AutoCloseable {
         listedIndex += versions.size();
         long nextOid =
             versions.isEmpty() ? position.endOidExclusive() : versions.getLast().oid() + 1;
-        position = new ScanPosition(position.snapshotTid(), nextOid, position.endOidExclusive());
+        position =
+            new ScanPosition(
+                position.snapshotTid(), nextOid, position.endOidExclusive(), position.epochId());
       }
       return items;
     }

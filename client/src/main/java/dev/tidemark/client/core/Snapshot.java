@@ -8,6 +8,8 @@ import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message.Fetch;
 import dev.tidemark.protocol.Message.Fetched;
+import dev.tidemark.protocol.Message.FindEpoch;
+import dev.tidemark.protocol.Message.FoundEpoch;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.tree.MapQuery;
@@ -56,6 +58,14 @@ public sealed class Snapshot permits WritableSnapshot {
 
   public final UUID getClusterId() {
     return point.generation().getCluster().clusterId();
+  }
+
+  public CompletableFuture<FoundEpoch> findEpoch(long tid) {
+    if (tid > point.tid()) {
+      throw new IllegalArgumentException("TID " + tid + " is above the snapshot " + point.tid());
+    }
+    return session.submit(
+        new Call<>(session, new FindEpoch(tid), FoundEpoch.class, point.generation()));
   }
 
   public final long getCacheGeneration() {

@@ -9,7 +9,9 @@ import dev.tidemark.protocol.Message.Barrier;
 import dev.tidemark.protocol.Message.Changes;
 import dev.tidemark.protocol.Message.Fetch;
 import dev.tidemark.protocol.Message.FindCommit;
+import dev.tidemark.protocol.Message.FindEpoch;
 import dev.tidemark.protocol.Message.FindTid;
+import dev.tidemark.protocol.Message.FoundEpoch;
 import dev.tidemark.protocol.Message.FoundTid;
 import dev.tidemark.protocol.Message.Hello;
 import dev.tidemark.protocol.Message.Invalidations;
@@ -120,6 +122,8 @@ final class ClientSession extends Session {
           answerFromChangeLog(requestId, () -> readChanges(afterTid));
       case FindCommit(long tid) ->
           answerFromChangeLog(requestId, () -> context.catchUpReader().findCommit(tid));
+      case FindEpoch(long tid) ->
+          connection.send(requestId, new FoundEpoch(context.state().get().findEpochId(tid)));
       case FindTid(long minimumTid) ->
           answerFromChangeLog(
               requestId, () -> new FoundTid(context.catchUpReader().findTid(minimumTid)));

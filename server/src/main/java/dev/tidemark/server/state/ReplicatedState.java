@@ -251,17 +251,21 @@ public final class ReplicatedState {
    * confirmed to be current may decide it: a lagging one would condemn a valid cache.
    */
   public Verdict verifyCache(HistoryPosition cache) {
-    if (!cache.databaseId().equals(getDatabaseId())) {
-      return Verdict.DIVERGED;
-    }
+    return cache.databaseId().equals(getDatabaseId())
+            && cache.epochId().equals(findEpochId(cache.tid()))
+        ? Verdict.RESUME
+        : Verdict.DIVERGED;
+  }
+
+  /** Returns the epoch that contains {@code tid}; null before, between and after the epochs. */
+  public @Nullable UUID findEpochId(long tid) {
     long epochLastTid = lastTid;
     for (Epoch epoch : epochs.reversed()) {
-      if (epoch.id().equals(cache.epochId())) {
-        boolean covered = epoch.startTid() <= cache.tid() && cache.tid() <= epochLastTid;
-        return covered ? Verdict.RESUME : Verdict.DIVERGED;
+      if (epoch.startTid() <= tid) {
+        return tid <= epochLastTid ? epoch.id() : null;
       }
       epochLastTid = epoch.previousTid();
     }
-    return Verdict.DIVERGED;
+    return null;
   }
 }
