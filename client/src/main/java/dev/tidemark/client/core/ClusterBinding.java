@@ -11,10 +11,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides which servers a client may use. The first accepted welcome binds it to one cluster, and a
- * server of any other is an unusable address. It moves to another cluster of its database only if
- * its own is unreachable and the other answers at a majority of the configured addresses. It never
- * uses an ancestor of its cache's cluster, also after a restart. Confined to the session's
- * scheduler.
+ * server of any other is an unusable address. It moves at once to a cluster whose forced recovery
+ * has retired its own. A restore may be a drill, so it follows one only if its own cluster is
+ * unreachable and the other answers at a majority of the configured addresses. It never uses an
+ * ancestor of its cache's cluster, also after a restart. Confined to the session's scheduler.
  */
 final class ClusterBinding {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterBinding.class);
@@ -69,7 +69,7 @@ final class ClusterBinding {
   /** Returns whether the client may use the server at {@code address}, and binds it if so. */
   boolean acceptServer(String address, Identity server) {
     // A disk of release 0.1 from before the cluster grew has the cluster's ID.
-    if (server.standalone() && !singleAddress) {
+    if (!singleAddress && !ClusterTally.isUsableAmongSeveral(server)) {
       recordRefusal(
           address + " leads to a standalone server, which cannot be one of several addresses");
       return false;
@@ -85,7 +85,7 @@ final class ClusterBinding {
     }
     if (isBoundTo(cluster)
         || cluster.equals(chosenCluster)
-        || (boundCluster == null && singleAddress)) {
+        || (boundCluster == null ? singleAddress : server.hasRetired(boundCluster.clusterId()))) {
       boundCluster = cluster;
       cache.recordCluster(cluster);
       chosenCluster = null;

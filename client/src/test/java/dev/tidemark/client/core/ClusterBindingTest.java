@@ -12,6 +12,7 @@ import dev.tidemark.protocol.Message.Hello;
 import dev.tidemark.protocol.Message.Identity;
 import dev.tidemark.protocol.Message.Verdict;
 import dev.tidemark.protocol.Message.Welcome;
+import dev.tidemark.protocol.RetiredServer;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -83,6 +84,18 @@ class ClusterBindingTest extends ScriptedSession {
     assertThat(observedEvents).containsExactly("reset to 7");
     assertThat(open.getClusterId()).isEqualTo(DATABASE);
     assertThat(begin().getClusterId()).isEqualTo(RESTORED.cluster().clusterId());
+    expectMiss(begin(), X, 4);
+  }
+
+  @Test
+  void recoveryThatRetiredTheClusterIsFollowedAtOneAddress() {
+    cacheVersion(X, 5);
+    breakConnection();
+    List<RetiredServer> retired = List.of(new RetiredServer(DATABASE, "a:1"));
+    pushWelcome(new Identity(RESTORED.cluster(), true, List.of(), retired, Identity.NO_INDEX));
+    server.answerLastPing();
+
+    assertThat(core.getClusterIdentity()).isEqualTo(RESTORED.cluster());
     expectMiss(begin(), X, 4);
   }
 

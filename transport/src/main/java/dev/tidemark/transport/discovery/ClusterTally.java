@@ -75,11 +75,16 @@ public final class ClusterTally {
    * addresses. The only one that answered may instead have all of its members among them, and at
    * least two, because some addresses may have been reused. Even then it needs half of the
    * addresses if there is evidence of another cluster that is down: it is a copy, or the cache is
-   * of another database. Failing that, the cache's own cluster needs only one address.
+   * of another database. Failing that, the cache's own cluster needs only one address, as does a
+   * cluster that has retired it.
    */
   public Choice chooseCluster() {
     if (answers.isEmpty()) {
       return new Unanswered(describeAddresses());
+    }
+    List<ClusterIdentity> successors = listRecoveredSuccessors();
+    if (successors.size() == 1) {
+      return new Chosen(successors.getFirst());
     }
     int addressCount = listDistinctAddresses().size();
     for (ClusterIdentity cluster : listUsableClusters()) {
@@ -124,15 +129,26 @@ public final class ClusterTally {
             + "). List only the current servers of one cluster");
   }
 
+  private List<ClusterIdentity> listRecoveredSuccessors() {
+    return listUsableAnswers().stream()
+        .filter(answer -> ownCluster != null && answer.hasRetired(ownCluster.clusterId()))
+        .map(Identity::cluster)
+        .distinct()
+        .toList();
+  }
+
   private boolean isOwnCluster(ClusterIdentity cluster) {
     return ownCluster != null && ownCluster.clusterId().equals(cluster.clusterId());
   }
 
-  /** Counts the addresses at which a cluster answered, and the silent ones that only it lists. */
+  /**
+   * Counts the addresses at which a cluster answered, and those that only it lists, as members or
+   * as retired servers, if they are silent or lead to a retired cluster.
+   */
   private long countSupport(ClusterIdentity cluster) {
     return listAnswering(cluster).size()
         + listDistinctAddresses().stream()
-            .filter(address -> !answers.containsKey(address))
+            .filter(address -> !answers.containsKey(address) || isRetired(answers.get(address)))
             .filter(address -> listClustersWithMember(address).equals(List.of(cluster)))
             .count();
   }
@@ -148,7 +164,12 @@ public final class ClusterTally {
 
   private List<ClusterIdentity> listClustersWithMember(String address) {
     return answers.values().stream()
-        .filter(answer -> answer.serverAddresses().contains(address))
+        .filter(answer -> !isRetired(answer))
+        .filter(
+            answer ->
+                answer.serverAddresses().contains(address)
+                    || answer.retiredServers().stream()
+                        .anyMatch(server -> server.clientAddress().equals(address)))
         .map(Identity::cluster)
         .distinct()
         .toList();
@@ -158,14 +179,29 @@ public final class ClusterTally {
     return answers.values().stream().map(Identity::cluster).distinct().toList();
   }
 
-  /** Several addresses describe a replicated cluster, so they exclude a standalone server. */
-  private List<ClusterIdentity> listUsableClusters() {
+  /**
+   * Several addresses describe a replicated cluster, so they exclude a standalone server, unless it
+   * was recovered from one.
+   */
+  public static boolean isUsableAmongSeveral(Identity server) {
+    return !server.standalone() || !server.retiredServers().isEmpty();
+  }
+
+  private List<Identity> listUsableAnswers() {
     return answers.values().stream()
-        .filter(answer -> !answer.standalone() || addresses.size() == 1)
-        .map(Identity::cluster)
-        .filter(cluster -> ownCluster == null || !ownCluster.descendsFrom(cluster))
-        .distinct()
+        .filter(answer -> addresses.size() == 1 || isUsableAmongSeveral(answer))
+        .filter(answer -> ownCluster == null || !ownCluster.descendsFrom(answer.cluster()))
+        .filter(answer -> !isRetired(answer))
         .toList();
+  }
+
+  private List<ClusterIdentity> listUsableClusters() {
+    return listUsableAnswers().stream().map(Identity::cluster).distinct().toList();
+  }
+
+  private boolean isRetired(Identity server) {
+    return answers.values().stream()
+        .anyMatch(other -> other.hasRetired(server.cluster().clusterId()));
   }
 
   private List<String> listAnswering(ClusterIdentity cluster) {

@@ -7,6 +7,7 @@ import dev.tidemark.protocol.ClusterIdentity.Ancestor;
 import dev.tidemark.protocol.ClusterLineage;
 import dev.tidemark.protocol.Message.Identity;
 import dev.tidemark.protocol.OidRange;
+import dev.tidemark.protocol.RetiredServer;
 import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.transport.discovery.ClusterTally.Chosen;
 import dev.tidemark.transport.discovery.ClusterTally.Rejected;
@@ -127,6 +128,30 @@ class ClusterTallyTest {
   }
 
   @Test
+  void recoveryAtOneAddressReplacesTheRetiredCluster() {
+    Identity recovered = createRecovered(false);
+    Chosen expected = new Chosen(recovered.cluster());
+
+    assertThat(createTally(null, null, null, recovered, null).chooseCluster()).isEqualTo(expected);
+    assertThat(createTally(OWN, OWN, OWN, recovered).chooseCluster()).isEqualTo(expected);
+    assertThat(createTally(createRecovered(true), null, null).chooseCluster()).isEqualTo(expected);
+    assertThat(createTallyWithCache(OWN, FOREIGN, FOREIGN, FOREIGN, recovered).chooseCluster())
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void recoveryOfAnotherClusterNeedsAMajority() {
+    Identity recovered = createRecovered(false);
+
+    assertThat(createTally(FOREIGN, FOREIGN, FOREIGN, recovered).chooseCluster())
+        .isEqualTo(new Chosen(FOREIGN.cluster()));
+    assertThat(
+            createTallyWithCache(FOREIGN, null, null, null, recovered, null, null, null, null, null)
+                .chooseCluster())
+        .isInstanceOf(Rejected.class);
+  }
+
+  @Test
   void serverThatAnswersAtTwoAddressesCountsOnce() {
     ClusterTally tally = createTally(null, COPY, COPY);
     tally.recordMemberAddress("1", "x");
@@ -177,6 +202,16 @@ class ClusterTallyTest {
   void failuresAreReportedByAddress() {
     assertThat(createTally(null, null).chooseCluster())
         .isEqualTo(new Unanswered("0: refused; 1: refused"));
+  }
+
+  /** Returns a successor that has retired the members of {@link #OWN}. */
+  private static Identity createRecovered(boolean standalone) {
+    List<RetiredServer> retired =
+        OWN.serverAddresses().stream()
+            .map(address -> new RetiredServer(DATABASE_ID, address))
+            .toList();
+    return new Identity(
+        COPY.cluster(), standalone, COPY.serverAddresses(), retired, Identity.NO_INDEX);
   }
 
   /** The addresses are the indexes of {@code answers}; null is a failed connection. */
