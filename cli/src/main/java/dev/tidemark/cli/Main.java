@@ -46,6 +46,7 @@ public final class Main {
           InspectCommand.class,
           ChangesCommand.class,
           VerifyCommand.class,
+          IndexCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
           ExportCommand.class,

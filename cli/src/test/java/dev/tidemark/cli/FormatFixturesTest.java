@@ -97,12 +97,14 @@ class FormatFixturesTest {
 
       cluster.stop();
       try (TidemarkClient client = connectClient(cluster.start(), "cache")) {
+        assertProtectionSurvived(client);
         assertTypedObjects(client, 2 * ARTICLE_COUNT, COUNTER_VALUE + 1);
       }
     }
     // The release's backup has been continued with this version's increment.
     try (LocalCluster cluster = restoreBackup();
         TidemarkClient client = connectClient(cluster, "restored-cache")) {
+      assertProtectionSurvived(client);
       assertTypedObjects(client, 2 * ARTICLE_COUNT, COUNTER_VALUE + 1);
     }
   }
@@ -177,8 +179,42 @@ class FormatFixturesTest {
     assertThat(report.rewrittenCount() > 0).isEqualTo(isUntyped);
   }
 
+  /** Runs the documented upgrade step, before which queries and writes are refused. */
+  private static void rebuildIndexes(TidemarkClient client) {
+    ObjectDatabase database = ObjectDatabase.open(client, Post.class);
+    IndexedCollection<Post> posts = IndexedFixtureContents.openPosts(database);
+    assertThatThrownBy(() -> assertPosts(client, 2)).hasMessageContaining("rebuildIndexes");
+    assertThatThrownBy(
+            () -> database.run(tx -> posts.insert(tx, IndexedFixtureContents.createPost(-1, 0))))
+        .hasMessageContaining("rebuildIndexes");
+    posts.rebuildIndexes();
+    assertMemberIsProtected(client);
+  }
+
+  private void assertProtectionSurvived(TidemarkClient client) {
+    if (!archive.getFileName().toString().startsWith(RELEASE_WITHOUT_INDEXES)) {
+      assertPosts(client, 3);
+      assertMemberIsProtected(client);
+    }
+  }
+
+  private static void assertMemberIsProtected(TidemarkClient client) {
+    ObjectDatabase database = ObjectDatabase.open(client, Post.class);
+    IndexedCollection<Post> posts = IndexedFixtureContents.openPosts(database);
+    assertThat(database.read(posts::checkIndexes).violations()).isEmpty();
+    long oid =
+        database
+            .read(tx -> posts.find(tx, IndexedFixtureContents.BY_NUMBER, 20))
+            .orElseThrow()
+            .reference()
+            .oid();
+    assertThatThrownBy(() -> client.run(tx -> tx.delete(oid)))
+        .hasMessageContaining("indexed collection");
+  }
+
   private void assertContentsTakeWrites(TidemarkClient client) {
     if (!archive.getFileName().toString().startsWith(RELEASE_WITHOUT_INDEXES)) {
+      rebuildIndexes(client);
       assertPosts(client, 2);
       IndexedFixtureContents.writeRevision(client, 3);
       assertPosts(client, 3);

@@ -6,12 +6,8 @@ import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.ObjectKind;
-import dev.tidemark.protocol.TypedObjects;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.tree.NodeLimits;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -33,11 +29,7 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
   private final NamedVersions namedVersions = new NamedVersions();
   private volatile @Nullable Throwable doomCause;
   private @Nullable RuntimeException commitFailure;
-  private @Nullable WriteGuard writeGuard;
-
-  /** By the OID of a collection's definitions, a member whose data was written without a guard. */
-  private final Long2LongMap unguardedMembers = new Long2LongOpenHashMap(0);
-
+  private @Nullable Object attachment;
   private boolean voted;
   private boolean saved;
   private boolean aborted;
@@ -53,7 +45,6 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
       snapshot.checkWritable();
       byte[] envelope = encode(data, references);
       long oid = allocateOids(1);
-      checkData(oid, data);
       snapshot.write(oid, Write.CREATE, envelope);
       return oid;
     }
@@ -62,7 +53,6 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
   @Override
   public Transaction create(long oid, byte[] data, References references) {
     try (var _ = enterCall()) {
-      checkData(oid, data);
       snapshot.write(oid, Write.CREATE, encode(data, references));
       return this;
     }
@@ -78,8 +68,6 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
   @Override
   public Transaction store(long oid, byte[] data, References references) {
     try (var _ = enterCall()) {
-      checkReplacement(oid);
-      checkData(oid, data);
       snapshot.write(oid, WritableSnapshot.AS_READ, encode(data, references));
       return this;
     }
@@ -88,8 +76,6 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
   @Override
   public Transaction storeIfCurrent(long oid, long readTid, byte[] data, References references) {
     try (var _ = enterCall()) {
-      checkReplacement(oid);
-      checkData(oid, data);
       snapshot.write(
           oid, readTid == 0 ? Write.CREATE : checkReadTid(readTid), encode(data, references));
       namedVersions.addVersion(oid, readTid);
@@ -100,7 +86,6 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
   @Override
   public Transaction delete(long oid) {
     try (var _ = enterCall()) {
-      checkReplacement(oid);
       snapshot.write(oid, WritableSnapshot.AS_READ, null);
       return this;
     }
@@ -109,7 +94,6 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
   @Override
   public Transaction deleteIfCurrent(long oid, long readTid) {
     try (var _ = enterCall()) {
-      checkReplacement(oid);
       snapshot.write(oid, checkReadTid(readTid), null);
       namedVersions.addVersion(oid, readTid);
       return this;
@@ -137,13 +121,12 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
   }
 
   @Override
-  public WriteGuard getOrCreateWriteGuard(Supplier<WriteGuard> factory) {
+  public <T> T getOrCreateAttachment(Class<T> type, Supplier<T> factory) {
     try (var _ = enterCall()) {
-      if (writeGuard == null) {
-        writeGuard = factory.get();
-        snapshot.visitReplacedOids(writeGuard::recordUncheckedReplacement);
+      if (attachment == null) {
+        attachment = factory.get();
       }
-      return writeGuard;
+      return type.cast(attachment);
     }
   }
 
@@ -157,7 +140,6 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
   @Override
   public Transaction replaceWithMap(MapHandle handle) {
     try (var _ = enterCall()) {
-      checkReplacement(handle.rootOid());
       snapshot.createMap(handle, WritableSnapshot.AS_READ);
       return this;
     }
@@ -345,33 +327,6 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
     }
   }
 
-  private void checkReplacement(long oid) {
-    if (writeGuard != null) {
-      writeGuard.checkReplacement(oid);
-    }
-  }
-
-  private void checkData(long oid, byte[] data) {
-    if (writeGuard != null) {
-      writeGuard.checkData(oid, data);
-      return;
-    }
-    long collectionOid = TypedObjects.findCollectionOid(ByteBuffer.wrap(data));
-    if (collectionOid != TypedObjects.NO_COLLECTION) {
-      unguardedMembers.put(collectionOid, oid);
-    }
-  }
-
-  /** Servers accept a member's data from any commit that checks the collection's definitions. */
-  private void checkUnguardedMembers() {
-    unguardedMembers.forEach(
-        (collectionOid, oid) -> {
-          if (snapshot.checksObject(collectionOid)) {
-            throw new IllegalArgumentException(TypedObjects.describeBypass(oid, collectionOid));
-          }
-        });
-  }
-
   private long finishVote(Supplier<CompletableFuture<Long>> phase) {
     try (var _ = enterCommitCall()) {
       if (!voted || snapshot.isClosed()) {
@@ -426,7 +381,6 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
       if (doomCause != null) {
         throw new TidemarkException("The transaction is doomed; nothing was saved", doomCause);
       }
-      checkUnguardedMembers();
       return awaitPhase(phase);
     } catch (Throwable e) {
       commitFailure =

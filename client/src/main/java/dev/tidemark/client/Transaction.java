@@ -113,10 +113,10 @@ public interface Transaction extends ReadTransaction {
   Transaction setMetadata(byte[] metadata);
 
   /**
-   * Returns the guard of the further writes, after creating it with {@code factory} if there is
-   * none.
+   * For the typed layer only. Returns the state that all its views of this transaction share, after
+   * creating it with {@code factory} if there is none.
    */
-  WriteGuard getOrCreateWriteGuard(Supplier<WriteGuard> factory);
+  <T> T getOrCreateAttachment(Class<T> type, Supplier<T> factory);
 
   /**
    * For the typed layer and imports only. Runs {@code writes}, which may change the parts of

@@ -1,6 +1,7 @@
 package dev.tidemark.objects;
 
 import dev.tidemark.client.ObjectVersion;
+import dev.tidemark.client.ReadTransaction;
 import java.util.List;
 import java.util.Optional;
 
@@ -32,7 +33,9 @@ final class BatchLoader<T> {
 
   /** Loads the first of {@code oids}, and the next ones as far as their sizes allow. */
   List<ObjectVersion> loadPrefix(long[] oids) {
-    List<ObjectVersion> versions = snapshot.readWithoutCacheAdmission(() -> loadVersions(oids));
+    List<ObjectVersion> versions =
+        snapshot.readWithoutCacheAdmission(
+            () -> loadPrefix(snapshot.unwrap(), MAX_BATCH_BYTES, oids));
     long totalBytes = 1;
     for (ObjectVersion version : versions) {
       byte[] data = version.data();
@@ -43,15 +46,16 @@ final class BatchLoader<T> {
     return versions;
   }
 
-  private List<ObjectVersion> loadVersions(long[] oids) {
-    List<ObjectVersion> loaded = snapshot.unwrap().loadVersionsWithin(MAX_BATCH_BYTES, oids);
+  /** Loads the first of {@code oids}, and the next ones up to about {@code maxBytes}. */
+  static List<ObjectVersion> loadPrefix(ReadTransaction transaction, int maxBytes, long[] oids) {
+    List<ObjectVersion> loaded = transaction.loadVersionsWithin(maxBytes, oids);
     int count = 0;
     while (count < loaded.size() && loaded.get(count).oid() == oids[count]) {
       count++;
     }
     return count > 0 || oids.length == 0
         ? loaded.subList(0, count)
-        : snapshot.unwrap().loadVersions(oids[0]);
+        : transaction.loadVersions(oids[0]);
   }
 
   /**

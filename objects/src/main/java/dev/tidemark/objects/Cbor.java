@@ -1,6 +1,5 @@
 package dev.tidemark.objects;
 
-import dev.tidemark.protocol.TypedObjects;
 import java.io.ByteArrayOutputStream;
 import java.util.function.LongConsumer;
 import tools.jackson.core.JsonToken;
@@ -15,7 +14,7 @@ import tools.jackson.dataformat.cbor.CBORParser;
 /** The CBOR settings that all codecs share. */
 final class Cbor {
   /** IANA's "identifier" tag. It marks every OID, so code finds references in unknown fields. */
-  static final int REFERENCE_TAG = TypedObjects.REFERENCE_TAG;
+  static final int REFERENCE_TAG = 39;
 
   /** IANA's "absent value" tag. Version 0.1 wrote null without it, also for an empty collection. */
   static final int ABSENT_TAG = 31;

@@ -1,7 +1,6 @@
 package dev.tidemark.objects;
 
 import java.util.List;
-import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,10 +39,5 @@ record Decoded(
   /** Returns null unless the value has unknown fields. */
   @Nullable ValueSource findSource() {
     return unknownFields.isEmpty() ? null : unknownFields.getFirst().source;
-  }
-
-  /** Returns the checksum of this member's entries in an index, or empty if that lacks it. */
-  OptionalInt findChecksum(int indexId) {
-    return membership == null ? OptionalInt.empty() : membership.findChecksum(indexId);
   }
 }

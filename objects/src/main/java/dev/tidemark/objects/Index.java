@@ -1,8 +1,8 @@
 package dev.tidemark.objects;
 
-import java.util.List;
+import dev.tidemark.objects.IndexDefinition.Projection;
 import java.util.Objects;
-import java.util.function.Function;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +16,11 @@ import org.jspecify.annotations.Nullable;
  *         .including(String.class, Article::title);
  * }
  *
- * <p>Each function must depend only on its argument, and give the same results in every code
- * version. To change one, declare an index with another name. Keys, sort values and included values
+ * <p>Each function is translated into data here, and the collection stores that. Keys therefore
+ * come from a member's stored fields, and are the same in every process. A function may read
+ * components, create key records, test conditions, and call {@link Words} and some methods of
+ * strings, collections and {@code Optional}; the manual lists them. Any other is refused with a
+ * {@link SchemaException}: store such a key as a component. Keys, sort values and included values
  * have the key types of {@link PersistentSortedMap}.
  *
  * @param <T> the type of the members
@@ -34,45 +37,31 @@ public final class Index<T, K, V> {
     MULTI_VALUED
   }
 
-  /** A value that is computed from a member. */
-  record Projection<T>(KeyCodec codec, Function<? super T, ? extends @Nullable Object> function) {}
-
   final String name;
-  final Kind kind;
-  final Class<T> memberType;
+  final IndexDefinition definition;
   final KeyCodec keyCodec;
-  final Function<? super T, ? extends Iterable<? extends @Nullable Object>> keyFunction;
-  final @Nullable Projection<T> order;
-  final @Nullable Projection<T> included;
+  final @Nullable KeyCodec includedCodec;
   final boolean isCached;
-
-  /** Everything but the functions that decides an entry's bytes. The collection stores it. */
-  final String signature;
+  final boolean hasWordKeys;
+  private final Class<T> memberType;
 
   private Index(
       String name,
-      Kind kind,
       Class<T> memberType,
+      IndexDefinition definition,
       KeyCodec keyCodec,
-      Function<? super T, ? extends Iterable<? extends @Nullable Object>> keyFunction,
-      @Nullable Projection<T> order,
-      @Nullable Projection<T> included,
+      @Nullable KeyCodec includedCodec,
       boolean isCached) {
     if (name.isBlank()) {
       throw new IllegalArgumentException("The name of an index must not be blank");
     }
     this.name = name;
-    this.kind = kind;
     this.memberType = memberType;
+    this.definition = definition;
     this.keyCodec = keyCodec;
-    this.keyFunction = Objects.requireNonNull(keyFunction, "keyFunction");
-    this.order = order;
-    this.included = included;
+    this.includedCodec = includedCodec;
     this.isCached = isCached;
-    signature =
-        "%s(%s)".formatted(kind, keyCodec.layout())
-            + (order == null ? "" : " orderedBy(" + order.codec().layout() + ")")
-            + (included == null ? "" : " including(" + included.codec().layout() + ")");
+    hasWordKeys = definition.hasWordKeys();
   }
 
   /** Declares an index in which no two members have one key. A null key gives no entry. */
@@ -80,8 +69,8 @@ public final class Index<T, K, V> {
       String name,
       Class<T> memberType,
       Class<K> keyType,
-      Function<? super T, ? extends @Nullable K> keyFunction) {
-    return declareSingleValued(name, Kind.UNIQUE, memberType, keyType, keyFunction);
+      KeyFunction<? super T, ? extends @Nullable K> keyFunction) {
+    return declareIndex(name, Kind.UNIQUE, memberType, keyType, keyFunction);
   }
 
   /** Declares an index in which members may share a key. A null key gives no entry. */
@@ -89,8 +78,8 @@ public final class Index<T, K, V> {
       String name,
       Class<T> memberType,
       Class<K> keyType,
-      Function<? super T, ? extends @Nullable K> keyFunction) {
-    return declareSingleValued(name, Kind.NON_UNIQUE, memberType, keyType, keyFunction);
+      KeyFunction<? super T, ? extends @Nullable K> keyFunction) {
+    return declareIndex(name, Kind.NON_UNIQUE, memberType, keyType, keyFunction);
   }
 
   /**
@@ -101,23 +90,25 @@ public final class Index<T, K, V> {
       String name,
       Class<T> memberType,
       Class<K> keyType,
-      Function<? super T, ? extends Iterable<? extends @Nullable K>> keyFunction) {
-    KeyCodec codec = KeyCodec.create(keyType);
-    return new Index<>(name, Kind.MULTI_VALUED, memberType, codec, keyFunction, null, null, false);
+      KeyFunction<? super T, ? extends Iterable<? extends @Nullable K>> keyFunction) {
+    return declareIndex(name, Kind.MULTI_VALUED, memberType, keyType, keyFunction);
   }
 
   /**
    * Sorts the members of each key by a value that is never null, and then by OID. Without it they
    * sort by OID, which is not the order of their creation.
    */
-  public <S> Index<T, K, V> orderedBy(Class<S> type, Function<? super T, ? extends S> function) {
-    if (kind == Kind.UNIQUE || order != null) {
+  public <S> Index<T, K, V> orderedBy(Class<S> type, KeyFunction<? super T, ? extends S> function) {
+    if (definition.kind() == Kind.UNIQUE || definition.order().isPresent()) {
       throw new IllegalStateException(
           "The index %s is unique or already ordered. To sort by several values, use a record of them"
               .formatted(name));
     }
-    Projection<T> newOrder = new Projection<>(KeyCodec.create(type), function);
-    return new Index<>(name, kind, memberType, keyCodec, keyFunction, newOrder, included, isCached);
+    Projection order = translateFunction(name, memberType, KeyCodec.create(type), false, function);
+    IndexDefinition ordered =
+        new IndexDefinition(
+            definition.kind(), definition.key(), Optional.of(order), definition.included());
+    return new Index<>(name, memberType, ordered, keyCodec, includedCodec, isCached);
   }
 
   /**
@@ -125,14 +116,18 @@ public final class Index<T, K, V> {
    * has over 480 bytes, queries compute it from the member instead.
    */
   public <W> Index<T, K, W> including(
-      Class<W> type, Function<? super T, ? extends @Nullable W> function) {
-    if (included != null) {
+      Class<W> type, KeyFunction<? super T, ? extends @Nullable W> function) {
+    if (includedCodec != null) {
       throw new IllegalStateException(
           "The index %s already includes a value. To include several, use a record of them"
               .formatted(name));
     }
-    Projection<T> newIncluded = new Projection<>(KeyCodec.create(type), function);
-    return new Index<>(name, kind, memberType, keyCodec, keyFunction, order, newIncluded, isCached);
+    KeyCodec codec = KeyCodec.create(type);
+    Projection included = translateFunction(name, memberType, codec, false, function);
+    IndexDefinition extended =
+        new IndexDefinition(
+            definition.kind(), definition.key(), definition.order(), Optional.of(included));
+    return new Index<>(name, memberType, extended, keyCodec, codec, isCached);
   }
 
   /**
@@ -141,7 +136,7 @@ public final class Index<T, K, V> {
    * built.
    */
   public Index<T, K, V> cached(boolean enabled) {
-    return new Index<>(name, kind, memberType, keyCodec, keyFunction, order, included, enabled);
+    return new Index<>(name, memberType, definition, keyCodec, includedCodec, enabled);
   }
 
   public String getName() {
@@ -150,22 +145,41 @@ public final class Index<T, K, V> {
 
   @Override
   public String toString() {
-    return name + " " + signature;
+    return name + " " + definition;
   }
 
-  private static <T, K> Index<T, K, Void> declareSingleValued(
+  private static <T, K> Index<T, K, Void> declareIndex(
       String name,
       Kind kind,
       Class<T> memberType,
       Class<K> keyType,
-      Function<? super T, ? extends @Nullable K> keyFunction) {
-    Objects.requireNonNull(keyFunction, "keyFunction");
-    Function<T, List<Object>> listFunction =
-        member -> {
-          Object key = keyFunction.apply(member);
-          return key == null ? List.of() : List.of(key);
-        };
-    return new Index<>(
-        name, kind, memberType, KeyCodec.create(keyType), listFunction, null, null, true);
+      KeyFunction<?, ?> keyFunction) {
+    KeyCodec codec = KeyCodec.create(keyType);
+    boolean isMultiValued = kind == Kind.MULTI_VALUED;
+    Projection key = translateFunction(name, memberType, codec, isMultiValued, keyFunction);
+    IndexDefinition definition = new IndexDefinition(kind, key, Optional.empty(), Optional.empty());
+    return new Index<>(name, memberType, definition, codec, null, !isMultiValued);
+  }
+
+  private static Projection translateFunction(
+      String name,
+      Class<?> memberType,
+      KeyCodec codec,
+      boolean isList,
+      KeyFunction<?, ?> function) {
+    try {
+      KeyExpression result =
+          KeyTranslator.translateFunction(memberType, Objects.requireNonNull(function, "function"));
+      return new Projection(
+          codec.layout(),
+          isList
+              ? ComponentExpressions.flattenKeys(result, codec)
+              : ComponentExpressions.flattenKey(result, codec));
+    } catch (UntranslatableException e) {
+      throw new SchemaException(
+          "The index %s cannot be stored as data: its function %s. Store the value as a component of %s, and index that component"
+              .formatted(name, e.getMessage(), memberType.getSimpleName()),
+          e);
+    }
   }
 }

@@ -18,7 +18,7 @@ public final class IndexEntry<T, K> {
   }
 
   public Ref<T> getReference() {
-    return new Ref<>(MemberEntries.readMemberOid(index, stored));
+    return new Ref<>(MemberEntries.readMemberOid(index.definition, stored));
   }
 
   @Override

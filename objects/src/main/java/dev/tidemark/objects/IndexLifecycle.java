@@ -1,164 +1,223 @@
 package dev.tidemark.objects;
 
-import dev.tidemark.client.FetchHint;
-import dev.tidemark.client.MapWriter;
-import dev.tidemark.objects.StoredCollection.BuildProgress;
+import dev.tidemark.client.MapHandle;
+import dev.tidemark.objects.StoredCollection.MapDescriptor;
 import dev.tidemark.objects.StoredCollection.State;
 import dev.tidemark.objects.StoredCollection.StoredIndex;
-import dev.tidemark.tree.EntryCursor;
-import dev.tidemark.tree.KeyInterval;
-import dev.tidemark.tree.TreeEntry;
+import dev.tidemark.protocol.ObjectKind;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.Set;
 
 /**
- * The steps that build and drop an index. Each is one short transaction and keeps its progress in
- * the database, so any process can continue after any of them. Thread-safe.
- *
- * <p>Once an index is stored as {@link State#BUILDING}, every writer adds its member to it. The
- * build writes each remaining member again with its own value, which does the same.
+ * The changes of a collection's definitions, in one transaction. Each starts or ends work that
+ * {@link IndexBatches} does, so any process can continue after any of them.
  */
 final class IndexLifecycle {
-  private static final int MAX_BATCH_MEMBERS = 64;
-  private static final int MAX_BATCH_KEYS = 4096;
-  private static final int MAX_BATCH_BYTES = 4 << 20;
+  private final ObjectTransaction transaction;
+  private final CollectionVersion collection;
 
-  private final Ref<StoredCollection> definitions;
+  IndexLifecycle(ObjectTransaction transaction, long collectionOid) {
+    this.transaction = transaction;
+    collection = CollectionVersion.getVersion(transaction, collectionOid);
+  }
 
-  IndexLifecycle(Ref<StoredCollection> definitions) {
-    this.definitions = definitions;
+  /** Creates the root {@code name} with empty and complete {@code indexes}. */
+  static Ref<StoredCollection> createCollection(
+      ObjectTransaction transaction,
+      String name,
+      Set<String> memberTypes,
+      List<? extends Index<?, ?, ?>> indexes) {
+    Ref<StoredCollection> definitions = new Ref<>(transaction.unwrap().allocateOids(1));
+    StoredCollection stored = createEmpty(transaction, name, memberTypes);
+    for (Index<?, ?, ?> index : indexes) {
+      stored =
+          stored.addIndex(
+              createIndex(
+                  transaction, index.name, index.definition, index.isCached, State.COMPLETE));
+    }
+    transaction.createAt(
+        definitions.oid(), stored, ObjectWriter.createProtected(ObjectKind.PROTECTED));
+    transaction.setRoot(name, definitions).registerCollection(definitions);
+    return definitions;
+  }
+
+  /** Stores {@code declared} unless the collection has it. From then on, writers maintain it. */
+  void startBuild(Index<?, ?, ?> declared) {
+    collection.checkWritable();
+    if (collection.findDeclaredIndex(declared) == null) {
+      storeDefinitions(
+          collection.stored.addIndex(
+              createIndex(
+                  transaction,
+                  declared.name,
+                  declared.definition,
+                  declared.isCached,
+                  State.BUILDING)));
+    }
   }
 
   /**
-   * Stores {@code index} unless the collection has it, and returns its stored definition. The same
-   * commit indexes the first members, which are the sample that other declarations must reproduce.
+   * Replaces each outdated index with an empty one, and also those called {@code names}. A
+   * collection that is not protected also gets a new map of members.
+   *
+   * @param declarations supply the definitions that releases 0.2 and 0.3 did not store
    */
-  StoredIndex startBuild(ObjectTransaction transaction, Index<?, ?, ?> index) {
-    StoredCollection collection = transaction.get(definitions);
-    StoredIndex stored = collection.findIndex(index.name);
-    if (stored != null) {
-      return stored;
-    }
-    StoredCollection extended = collection.addIndex(transaction, index, State.BUILDING);
-    transaction.set(definitions, extended);
-    StoredIndex started = extended.indexes().getLast();
-    // The progress stays 0: a member that is added before this commit is not in this snapshot, and
-    // its writer does not see the index.
-    indexMembers(
-        transaction, started, collection.listMemberOids(transaction, 0, MAX_BATCH_MEMBERS));
-    return started;
-  }
-
-  /** Indexes the next members, and returns whether the index is complete. */
-  boolean buildBatch(ObjectTransaction transaction, StoredIndex started) {
-    StoredCollection collection = transaction.get(definitions);
-    StoredIndex stored = collection.findIndex(started.name());
-    if (stored == null || stored.id() != started.id() || stored.state() == State.DROPPING) {
-      throw new IllegalStateException(
-          "The index %s of the collection %s was dropped. Let dropIndex finish before building it again"
-              .formatted(started.name(), collection.name()));
-    }
-    if (stored.state() == State.COMPLETE) {
-      return true;
-    }
-    Ref<BuildProgress> progress = stored.progress().orElseThrow();
-    if (!collection.isVerified(stored)) {
-      transaction.set(progress, new BuildProgress(0));
-      transaction.set(definitions, collection.markVerified(stored.id()));
-      return false;
-    }
-    long nextOid = transaction.get(progress).nextOid();
-    long[] oids = collection.listMemberOids(transaction, nextOid, MAX_BATCH_MEMBERS);
-    if (oids.length == 0) {
-      changeState(transaction, stored, State.COMPLETE);
-      return true;
-    }
-    int indexedCount = indexMembers(transaction, stored, oids);
-    transaction.set(progress, new BuildProgress(oids[indexedCount - 1] + 1));
-    return false;
-  }
-
-  /**
-   * Stores the results of an {@link IndexVerifier}. It starts a new build of each index that lacks
-   * a member, and returns those. Unless {@code canBuild}, they stay unverified for another process.
-   */
-  List<StoredIndex> recordVerification(
-      ObjectTransaction transaction, Map<Integer, Boolean> isCompleteById, boolean canBuild) {
-    StoredCollection previous = transaction.get(definitions);
-    StoredCollection collection = previous;
-    List<StoredIndex> started = new ArrayList<>();
-    for (StoredIndex stored : previous.indexes()) {
-      Boolean isComplete = isCompleteById.get(stored.id());
-      if (isComplete != null && previous.needsVerification(stored) && (isComplete || canBuild)) {
-        collection = collection.markVerified(stored.id());
-        if (!isComplete) {
-          started.add(stored.withBuildProgress(transaction.create(new BuildProgress(0))));
-          collection = collection.replaceIndex(stored, started.getLast());
-        }
+  void startRebuild(
+      Set<String> names, List<? extends Index<?, ?, ?>> declarations, Set<String> memberTypes) {
+    StoredCollection stored =
+        collection.isProtected ? collection.stored : replaceMemberMap(memberTypes);
+    for (StoredIndex index : collection.indexes) {
+      if (collection.isOutdated(index) || names.contains(index.name())) {
+        IndexDefinition definition =
+            index.definition().orElseGet(() -> getDeclaredDefinition(index, declarations));
+        State state = index.state() == State.BUILDING ? State.BUILDING : State.REBUILDING;
+        stored =
+            stored
+                .changeState(index, State.DROPPING)
+                .addIndex(
+                    createIndex(
+                        transaction,
+                        index.name(),
+                        definition.withCurrentTokenizer(),
+                        index.cached(),
+                        state));
       }
     }
-    if (!collection.equals(previous)) {
-      transaction.set(definitions, collection);
+    if (!stored.equals(collection.stored)) {
+      storeDefinitions(stored, ObjectKind.PROTECTED);
     }
-    return started;
   }
 
-  /** Ends all use of the index called {@code name}, and returns it, or null if there is none. */
-  @Nullable StoredIndex startDrop(ObjectTransaction transaction, String name) {
-    StoredIndex stored = transaction.get(definitions).findIndex(name);
-    if (stored != null && stored.state() != State.DROPPING) {
-      changeState(transaction, stored, State.DROPPING);
+  /** Ends all use of the index {@code name}. Returns false if nothing of it remains. */
+  boolean startDrop(String name) {
+    StoredIndex index = collection.stored.findIndex(name);
+    if (index != null) {
+      storeDefinitions(collection.stored.changeState(index, State.DROPPING));
     }
-    return stored;
+    return collection.stored.indexes().stream().anyMatch(each -> each.name().equals(name));
   }
 
-  /** Removes the next entries of a dropped index, and returns whether nothing of it remains. */
-  boolean dropBatch(ObjectTransaction transaction, StoredIndex started) {
-    StoredCollection collection = transaction.get(definitions);
-    StoredIndex stored = collection.findIndex(started.name());
-    if (stored == null || stored.id() != started.id()) {
-      return true;
-    }
-    MapWriter map = transaction.openMap(stored.getHandle());
-    EntryCursor cursor = map.openCursor(KeyInterval.ALL, false, new FetchHint(MAX_BATCH_KEYS, 0));
-    List<byte[]> keys = new ArrayList<>();
-    while (keys.size() < MAX_BATCH_KEYS) {
-      TreeEntry entry = cursor.readNext();
-      if (entry == null) {
-        map.delete();
-        transaction.set(definitions, collection.replaceIndex(stored, null));
-        return true;
-      }
-      keys.add(entry.key());
-    }
-    keys.forEach(map::remove);
-    return false;
+  /** Drops the first of the previous maps of members, whose members are all protected. */
+  void finishProtection() {
+    List<Ref<?>> roots = collection.stored.previousMembers();
+    storeDefinitions(
+        collection
+            .stored
+            .withPreviousMembers(roots.subList(1, roots.size()))
+            .addIndex(
+                new StoredIndex(
+                    "",
+                    roots.getFirst(),
+                    true,
+                    State.DROPPING,
+                    Optional.empty(),
+                    Optional.empty())));
   }
 
-  /** Indexes as many of the members {@code oids} as fit in a batch, and returns their number. */
-  private static int indexMembers(ObjectTransaction transaction, StoredIndex stored, long[] oids) {
-    transaction.unwrap().setCacheAdmission(false);
-    @Nullable Decoded[] members = transaction.findAllDecoded(oids);
-    int position = 0;
-    for (; position < oids.length && !isBatchFull(transaction); position++) {
-      Decoded member = members[position];
-      if (member != null && member.findChecksum(stored.id()).isEmpty()) {
-        transaction.replaceObject(oids[position], member, member.value());
-      }
+  void finishBuilds(List<StoredIndex> indexes) {
+    StoredCollection stored = collection.stored;
+    for (StoredIndex index : indexes) {
+      stored = stored.changeState(index, State.COMPLETE);
     }
-    return position;
+    storeDefinitions(stored);
   }
 
-  private void changeState(ObjectTransaction transaction, StoredIndex stored, State state) {
-    transaction.update(
-        definitions, collection -> collection.replaceIndex(stored, stored.withFinalState(state)));
-    stored.progress().ifPresent(transaction::delete);
+  void finishDrop(StoredIndex index) {
+    if (collection.stored.indexes().contains(index)) {
+      storeDefinitions(collection.stored.removeIndex(index));
+
+      // A damaged descriptor may have been deleted.
+      index
+          .descriptor()
+          .filter(descriptor -> transaction.find(descriptor).isPresent())
+          .ifPresent(
+              descriptor -> transaction.deleteAt(descriptor.oid(), ObjectWriter.UNPROTECTING));
+    }
   }
 
-  private static boolean isBatchFull(ObjectTransaction transaction) {
-    return transaction.getWriteCount() >= MAX_BATCH_KEYS
-        || transaction.getWrittenObjectBytes() >= MAX_BATCH_BYTES;
+  private StoredCollection replaceMemberMap(Set<String> declaredTypes) {
+    StoredCollection previous = collection.stored;
+    StoredCollection stored =
+        createEmpty(
+            transaction,
+            previous.name(),
+            previous.memberTypes().isEmpty() ? declaredTypes : previous.memberTypes());
+    for (StoredIndex index : previous.indexes()) {
+      stored = stored.addIndex(index);
+    }
+    List<Ref<?>> roots = new ArrayList<>(previous.previousMembers());
+    roots.add(previous.members());
+    transaction.registerCollection(new Ref<>(collection.oid));
+    return stored.withPreviousMembers(roots);
+  }
+
+  private IndexDefinition getDeclaredDefinition(
+      StoredIndex index, List<? extends Index<?, ?, ?>> declarations) {
+    return declarations.stream()
+        .filter(declared -> declared.name.equals(index.name()))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new SchemaException(
+                    "The collection %s has the index %s of release 0.2 or 0.3, whose definition only the application has. Pass it to openCollection and call rebuildIndexes, or drop it"
+                        .formatted(collection.stored.name(), index.name())))
+        .definition;
+  }
+
+  private void storeDefinitions(StoredCollection stored) {
+    storeDefinitions(stored, collection.isProtected ? ObjectKind.PROTECTED : ObjectKind.PLAIN);
+  }
+
+  private void storeDefinitions(StoredCollection stored, ObjectKind kind) {
+    transaction.storeAt(
+        collection.oid,
+        stored,
+        transaction.getDecoded(collection.oid),
+        ObjectWriter.createProtected(kind));
+  }
+
+  private static StoredCollection createEmpty(
+      ObjectTransaction transaction, String name, Set<String> memberTypes) {
+    Ref<MapDescriptor> descriptor = createMap(transaction, true);
+    return new StoredCollection(
+        name, getRoot(descriptor), List.of(), Optional.of(descriptor), memberTypes, List.of());
+  }
+
+  private static StoredIndex createIndex(
+      ObjectTransaction transaction,
+      String name,
+      IndexDefinition definition,
+      boolean isCached,
+      State state) {
+    Ref<MapDescriptor> descriptor = createMap(transaction, isCached);
+    return new StoredIndex(
+        name,
+        getRoot(descriptor),
+        isCached,
+        state,
+        Optional.of(descriptor),
+        Optional.of(definition));
+  }
+
+  /** Creates an empty protected map, and returns its descriptor. */
+  private static Ref<MapDescriptor> createMap(ObjectTransaction transaction, boolean isCached) {
+    Ref<MapDescriptor> descriptor = new Ref<>(transaction.unwrap().allocateOids(2));
+    transaction.createAt(
+        descriptor.oid(),
+        new MapDescriptor(0),
+        ObjectWriter.createProtected(ObjectKind.MAP_DESCRIPTOR));
+    MapHandle handle =
+        new MapHandle(getRoot(descriptor).oid(), StoredCollection.NODE_BYTES, !isCached);
+    transaction
+        .unwrap()
+        .runProtectedWrites(
+            ObjectKind.PROTECTED, () -> transaction.unwrap().replaceWithMap(handle));
+    return descriptor;
+  }
+
+  private static Ref<?> getRoot(Ref<MapDescriptor> descriptor) {
+    return new Ref<>(descriptor.oid() + 1);
   }
 }

@@ -3,8 +3,10 @@ package dev.tidemark.objects;
 import dev.tidemark.client.FetchHint;
 import dev.tidemark.client.MapHandle;
 import dev.tidemark.client.MapReader;
+import dev.tidemark.client.ObjectNotFoundException;
+import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.objects.Index.Kind;
-import dev.tidemark.objects.Index.Projection;
+import dev.tidemark.objects.StoredCollection.StoredIndex;
 import dev.tidemark.tree.EntryCursor;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.TreeEntry;
@@ -12,104 +14,118 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable selection of an index's entries in one snapshot, with the transaction's own writes.
- * Each condition narrows it. Entries sort by key, then by sort value, then by OID. A range of a
- * multi-valued index has a member once for each of its keys in that range.
+ * The order of the calls does not matter: all conditions apply, and then the order and the limit.
+ * Entries sort by key, then by sort value, then by OID.
+ *
+ * <p>A range of a multi-valued index has a member once for each of its keys in that range. There,
+ * two conditions could also be meant for two keys of a member, so only bounds may narrow a prefix
+ * or other bounds. Any other combination throws an {@link IllegalStateException}.
  */
 public final class IndexQuery<T, K, V> {
 
   /** No stored key is this long, so longer bounds select the same entries when cut to it. */
   private static final int MAX_BOUND_BYTES = 512;
 
-  private record KeyPair(byte[] first, byte[] second) {
-    /** Returns {@code entryKey} with {@link #second} instead of its prefix {@link #first}. */
-    byte[] createSecondEntryKey(byte[] entryKey) {
-      int suffixLength = entryKey.length - first.length;
-      byte[] key = Arrays.copyOf(second, second.length + suffixLength);
-      System.arraycopy(entryKey, first.length, key, second.length, suffixLength);
-      return key;
-    }
+  private record KeyPair(byte[] first, byte[] second) {}
+
+  /** The kinds of condition on the key, from the least to the most selective. */
+  private enum Condition {
+    NONE,
+    BOUND,
+    PREFIX,
+    WHOLE_KEY
   }
 
   private final ObjectSnapshot snapshot;
+  private final IndexedCollection<T> owner;
+  private final CollectionVersion collection;
   private final Index<T, K, V> index;
-  private final MapHandle handle;
-  private final Ref<StoredCollection> definitions;
-  private final FormerMembers formerMembers;
+  private final StoredIndex stored;
 
   // Assigned only on a new copy.
   private KeyInterval interval = KeyInterval.ALL;
+  private Condition condition = Condition.NONE;
   private @Nullable KeyPair intersection;
-  private byte @Nullable [] lastKey;
+
+  /** The entries after those passed to {@link #after}, in each order. */
+  private KeyInterval ascendingRemainder = KeyInterval.ALL;
+
+  private KeyInterval descendingRemainder = KeyInterval.ALL;
+  private @Nullable IndexEntry<T, K> lastEntry;
   private boolean descending;
   private int limit = Integer.MAX_VALUE;
 
   IndexQuery(
       ObjectSnapshot snapshot,
+      IndexedCollection<T> owner,
+      CollectionVersion collection,
       Index<T, K, V> index,
-      MapHandle handle,
-      Ref<StoredCollection> definitions,
-      FormerMembers formerMembers) {
+      StoredIndex stored) {
     this.snapshot = snapshot;
+    this.owner = owner;
+    this.collection = collection;
     this.index = index;
-    this.handle = handle;
-    this.definitions = definitions;
-    this.formerMembers = formerMembers;
+    this.stored = stored;
   }
 
   public IndexQuery<T, K, V> equalTo(K key) {
-    return narrowToPrefix(encodeKey(key));
+    return narrowToPrefix(Condition.WHOLE_KEY, encodeKey(key));
   }
 
   /** Keeps the members that have both keys in a multi-valued index, as entries of the first. */
   public IndexQuery<T, K, V> withBothKeys(K firstKey, K secondKey) {
-    if (index.kind != Kind.MULTI_VALUED || intersection != null) {
-      throw new IllegalStateException(
-          "withBothKeys applies once to a multi-valued index; this is " + index);
+    if (index.definition.kind() != Kind.MULTI_VALUED) {
+      throw new IllegalStateException("withBothKeys needs a multi-valued index; this is " + index);
     }
     KeyPair keys = new KeyPair(encodeKey(firstKey), encodeKey(secondKey));
-    IndexQuery<T, K, V> query = narrowToPrefix(keys.first());
+    IndexQuery<T, K, V> query = narrowToPrefix(Condition.WHOLE_KEY, keys.first());
     query.intersection = keys;
     return query;
   }
 
   public IndexQuery<T, K, V> atLeast(K key) {
-    return narrowInterval(encodeKey(key), null);
+    return narrowInterval(Condition.BOUND, encodeBound(key), null);
   }
 
   public IndexQuery<T, K, V> greaterThan(K key) {
-    return narrowInterval(createPrefixEnd(encodeKey(key)), null);
+    return narrowInterval(Condition.BOUND, createPrefixEnd(encodeBound(key)), null);
   }
 
   public IndexQuery<T, K, V> atMost(K key) {
-    return narrowInterval(interval.lowKey(), createPrefixEnd(encodeKey(key)));
+    return narrowInterval(Condition.BOUND, interval.lowKey(), createPrefixEnd(encodeBound(key)));
   }
 
   public IndexQuery<T, K, V> lessThan(K key) {
-    return narrowInterval(interval.lowKey(), encodeKey(key));
+    return narrowInterval(Condition.BOUND, interval.lowKey(), encodeBound(key));
   }
 
   /** Keeps the record keys whose first components equal {@code components}. */
   public IndexQuery<T, K, V> withPrefix(Object... components) {
-    return narrowToPrefix(cutBound(index.keyCodec.encodePrefix(components)));
+    return narrowToPrefix(Condition.PREFIX, cutBound(index.keyCodec.encodePrefix(components)));
   }
 
-  /** Keeps the {@code String} keys that start with {@code text}. */
+  /**
+   * Keeps the {@code String} keys that start with {@code text}.
+   *
+   * @throws IllegalArgumentException if the keys are {@link Words}, and {@code text} is longer than
+   *     {@link Words#MAX_PREFIX_CHARS}
+   */
   public IndexQuery<T, K, V> startingWith(String text) {
     if (index.keyCodec.type() != String.class) {
       throw new IllegalStateException("startingWith needs String keys; the index is " + index);
     }
+    checkWordPrefix(text);
     byte[] terminated = index.keyCodec.encode(text).data();
-    return narrowToPrefix(cutBound(Arrays.copyOf(terminated, terminated.length - 1)));
+    return narrowToPrefix(
+        Condition.PREFIX, cutBound(Arrays.copyOf(terminated, terminated.length - 1)));
   }
 
   /** Selects the reverse order, which is newest first if the entries sort by a time. */
@@ -121,12 +137,17 @@ public final class IndexQuery<T, K, V> {
 
   /** Continues after the last {@code entry} of a page, which may be from an earlier snapshot. */
   public IndexQuery<T, K, V> after(IndexEntry<T, K> entry) {
-    if (!entry.index.equals(index)) {
+    if (!entry.index.name.equals(index.name) || !entry.index.definition.equals(index.definition)) {
       throw new IllegalArgumentException(
-          "The entry is from the index %s, not %s".formatted(entry.index.name, index.name));
+          "The entry is from the index %s, not %s".formatted(entry.index, index));
     }
+    byte[] key = entry.stored.key();
     IndexQuery<T, K, V> query = copyQuery();
-    query.lastKey = entry.stored.key();
+    query.ascendingRemainder =
+        ascendingRemainder.intersect(KeyInterval.ALL.getRemainder(key, false));
+    query.descendingRemainder =
+        descendingRemainder.intersect(KeyInterval.ALL.getRemainder(key, true));
+    query.lastEntry = entry;
     return query;
   }
 
@@ -172,22 +193,25 @@ public final class IndexQuery<T, K, V> {
   /** Returns the values that the entries {@linkplain Index#including include}, nulls among them. */
   @SuppressWarnings("unchecked")
   public List<V> listIncluded() {
-    Projection<T> included = index.included;
-    if (included == null) {
+    KeyCodec codec = index.includedCodec;
+    if (codec == null) {
       throw new IllegalStateException("The index " + index.name + " includes no value");
     }
     List<TreeEntry> entries = readEntries(0);
-    List<TreeEntry> withoutValue = new ArrayList<>(entries);
-    withoutValue.removeIf(entry -> entry.value().length > 0);
-    Iterator<T> members =
-        withoutValue.isEmpty() ? Collections.emptyIterator() : loadValues(withoutValue).iterator();
+    long[] oids =
+        entries.stream()
+            .filter(entry -> entry.value().length == 0)
+            .mapToLong(this::readOid)
+            .toArray();
+    Iterator<ObjectVersion> members =
+        oids.length == 0
+            ? Collections.emptyIterator()
+            : snapshot.unwrap().loadVersions(oids).iterator();
     List<V> values = new ArrayList<>(entries.size());
     for (TreeEntry entry : entries) {
-      values.add(
-          (V)
-              (entry.value().length == 0
-                  ? included.function().apply(members.next())
-                  : included.codec().decode(entry.value())));
+      byte[] value =
+          entry.value().length == 0 ? computeIncludedValue(members.next()) : entry.value();
+      values.add((V) (value.length == 0 ? null : codec.decode(value)));
     }
     return values;
   }
@@ -201,9 +225,17 @@ public final class IndexQuery<T, K, V> {
    * Makes the commit conflict if an entry under the selected keys, present or absent, is written
    * after the snapshot, or if a build or drop of an index starts or ends. The limit does not narrow
    * the check.
+   *
+   * @throws IllegalArgumentException if {@code transaction} has another snapshot than this query
    */
   public IndexQuery<T, K, V> checkCurrent(ObjectTransaction transaction) {
-    transaction.checkCurrent(definitions); // Writers skip an index that is being dropped.
+    if (transaction.getSnapshotTid() != snapshot.getSnapshotTid()) {
+      throw new IllegalArgumentException(
+          "The query reads the snapshot %s, but the transaction checks for changes after %s. Select in that transaction"
+              .formatted(snapshot.getSnapshotTid(), transaction.getSnapshotTid()));
+    }
+    MapHandle handle = stored.getHandle();
+    transaction.checkCurrent(owner.definitions); // Writers skip an index that is being dropped.
     transaction.openMap(handle).checkCurrent(interval);
     if (intersection != null) {
       byte[] second = intersection.second();
@@ -214,23 +246,21 @@ public final class IndexQuery<T, K, V> {
 
   Optional<Member<T>> findMember(K key) {
     checkUnique();
-    TreeEntry entry = snapshot.openMap(handle).findEntry(encodeKey(key), 1);
-    if (entry == null || formerMembers.containsEntry(snapshot, index, entry)) {
+    TreeEntry entry = snapshot.openMap(stored.getHandle()).findEntry(encodeKey(key), 1);
+    if (entry == null) {
       return Optional.empty();
     }
-    Ref<T> reference = new Ref<>(MemberEntries.readMemberOid(index, entry));
-    T value = snapshot.get(reference);
-    checkEntry(entry, computeEntries(reference.oid(), value));
-    return Optional.of(new Member<>(reference, value));
+    Ref<T> reference = new Ref<>(readOid(entry));
+    return Optional.of(new Member<>(reference, owner.castMember(snapshot.get(reference))));
   }
 
   void loadPaths(Collection<? extends K> keys) {
     checkUnique();
-    snapshot.openMap(handle).loadPaths(keys.stream().map(this::encodeKey).toList());
+    snapshot.openMap(stored.getHandle()).loadPaths(keys.stream().map(this::encodeKey).toList());
   }
 
   private void checkUnique() {
-    if (index.kind != Kind.UNIQUE) {
+    if (index.definition.kind() != Kind.UNIQUE) {
       throw new IllegalArgumentException(
           "The index %s is not unique. Use select and equalTo".formatted(index.name));
     }
@@ -250,75 +280,44 @@ public final class IndexQuery<T, K, V> {
   }
 
   private List<T> loadValues(List<TreeEntry> entries) {
-    List<Ref<T>> references = listReferences(entries);
-    List<T> values = snapshot.getAll(references);
-    // A range of a multi-valued index repeats its members.
-    Map<Ref<T>, List<Integer>> positionsByMember = new HashMap<>();
-    for (int position = 0; position < entries.size(); position++) {
-      positionsByMember
-          .computeIfAbsent(references.get(position), _ -> new ArrayList<>(1))
-          .add(position);
-    }
-    positionsByMember.forEach(
-        (member, positions) -> {
-          MemberEntries expected = computeEntries(member.oid(), values.get(positions.getFirst()));
-          positions.forEach(position -> checkEntry(entries.get(position), expected));
-        });
+    List<T> values = snapshot.getAll(listReferences(entries));
+    values.forEach(owner::castMember);
     return values;
   }
 
-  private MemberEntries computeEntries(long oid, T value) {
-    return index.memberType.isInstance(value)
-        ? MemberEntries.computeEntries(index, oid, value)
-        : MemberEntries.createEmpty(index);
+  private byte[] computeIncludedValue(ObjectVersion member) {
+    byte[] data = member.data();
+    if (data == null) {
+      throw new ObjectNotFoundException(member.oid(), snapshot.getSnapshotTid());
+    }
+    return MemberEntries.computeIncludedValue(
+        stored.getDefinition().included().orElseThrow(),
+        collection.createEvaluator(member.oid(), data));
   }
 
-  private void checkEntry(TreeEntry entry, MemberEntries expectedEntries) {
-    checkEntryKey(entry, entry.key(), expectedEntries);
-    if (intersection != null) {
-      checkEntryKey(entry, intersection.createSecondEntryKey(entry.key()), expectedEntries);
-    }
-  }
-
-  private void checkEntryKey(TreeEntry entry, byte[] entryKey, MemberEntries expectedEntries) {
-    if (!expectedEntries.containsEntryKey(entryKey)) {
-      throw new SchemaException(
-          "The index %s has object %s under the key %s, but its functions give another key or sort value: another code version declares it differently, or a byte-level write replaced the object. Build the index under a new name, and drop this one"
-              .formatted(
-                  index.name,
-                  MemberEntries.readMemberOid(index, entry),
-                  index.keyCodec.decode(entryKey)));
-    }
+  private long readOid(TreeEntry entry) {
+    return MemberEntries.readMemberOid(index.definition, entry);
   }
 
   private List<Ref<T>> listReferences(List<TreeEntry> entries) {
     List<Ref<T>> references = new ArrayList<>(entries.size());
     for (TreeEntry entry : entries) {
-      references.add(new Ref<>(MemberEntries.readMemberOid(index, entry)));
+      references.add(new Ref<>(readOid(entry)));
     }
     return references;
   }
 
   private EntryCursor openCursor(int referenceDepth) {
-    EntryCursor cursor = openMapCursor(referenceDepth);
-    return () -> {
-      TreeEntry entry = cursor.readNext();
-      while (entry != null && formerMembers.containsEntry(snapshot, index, entry)) {
-        entry = cursor.readNext();
-      }
-      return entry;
-    };
-  }
-
-  private EntryCursor openMapCursor(int referenceDepth) {
+    if (intersection != null && lastEntry != null && !interval.contains(lastEntry.stored.key())) {
+      throw new IllegalArgumentException(
+          "after needs an entry of the first key of withBothKeys, but got " + lastEntry);
+    }
     KeyInterval remaining =
-        lastKey == null
-            ? interval
-            : interval.intersect(KeyInterval.ALL.getRemainder(lastKey, descending));
+        interval.intersect(descending ? descendingRemainder : ascendingRemainder);
     if (limit == 0 || remaining.isEmpty()) {
       return () -> null;
     }
-    MapReader map = snapshot.openMap(handle);
+    MapReader map = snapshot.openMap(stored.getHandle());
     FetchHint hint = new FetchHint(limit == Integer.MAX_VALUE ? 0 : limit, referenceDepth);
     if (intersection == null) {
       return map.openCursor(remaining, descending, hint);
@@ -338,22 +337,51 @@ public final class IndexQuery<T, K, V> {
     return cutBound(index.keyCodec.encode(key).data());
   }
 
-  private IndexQuery<T, K, V> narrowToPrefix(byte[] prefix) {
-    return narrowInterval(prefix, createPrefixEnd(prefix));
+  private byte[] encodeBound(K key) {
+    if (key instanceof String text) {
+      checkWordPrefix(text);
+    }
+    return encodeKey(key);
   }
 
-  private IndexQuery<T, K, V> narrowInterval(byte[] lowKey, byte @Nullable [] highKey) {
+  /** The key of a longer word continues with a hash, so a longer text does not compare with it. */
+  private void checkWordPrefix(String text) {
+    if (index.hasWordKeys && text.length() > Words.MAX_PREFIX_CHARS) {
+      throw new IllegalArgumentException(
+          "The index %s stores the first %s characters of a word, but the prefix or bound has %s. Shorten it, or use equalTo"
+              .formatted(index.name, Words.MAX_PREFIX_CHARS, text.length()));
+    }
+  }
+
+  private IndexQuery<T, K, V> narrowToPrefix(Condition added, byte[] prefix) {
+    return narrowInterval(added, prefix, createPrefixEnd(prefix));
+  }
+
+  private IndexQuery<T, K, V> narrowInterval(
+      Condition added, byte[] lowKey, byte @Nullable [] highKey) {
+    Condition strongest = condition.compareTo(added) > 0 ? condition : added;
+    boolean hasBound = condition == Condition.BOUND || added == Condition.BOUND;
+    if (index.definition.kind() == Kind.MULTI_VALUED
+        && condition != Condition.NONE
+        && (!hasBound || strongest == Condition.WHOLE_KEY)) {
+      throw new IllegalStateException(
+          "The query already selects keys of the multi-valued index %s, and a further condition would test the same key, not another key of the member. Use withBothKeys alone for two keys, and filter its result for more"
+              .formatted(index.name));
+    }
     IndexQuery<T, K, V> query = copyQuery();
+    query.condition = strongest;
     query.interval = interval.intersect(new KeyInterval(lowKey, highKey));
     return query;
   }
 
   private IndexQuery<T, K, V> copyQuery() {
-    IndexQuery<T, K, V> copy =
-        new IndexQuery<>(snapshot, index, handle, definitions, formerMembers);
+    IndexQuery<T, K, V> copy = new IndexQuery<>(snapshot, owner, collection, index, stored);
     copy.interval = interval;
     copy.intersection = intersection;
-    copy.lastKey = lastKey;
+    copy.condition = condition;
+    copy.ascendingRemainder = ascendingRemainder;
+    copy.descendingRemainder = descendingRemainder;
+    copy.lastEntry = lastEntry;
     copy.descending = descending;
     copy.limit = limit;
     return copy;

@@ -1,16 +1,17 @@
 package dev.tidemark.objects;
 
-import dev.tidemark.objects.StoredCollection.State;
-import dev.tidemark.objects.StoredCollection.StoredIndex;
+import dev.tidemark.client.ObjectVersion;
+import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashMap;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A named set of objects whose indexes every write maintains in its own commit. Get it from {@link
@@ -18,52 +19,29 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A member is an ordinary object. {@link ObjectTransaction#set}, {@link
  * ObjectTransaction#update} and {@link ObjectTransaction#delete} on its {@link Ref} write the
- * entries that change. Code that does not declare every stored index gets a {@link SchemaException}
- * from each of those writes.
+ * entries that change, in every stored index. Only a query needs an index's declaration.
  */
 public final class IndexedCollection<T> {
-  private static final Logger LOG = LoggerFactory.getLogger(IndexedCollection.class);
-
   final Ref<StoredCollection> definitions;
-  final MemberWriter<T> writer;
-  final IndexLifecycle lifecycle;
+  final CollectionAdmin admin;
   private final ObjectDatabase database;
-  private final Declarations<T> declarations;
-  private final IndexVerifier verifier;
+  private final String name;
+  private final Class<T> memberType;
+  private final List<Index<T, ?, ?>> declarations;
 
-  private IndexedCollection(
+  /** Opens the root {@code name}, after creating it with {@code declarations} if it is absent. */
+  IndexedCollection(
       ObjectDatabase database,
-      Ref<StoredCollection> definitions,
-      Declarations<T> declarations,
-      long openingTid) {
+      String name,
+      Class<T> memberType,
+      List<Index<T, ?, ?>> declarations) {
     this.database = database;
-    this.definitions = definitions;
+    this.name = name;
+    this.memberType = memberType;
     this.declarations = declarations;
-    verifier = new IndexVerifier(database, definitions.oid(), declarations, openingTid);
-    writer = new MemberWriter<>(definitions, declarations, verifier);
-    lifecycle = new IndexLifecycle(definitions);
-  }
-
-  static <T> IndexedCollection<T> openOrCreate(
-      ObjectDatabase database, String name, Class<T> memberType, List<Index<T, ?, ?>> indexes) {
-    Declarations<T> declarations = new Declarations<>(name, memberType, indexes);
-    Ref<StoredCollection> definitions =
-        database.run(
-            transaction ->
-                transaction.getOrCreateRoot(
-                    name, StoredCollection.class, () -> createStored(transaction, name, indexes)));
-    long openingTid =
-        database.read(
-            snapshot -> {
-              StoredCollection collection = snapshot.get(definitions);
-              for (StoredIndex stored : collection.indexes()) {
-                if (stored.state() != State.DROPPING && declarations.declaresName(stored.name())) {
-                  var _ = declarations.getSampledDeclaration(snapshot, collection, stored, false);
-                }
-              }
-              return snapshot.getSnapshotTid();
-            });
-    return new IndexedCollection<>(database, definitions, declarations, openingTid);
+    checkDistinctNames();
+    definitions = database.run(this::openDefinitions);
+    admin = new CollectionAdmin(database, definitions.oid());
   }
 
   /**
@@ -74,41 +52,32 @@ public final class IndexedCollection<T> {
    */
   public Ref<T> insert(ObjectTransaction transaction, T value) {
     try (var _ = transaction.enterCall()) {
-      checkDatabase(transaction);
+      CollectionVersion collection = readCollection(transaction);
       Objects.requireNonNull(value, "value");
       long oid = transaction.unwrap().allocateOids(1);
-      writer.writeMember(
-          transaction,
-          oid,
-          null,
-          value,
-          membership -> transaction.createAt(oid, value, membership));
+      transaction.createAt(oid, value, MemberWriter.createForNewMember(collection, oid));
       return new Ref<>(oid);
     }
   }
 
   /**
    * Makes an existing object a member, and returns false if it already is one. An object belongs to
-   * at most one collection, until it is deleted.
+   * at most one collection, until it or that collection is deleted.
    */
   public boolean add(ObjectTransaction transaction, Ref<T> reference) {
     try (var _ = transaction.enterCall()) {
-      checkDatabase(transaction);
+      CollectionVersion collection = readCollection(transaction);
       long oid = reference.oid();
       Decoded stored = transaction.getDecoded(oid);
-      Membership existing = stored.membership();
+      CollectionVersion existing =
+          MemberWriter.findCollection(transaction, transaction.unwrap().loadVersion(oid));
       if (existing == null) {
-        writer.writeMember(
-            transaction,
-            oid,
-            stored,
-            stored.value(),
-            membership -> transaction.storeAt(oid, stored.value(), stored, membership));
-      } else if (existing.collectionOid() != definitions.oid()) {
-        StoredCollection other =
-            transaction.get(new Ref<StoredCollection>(existing.collectionOid()));
+        transaction.storeAt(
+            oid, stored.value(), stored, MemberWriter.createForNewMember(collection, oid));
+      } else if (existing.oid != collection.oid) {
         throw new IllegalArgumentException(
-            "Object %s is already a member of the collection %s".formatted(oid, other.name()));
+            "Object %s is already a member of the collection %s"
+                .formatted(oid, existing.stored.name()));
       }
       return existing == null;
     }
@@ -117,6 +86,24 @@ public final class IndexedCollection<T> {
   /** Returns the member that has {@code key} in a unique index. */
   public <K> Optional<Member<T>> find(ObjectSnapshot snapshot, Index<T, K, ?> index, K key) {
     return select(snapshot, index).findMember(key);
+  }
+
+  /**
+   * Returns the member {@code oid}, or empty if that is absent or any other object. Use it for an
+   * OID from outside the database, such as a URL's.
+   */
+  public Optional<Member<T>> findMember(ObjectSnapshot snapshot, long oid) {
+    try (var _ = snapshot.enterCall()) {
+      CollectionVersion collection = readCollection(snapshot);
+      ObjectVersion object = snapshot.findVersion(oid);
+      if (object == null
+          || !new Membership(collection.oid).equals(ObjectHeader.findMembership(object))
+          || !collection.hasMember(object)) {
+        return Optional.empty();
+      }
+      Ref<T> reference = new Ref<>(oid);
+      return Optional.of(new Member<>(reference, castMember(snapshot.get(reference))));
+    }
   }
 
   /** Loads what lookups or inserts of {@code keys} in a unique index need, in one batch. */
@@ -130,186 +117,145 @@ public final class IndexedCollection<T> {
    * Selects all entries of {@code index} in ascending order, to narrow and then list.
    *
    * @throws IncompleteIndexException unless the index is complete in {@code snapshot}
+   * @throws SchemaException if the collection has another definition under its name
    */
   public <K, V> IndexQuery<T, K, V> select(ObjectSnapshot snapshot, Index<T, K, V> index) {
-    checkDatabase(snapshot);
-    declarations.checkDeclared(index);
-    StoredCollection collection = snapshot.get(definitions);
-    StoredIndex stored = collection.findIndex(index.name);
-    if (stored == null || !verifier.isComplete(snapshot, collection, stored)) {
-      throw new IncompleteIndexException(collection.name(), index.name, snapshot.getSnapshotTid());
-    }
-    var _ = declarations.getSampledDeclaration(snapshot, collection, stored, false);
+    CollectionVersion collection = readCollection(snapshot);
     return new IndexQuery<>(
-        snapshot,
-        index,
-        stored.getHandle(),
-        definitions,
-        verifier.findFormerMembers(snapshot, collection, stored));
+        snapshot, this, collection, index, collection.getCompleteIndex(snapshot, index));
   }
 
   /** Returns whether queries can use {@code index} in {@code snapshot}. */
   public boolean isComplete(ObjectSnapshot snapshot, Index<T, ?, ?> index) {
-    StoredCollection collection = snapshot.get(definitions);
-    StoredIndex stored = collection.findIndex(index.name);
-    return stored != null && verifier.isComplete(snapshot, collection, stored);
+    CollectionVersion collection = readCollection(snapshot);
+    return collection.isComplete(collection.findDeclaredIndex(index));
   }
 
   /**
-   * Adds a declared index to the existing members, in short transactions beside other writers, and
-   * returns once it is complete. After any failure, a call from any process resumes the build.
-   *
-   * <p>From its start, code that does not declare {@code index} can no longer write members.
+   * Stores the definition of {@code index}, unless the collection has it. From then on every writer
+   * maintains it. {@link #buildIndex} or {@code tidemark index build} adds the existing members.
+   */
+  public void defineIndex(Index<T, ?, ?> index) {
+    database.execute(transaction -> admin.openLifecycle(transaction).startBuild(index));
+  }
+
+  /**
+   * Defines {@code index} and adds the existing members, in short transactions beside other
+   * writers, and returns once it is complete. After any failure, a call from any process resumes
+   * the build. It first starts any {@linkplain #rebuildIndexes rebuild} that the collection needs.
    *
    * @throws UniqueViolationException if two members have one key; change one and call it again
    */
   public void buildIndex(Index<T, ?, ?> index) {
-    declarations.checkDeclared(index);
-    StoredIndex started = database.run(transaction -> lifecycle.startBuild(transaction, index));
-    var _ = declarations.getDeclaration(started);
-    StoredCollection initial = database.read(snapshot -> snapshot.get(definitions));
-    if (started.state() == State.BUILDING && !initial.isVerified(started)) {
-      removeEntries(verifier.scanMembers(initial).formerMembers());
-    }
-    finishBuild(started);
-    StoredCollection collection = database.read(snapshot -> snapshot.get(definitions));
-    if (!collection.isVerified(started)) {
-      IndexVerifier.ScanResult result = verifier.scanMembers(collection);
-      // A complete index needs no write of a member, and so no other declaration.
-      boolean needsBuild = !result.isCompleteById().getOrDefault(started.id(), true);
-      var _ = verifyIndexes(collection, result, needsBuild || declaresAllIndexes(collection));
-      finishBuild(started);
-      // Throws if a damaged member has left the index unverified.
-      boolean _ = database.read(snapshot -> isComplete(snapshot, index));
-    }
+    startRebuild();
+    defineIndex(index);
+    admin.finishBuilds(index.name::equals);
+    // Throws if a concurrent call has dropped it.
+    var _ = database.read(snapshot -> select(snapshot, index));
+  }
+
+  /**
+   * Rebuilds the indexes that release 0.2 or 0.3 stored, or that split words with another {@link
+   * Words#VERSION}, and finishes every other build. It writes nothing if there is none, and resumes
+   * like {@link #buildIndex}. For such a release it writes each member once, with the same bytes.
+   *
+   * <p>Until it starts, writes of members are refused. Until it ends, so are queries of those
+   * indexes, and writes that take a new key in a unique one.
+   *
+   * @throws SchemaException if an index of such a release was not passed to {@code openCollection}
+   * @throws UniqueViolationException if two members have one key; change the second one that it
+   *     names, and call it again
+   */
+  public void rebuildIndexes() {
+    startRebuild();
+    admin.finishBuilds();
   }
 
   /**
    * Drops an index, complete or not, and returns false if there is none. This code version need not
    * declare it. Its entries are removed in short transactions; after a failure, call it again.
    */
-  public boolean dropIndex(String name) {
-    StoredIndex started = database.run(transaction -> lifecycle.startDrop(transaction, name));
-    if (started != null) {
-      repeatUntilDone(() -> database.run(transaction -> lifecycle.dropBatch(transaction, started)));
-    }
-    return started != null;
+  public boolean dropIndex(String indexName) {
+    return admin.dropIndex(indexName);
   }
 
   /**
-   * Reads all members and all indexes past the disk cache, and reports each absent, wrong or
-   * surplus entry.
+   * Reads all members and all complete indexes past the disk cache, and reports each absent, wrong
+   * or surplus entry.
    */
   public IndexReport checkIndexes(ObjectSnapshot snapshot) {
-    return snapshot.readWithoutCacheAdmission(() -> createChecker(snapshot).checkAll());
+    return new IndexChecker(snapshot, readCollection(snapshot).oid).checkAll();
   }
 
   /** Reports the absent or wrong entries of {@code members}. It finds no surplus entry. */
   public IndexReport checkMembers(ObjectSnapshot snapshot, Collection<Ref<T>> members) {
-    return createChecker(snapshot).checkMembers(members.stream().mapToLong(Ref::oid).toArray());
+    return new IndexChecker(snapshot, readCollection(snapshot).oid)
+        .checkMembers(members.stream().mapToLong(Ref::oid).toArray());
   }
 
-  /**
-   * Verifies the indexes that version 0.2 built, and adds the members that they lack. A failure
-   * does not fail the opening: a reader cannot commit, and the removal of a duplicate key needs the
-   * open collection. Queries refuse an incomplete index in any case.
-   */
-  void repairIndexes() {
-    StoredCollection collection = database.read(snapshot -> snapshot.get(definitions));
-    if (collection.indexes().stream()
-        .noneMatch(
-            index ->
-                collection.needsVerification(index) && declarations.declaresName(index.name()))) {
-      return;
+  T castMember(Object value) {
+    if (!memberType.isInstance(value)) {
+      throw new SchemaException(
+          "The collection %s is declared with members of type %s, not %s"
+              .formatted(name, memberType.getName(), value.getClass().getName()));
     }
-    runOrLogFailure(
-        () -> {
-          IndexVerifier.ScanResult result = verifier.scanMembers(collection);
-          boolean hasUncreatedMembers = result.formerMembers().hasUncreatedMembers();
-          if (hasUncreatedMembers) {
-            LOG.warn(
-                "The collection {} lists members that never existed, and queries skip them. Unless a copy is still creating them, call buildIndex to remove their entries",
-                declarations.collectionName);
-          }
-          verifyIndexes(collection, result, declaresAllIndexes(collection) && !hasUncreatedMembers)
-              .forEach(index -> runOrLogFailure(() -> finishBuild(index)));
-        });
+    return memberType.cast(value);
   }
 
-  private boolean declaresAllIndexes(StoredCollection collection) {
-    return collection.indexes().stream()
-        .allMatch(
-            index -> index.state() == State.DROPPING || declarations.declaresName(index.name()));
+  private void startRebuild() {
+    database.execute(
+        transaction ->
+            admin.openLifecycle(transaction).startRebuild(Set.of(), declarations, getTypeNames()));
   }
 
-  private void runOrLogFailure(Runnable repairStep) {
-    try {
-      repairStep.run();
-    } catch (RuntimeException e) {
-      LOG.warn(
-          "The verification or repair of an index of the collection {} did not finish; buildIndex resumes it: {}",
-          declarations.collectionName,
-          e.toString());
-    }
-  }
-
-  /** Returns the indexes that lack members, and whose builds it has therefore started again. */
-  private List<StoredIndex> verifyIndexes(
-      StoredCollection collection, IndexVerifier.ScanResult result, boolean canBuild) {
-    if (canBuild) {
-      removeEntries(result.formerMembers());
-    } else if (!result.formerMembers().isEmpty()) {
-      return List.of(); // Queries skip their entries only in an unverified index.
-    }
-    // An undeclared index stays unverified for a process that can search it for former members.
-    Map<Integer, Boolean> isCompleteById = new HashMap<>(result.isCompleteById());
-    collection.indexes().stream()
-        .filter(index -> !declarations.declaresName(index.name()))
-        .forEach(index -> isCompleteById.remove(index.id()));
-    return database.run(
-        transaction -> lifecycle.recordVerification(transaction, isCompleteById, canBuild));
-  }
-
-  private void removeEntries(FormerMembers formerMembers) {
-    if (!formerMembers.isEmpty()) {
-      LOG.warn(
-          "Removing the index entries that byte-level writes left in the collection {}, for {}. checkIndexes names each replaced object; add makes it a member again",
-          declarations.collectionName,
-          formerMembers);
-      formerMembers.removeEntries(database, definitions, declarations);
-    }
-  }
-
-  private void finishBuild(StoredIndex started) {
-    repeatUntilDone(() -> database.run(transaction -> lifecycle.buildBatch(transaction, started)));
-  }
-
-  private IndexChecker<T> createChecker(ObjectSnapshot snapshot) {
-    checkDatabase(snapshot);
-    return new IndexChecker<>(snapshot, definitions, declarations);
-  }
-
-  private void checkDatabase(ObjectSnapshot snapshot) {
+  private CollectionVersion readCollection(ObjectSnapshot snapshot) {
     if (snapshot.database != database) {
       throw new IllegalArgumentException(
           "The collection %s was opened on another ObjectDatabase than this transaction's"
-              .formatted(declarations.collectionName));
+              .formatted(name));
+    }
+    return CollectionVersion.getVersion(snapshot, definitions.oid());
+  }
+
+  private Ref<StoredCollection> openDefinitions(ObjectTransaction transaction) {
+    Optional<Ref<StoredCollection>> existing = transaction.findRoot(name, StoredCollection.class);
+    if (existing.isEmpty()) {
+      return IndexLifecycle.createCollection(transaction, name, getTypeNames(), declarations);
+    }
+    CollectionVersion collection = CollectionVersion.getVersion(transaction, existing.get().oid());
+    Set<String> storedTypes = collection.stored.memberTypes();
+    if (!storedTypes.isEmpty() && Collections.disjoint(storedTypes, getTypeNames())) {
+      throw new SchemaException(
+          "The collection %s has members of the types %s, not %s. If that type was renamed, keep its former name in @StoredType(aliases)"
+              .formatted(name, storedTypes, memberType.getName()));
+    }
+    declarations.forEach(collection::findDeclaredIndex);
+    return existing.get();
+  }
+
+  private void checkDistinctNames() {
+    Set<String> names = new HashSet<>();
+    for (Index<T, ?, ?> index : declarations) {
+      if (!names.add(index.name)) {
+        throw new IllegalArgumentException(
+            "The collection %s declares the index %s twice".formatted(name, index.name));
+      }
     }
   }
 
-  private static <T> StoredCollection createStored(
-      ObjectTransaction transaction, String name, List<Index<T, ?, ?>> indexes) {
-    StoredCollection collection = StoredCollection.createEmpty(transaction, name);
-    for (Index<T, ?, ?> index : indexes) {
-      collection = collection.addIndex(transaction, index, State.COMPLETE);
-    }
-    return collection;
+  /** Returns the stored names of the member type, its subtypes and its sealed interfaces. */
+  private Set<String> getTypeNames() {
+    return Stream.concat(streamSubtypes(memberType), TypeFilter.streamSealedInterfaces(memberType))
+        .flatMap(type -> TypeIdentity.getInstance(type).streamNames())
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
-  private static void repeatUntilDone(Supplier<Boolean> step) {
-    boolean isDone = false;
-    while (!isDone) {
-      isDone = step.get();
-    }
+  private static Stream<Class<?>> streamSubtypes(Class<?> type) {
+    return Stream.concat(
+        Stream.of(type),
+        type.isSealed()
+            ? Arrays.stream(type.getPermittedSubclasses())
+                .flatMap(IndexedCollection::streamSubtypes)
+            : Stream.empty());
   }
 }

@@ -1,11 +1,16 @@
 package dev.tidemark.objects;
 
 import dev.tidemark.objects.Index.Kind;
+import dev.tidemark.objects.IndexDefinition.Projection;
+import dev.tidemark.objects.KeyEvaluator.AbsentFieldException;
+import dev.tidemark.objects.StoredCollection.StoredIndex;
 import dev.tidemark.tree.TreeEntry;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.time.DateTimeException;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -28,11 +33,10 @@ final class MemberEntries {
   /** What an entry of 1,024 bytes has left beside the longest key. */
   private static final int MAX_INCLUDED_BYTES = 480;
 
-  private static final int DEFAULT_KEY_COUNT = 8;
   private static final int MAX_EXPECTED_COUNT = 1 << 14;
   private static final int ESTIMATED_KEY_BYTES = 8;
 
-  private final Index<?, ?, ?> index;
+  private final Kind kind;
   private final KeyWriter keys;
 
   /** Where each key starts in {@link #keys}, and then where the last ends. */
@@ -49,10 +53,9 @@ final class MemberEntries {
   private byte[] includedValue = Encoded.NO_DATA;
 
   private long[] referencedOids = Encoded.NO_OIDS;
-  private int checksum;
 
-  private MemberEntries(Index<?, ?, ?> index, int expectedCount) {
-    this.index = index;
+  private MemberEntries(Kind kind, int expectedCount) {
+    this.kind = kind;
     keys = new KeyWriter(expectedCount * ESTIMATED_KEY_BYTES);
     offsets = new IntArrayList(expectedCount + 1);
     offsets.add(0);
@@ -60,66 +63,52 @@ final class MemberEntries {
     slots = new int[HashCommon.arraySize(expectedCount, 0.5f)];
   }
 
-  /** Returns the entries of a member that is not in {@code index}. */
-  static MemberEntries createEmpty(Index<?, ?, ?> index) {
-    return new MemberEntries(index, 0);
-  }
-
-  /** Applies the functions of {@code index} to the member {@code oid}. */
-  static <T> MemberEntries computeEntries(Index<T, ?, ?> index, long oid, T member) {
-    Iterable<? extends @Nullable Object> keys = index.keyFunction.apply(member);
-    int expectedCount =
-        switch (keys) {
-          case Words words -> words.estimateCount();
-          case Collection<?> collection -> collection.size();
-          default -> DEFAULT_KEY_COUNT;
-        };
-    MemberEntries entries = new MemberEntries(index, Math.min(expectedCount, MAX_EXPECTED_COUNT));
-    CRC32C crc = new CRC32C();
+  /**
+   * Returns the entries of the member {@code oid} in {@code index}; none if {@code member} is null.
+   *
+   * @throws IllegalArgumentException if a key is too long, or a value that an entry needs is null
+   * @throws SchemaException if a field is absent, or has another type than the index needs
+   */
+  static MemberEntries computeEntries(StoredIndex index, long oid, @Nullable KeyEvaluator member) {
+    IndexDefinition definition = index.getDefinition();
     try {
-      if (keys instanceof Words words) {
-        words.writeKeys(entries.keys, () -> entries.addWrittenKey(crc));
-      } else {
-        for (Object key : keys) {
-          if (key != null) {
-            index.keyCodec.write(entries.keys, key);
-            entries.addWrittenKey(crc);
-          }
-        }
-      }
-      if (entries.getCount() > 0) {
-        entries.addProjections(index, oid, member, crc);
-      }
-    } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException(
-          "The index %s cannot hold object %s: %s".formatted(index.name, oid, e.getMessage()), e);
+      return member == null
+          ? new MemberEntries(definition.kind(), 0)
+          : computeEntries(definition, oid, member);
+    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+      throw new IllegalArgumentException(describeFailure(index, oid, e.getMessage()), e);
+    } catch (AbsentFieldException e) {
+      throw new SchemaException(describeFailure(index, oid, e.getMessage()), e);
+    } catch (ClassCastException | DateTimeException e) {
+      throw new SchemaException(
+          describeFailure(index, oid, "a field has another type than in " + definition), e);
     }
-    return entries;
   }
 
-  /** Returns the OID of the member that a stored entry of {@code index} belongs to. */
-  static long readMemberOid(Index<?, ?, ?> index, TreeEntry entry) {
-    if (index.kind != Kind.MULTI_VALUED) {
+  /** Returns the encoded value of {@code included} for {@code member}, or no bytes for null. */
+  static byte[] computeIncludedValue(Projection included, KeyEvaluator member) {
+    Object value = member.evaluateExpression(included.expression());
+    if (value == null) {
+      return Encoded.NO_DATA;
+    }
+    KeyWriter output = new KeyWriter();
+    included.getKeyLayout().writeValue(output, value);
+    return output.toEncoded().data();
+  }
+
+  /** Returns the OID of the member that a stored entry belongs to. */
+  static long readMemberOid(IndexDefinition definition, TreeEntry entry) {
+    if (definition.kind() != Kind.MULTI_VALUED) {
       return entry.referencedOids()[0];
     }
     KeyReader input = new KeyReader(entry.key());
-    var _ = index.keyCodec.reader().apply(input);
-    if (index.order != null) {
-      var _ = index.order.codec().reader().apply(input);
-    }
+    var _ = definition.key().getKeyLayout().readValue(input);
+    definition.order().ifPresent(order -> order.getKeyLayout().readValue(input));
     return input.readLong();
   }
 
   int getCount() {
     return hashes.size();
-  }
-
-  /**
-   * Returns the sum of the CRC32C of each distinct key and of the projections. Members store it, so
-   * it is part of the format.
-   */
-  int getChecksum() {
-    return checksum;
   }
 
   /** Returns whether one of the entries has {@code entryKey}. */
@@ -147,12 +136,45 @@ final class MemberEntries {
   void visitEntriesNotIn(MemberEntries other, Consumer<TreeEntry> visitor) {
     byte[] value = includedValue.length <= MAX_INCLUDED_BYTES ? includedValue : Encoded.NO_DATA;
     visitKeysNotIn(
-        Arrays.equals(includedValue, other.includedValue) ? other : createEmpty(index),
+        Arrays.equals(includedValue, other.includedValue) ? other : new MemberEntries(kind, 0),
         key -> visitor.accept(new TreeEntry(key, value, referencedOids)));
   }
 
   void visitEntries(Consumer<TreeEntry> visitor) {
-    visitEntriesNotIn(createEmpty(index), visitor);
+    visitEntriesNotIn(new MemberEntries(kind, 0), visitor);
+  }
+
+  private static MemberEntries computeEntries(
+      IndexDefinition definition, long oid, KeyEvaluator member) {
+    KeyExpression expression = definition.key().expression();
+    Iterable<? extends @Nullable Object> keys =
+        definition.kind() == Kind.MULTI_VALUED
+            ? member.evaluateList(expression)
+            : Collections.singletonList(member.evaluateExpression(expression));
+    int expectedCount =
+        keys instanceof Words words ? words.estimateCount() : ((Collection<?>) keys).size();
+    MemberEntries entries =
+        new MemberEntries(definition.kind(), Math.min(expectedCount, MAX_EXPECTED_COUNT));
+    CRC32C crc = new CRC32C();
+    if (keys instanceof Words words) {
+      words.writeKeys(entries.keys, () -> entries.addWrittenKey(crc));
+    } else {
+      KeyLayout layout = definition.key().getKeyLayout();
+      for (Object key : keys) {
+        if (key != null) {
+          layout.writeValue(entries.keys, key);
+          entries.addWrittenKey(crc);
+        }
+      }
+    }
+    if (entries.getCount() > 0) {
+      entries.addProjections(definition, oid, member);
+    }
+    return entries;
+  }
+
+  private static String describeFailure(StoredIndex index, long oid, @Nullable String reason) {
+    return "The index %s cannot hold object %s: %s".formatted(index.name(), oid, reason);
   }
 
   /** Adds the key at the end of {@link #keys}, or discards it if it is a repetition. */
@@ -168,35 +190,32 @@ final class MemberEntries {
     offsets.add(end);
     hashes.add(hash);
     slots[slot] = getCount();
-    checksum += hash;
+
     if (2 * getCount() > slots.length) {
       growTable();
     }
   }
 
-  private <T> void addProjections(Index<T, ?, ?> typedIndex, long oid, T member, CRC32C crc) {
+  private void addProjections(IndexDefinition definition, long oid, KeyEvaluator member) {
     KeyWriter output = new KeyWriter();
-    if (typedIndex.order != null) {
-      typedIndex.order.codec().write(output, typedIndex.order.function().apply(member));
-    }
-    int sortValueBytes = output.getSize();
-    checkKeySizes(sortValueBytes);
-    if (index.kind != Kind.UNIQUE) {
+    definition
+        .order()
+        .ifPresent(
+            order ->
+                order
+                    .getKeyLayout()
+                    .writeValue(output, member.evaluateExpression(order.expression())));
+    checkKeySizes(output.getSize());
+    if (kind != Kind.UNIQUE) {
       output.writeLong(oid);
     }
-    int suffixBytes = output.getSize();
-    if (typedIndex.included != null) {
-      Object included = typedIndex.included.function().apply(member);
-      if (included != null) {
-        typedIndex.included.codec().write(output, included);
-      }
-    }
-    suffix = Arrays.copyOf(output.getArray(), suffixBytes);
-    includedValue = Arrays.copyOfRange(output.getArray(), suffixBytes, output.getSize());
-    if (index.kind != Kind.MULTI_VALUED) {
+    suffix = output.toEncoded().data();
+    definition
+        .included()
+        .ifPresent(included -> includedValue = computeIncludedValue(included, member));
+    if (kind != Kind.MULTI_VALUED) {
       referencedOids = new long[] {oid};
     }
-    checksum += computeCrc(crc, output.getArray(), 0, output.getSize());
   }
 
   private void checkKeySizes(int sortValueBytes) {
@@ -204,7 +223,7 @@ final class MemberEntries {
       int sizeBytes = offsets.getInt(keyIndex + 1) - offsets.getInt(keyIndex) + sortValueBytes;
       if (sizeBytes > Index.MAX_KEY_BYTES) {
         throw new IllegalArgumentException(
-            "a key and its sort value have %s bytes; the limit is %s. Let the key function shorten, hash or omit such a key"
+            "a key and its sort value have %s bytes; the limit is %s. Let the key function shorten or omit such a key"
                 .formatted(sizeBytes, Index.MAX_KEY_BYTES));
       }
     }

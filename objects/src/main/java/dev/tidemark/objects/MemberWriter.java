@@ -1,174 +1,192 @@
 package dev.tidemark.objects;
 
-import dev.tidemark.client.MapHandle;
-import dev.tidemark.client.MapWriter;
-import dev.tidemark.objects.Index.Kind;
-import dev.tidemark.objects.Membership.Mark;
-import dev.tidemark.objects.StoredCollection.State;
+import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.objects.StoredCollection.StoredIndex;
+import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.TreeEntry;
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.lang.reflect.RecordComponent;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Consumer;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes a member together with its changed entries. Thread-safe.
+ * One write of a member, together with its changed entries. It needs only the stored definitions.
  *
  * <p>Three conflicts keep the indexes exact. Two writers of one member conflict on the object, so
  * its entries need no reads. Two members that take one unique key conflict on that key. A writer
  * conflicts with a change of the definitions (M7), so none misses an index that was just added.
  */
-final class MemberWriter<T> {
-  private record Change(StoredIndex index, MemberEntries previous, MemberEntries current) {}
+final class MemberWriter implements ObjectWriter {
+  private final CollectionVersion collection;
+  private final long oid;
 
-  private final Ref<StoredCollection> definitions;
-  private final Declarations<T> declarations;
-  private final IndexVerifier verifier;
+  /** Null if the object is no member yet, or is damaged. */
+  private final @Nullable ObjectVersion previous;
 
-  MemberWriter(
-      Ref<StoredCollection> definitions, Declarations<T> declarations, IndexVerifier verifier) {
-    this.definitions = definitions;
-    this.declarations = declarations;
-    this.verifier = verifier;
+  private final boolean isDamaged;
+
+  private MemberWriter(
+      CollectionVersion collection, long oid, @Nullable ObjectVersion previous, boolean isDamaged) {
+    collection.checkWritable();
+    this.collection = collection;
+    this.oid = oid;
+    this.previous = previous;
+    this.isDamaged = isDamaged;
   }
 
-  /**
-   * Inserts, replaces or deletes a member. If it is refused, it has written nothing.
-   *
-   * @param previous the stored object, which need not be a member yet, or null for a new one
-   * @param value null to delete
-   * @param objectWrite writes the object with the given membership
-   */
-  void writeMember(
-      ObjectTransaction transaction,
-      long oid,
-      @Nullable Decoded previous,
-      @Nullable Object value,
-      Consumer<Membership> objectWrite) {
-    StoredCollection collection = transaction.get(definitions);
-    T member = value == null ? null : declarations.castMember(value);
-    List<Change> changes = new ArrayList<>(collection.indexes().size());
-    List<Mark> marks = new ArrayList<>(collection.indexes().size());
-    for (StoredIndex stored : collection.indexes()) {
-      if (stored.state() == State.DROPPING) {
-        continue;
-      }
-      Index<T, ?, ?> index =
-          declarations.getSampledDeclaration(transaction, collection, stored, true);
-      Change change =
-          new Change(
-              stored,
-              declarations.computeStoredEntries(stored, oid, previous),
-              member == null
-                  ? MemberEntries.createEmpty(index)
-                  : MemberEntries.computeEntries(index, oid, member));
-      if (index.kind == Kind.UNIQUE) {
-        checkUnique(transaction, collection, oid, index, change);
-      }
-      changes.add(change);
-      marks.add(new Mark(stored.id(), change.current().getChecksum()));
+  /** Returns the writer that makes the object {@code oid} a member. */
+  static ObjectWriter createForNewMember(CollectionVersion collection, long oid) {
+    return new MemberWriter(collection, oid, null, false);
+  }
+
+  /** Returns the writer that replaces or deletes {@code previous}, which may be any object. */
+  static ObjectWriter createForObject(ObjectSnapshot snapshot, ObjectVersion previous) {
+    CollectionVersion collection = findCollection(snapshot, previous);
+    if (collection != null) {
+      return new MemberWriter(collection, previous.oid(), previous, false);
     }
-    objectWrite.accept(new Membership(definitions.oid(), marks));
+    // A member of a deleted collection becomes a plain object.
+    return previous.kind().isProtected() && ObjectHeader.findMembership(previous) != null
+        ? ObjectWriter.UNPROTECTING
+        : ObjectWriter.PLAIN;
+  }
+
+  /** Returns the writer of the damaged object {@code oid}, or null if no collection lists it. */
+  static @Nullable ObjectWriter findForDamagedObject(ObjectSnapshot snapshot, long oid) {
+    Set<Ref<?>> collections = snapshot.getCollections();
+    if (collections.contains(new Ref<>(oid))) {
+      return null;
+    }
+    for (Ref<?> definitions : collections) {
+      CollectionVersion collection = CollectionVersion.findVersion(snapshot, definitions.oid());
+      if (collection != null
+          && (collection.stored.getMemberMap().containsMember(snapshot, oid)
+              || collection.stored.previousMembers().stream()
+                  .anyMatch(root -> new MemberMap(root).containsMember(snapshot, oid)))) {
+        return new MemberWriter(collection, oid, null, true);
+      }
+    }
+    return null;
+  }
+
+  /** Returns the collection that {@code object} is a member of, or null. */
+  static @Nullable CollectionVersion findCollection(ObjectSnapshot snapshot, ObjectVersion object) {
+    Membership membership = ObjectHeader.findMembership(object);
+    CollectionVersion collection =
+        membership == null
+            ? null
+            : CollectionVersion.findVersion(snapshot, membership.collectionOid());
+    return collection != null && collection.hasMember(object) ? collection : null;
+  }
+
+  @Override
+  public Membership getMembership() {
+    return new Membership(collection.oid);
+  }
+
+  @Override
+  public void runWrite(
+      ObjectTransaction transaction,
+      @Nullable Object value,
+      byte @Nullable [] data,
+      Runnable objectWrite) {
+    if (value != null) {
+      checkMemberType(transaction.database, value);
+    }
+    KeyEvaluator before =
+        previous == null
+            ? null
+            : collection.createEvaluator(oid, Objects.requireNonNull(previous.data()));
+    KeyEvaluator after = data == null ? null : collection.createEvaluator(oid, data);
+    EntryChanges changes = new EntryChanges(transaction, collection, oid);
+    for (StoredIndex index : collection.indexes) {
+      if (isDamaged) {
+        changes.addRemovals(index, scanEntryKeys(transaction, index));
+      }
+      if (before == null || after == null || !collection.hasEqualFields(index, before, after)) {
+        addChange(changes, index, before, after);
+      }
+    }
+    if (after != null && !after.getAbsentNames().isEmpty()) {
+      RecordShape.visitValues(value, part -> checkNotRenamed(part, after.getAbsentNames()));
+    }
+    transaction.unwrap().runProtectedWrites(ObjectKind.PROTECTED, objectWrite);
     transaction.runOrDoom(
         () -> {
-          transaction.checkCurrent(definitions);
-          changes.forEach(change -> writeEntries(transaction, change));
-          if (member == null) {
-            byte[] key = StoredCollection.createMemberEntry(oid).key();
-            transaction.openMap(collection.getMembersHandle()).remove(key);
-          } else if (previous == null || previous.membership() == null) {
-            TreeEntry entry = StoredCollection.createMemberEntry(oid);
-            transaction.openMap(collection.getMembersHandle()).put(entry);
+          transaction.unwrap().checkCurrent(collection.oid);
+          changes.writeEntries();
+          if (data == null) {
+            collection.stored.getMemberMap().removeMember(transaction, oid);
+          } else if (previous == null || !previous.kind().isProtected()) {
+            collection.stored.getMemberMap().addMember(transaction, oid);
           }
           return true;
         });
   }
 
-  /**
-   * Like {@link #writeMember}, for a member whose record cannot be read. It scans every index for
-   * the member's entries.
-   */
-  void writeDamagedMember(
-      ObjectTransaction transaction,
-      long oid,
-      @Nullable Object value,
-      Consumer<Membership> objectWrite) {
-    Map<MapHandle, List<byte[]>> keysByIndex;
-    // Only a write of the member changes its entries, so the scan needs no read checks.
-    try (ObjectSnapshot separate = transaction.beginSeparateSnapshot()) {
-      keysByIndex = separate.readWithoutCacheAdmission(() -> scanEntryKeys(separate, oid));
+  private void addChange(
+      EntryChanges changes,
+      StoredIndex index,
+      @Nullable KeyEvaluator before,
+      @Nullable KeyEvaluator after) {
+    MemberEntries current = MemberEntries.computeEntries(index, oid, after);
+    MemberEntries replaced;
+    try {
+      replaced = MemberEntries.computeEntries(index, oid, before);
+    } catch (IllegalArgumentException | SchemaException _) {
+      // No index has entries of such a member. A build stops at it, until this write corrects it.
+      changes.addChange(index, MemberEntries.computeEntries(index, oid, null), current, true);
+      return;
     }
-    writeMember(
-        transaction,
-        oid,
-        null,
-        value,
-        membership -> {
-          objectWrite.accept(membership);
-          transaction.runOrDoom(
-              () -> {
-                keysByIndex.forEach(
-                    (handle, keys) -> keys.forEach(transaction.openMap(handle)::remove));
-                return true;
-              });
-        });
+    changes.addChange(index, replaced, current, isDamaged);
   }
 
-  private Map<MapHandle, List<byte[]>> scanEntryKeys(ObjectSnapshot snapshot, long oid) {
-    Map<MapHandle, List<byte[]>> keysByIndex = new HashMap<>();
-    for (StoredIndex stored : snapshot.get(definitions).indexes()) {
-      if (stored.state() != State.DROPPING) {
-        Index<T, ?, ?> index = declarations.getDeclaration(stored);
-        keysByIndex.put(
-            stored.getHandle(),
-            EntryStreams.streamCursor(
-                    snapshot.openMap(stored.getHandle()).openCursor(KeyInterval.ALL, false))
-                .filter(entry -> MemberEntries.readMemberOid(index, entry) == oid)
-                .map(TreeEntry::key)
-                .toList());
+  /** Only a write of the member changes its entries, so the scan needs no read checks. */
+  private List<byte[]> scanEntryKeys(ObjectTransaction transaction, StoredIndex index) {
+    try (ObjectSnapshot separate = transaction.beginSeparateSnapshot()) {
+      separate.unwrap().setCacheAdmission(false);
+      return EntryStreams.streamCursor(
+              separate.openMap(index.getHandle()).openCursor(KeyInterval.ALL, false))
+          .filter(entry -> MemberEntries.readMemberOid(index.getDefinition(), entry) == oid)
+          .map(TreeEntry::key)
+          .toList();
+    }
+  }
+
+  /** Without the open collection, the type of the replaced member is the only one known to fit. */
+  private void checkMemberType(ObjectDatabase database, Object value) {
+    IndexedCollection<?> opened = database.collectionByOid.get(collection.oid);
+    if (opened != null) {
+      var _ = opened.castMember(value);
+      return;
+    }
+    TypeIdentity type = TypeIdentity.getInstance(value.getClass());
+    if (previous == null
+        || !ObjectCodec.testHeader(
+            oid,
+            Objects.requireNonNull(previous.data()),
+            header -> type.streamNames().anyMatch(header.typeName()::equals))) {
+      throw new SchemaException(
+          "Object %s is a member of the collection %s, which may not accept a %s. Call openCollection first"
+              .formatted(oid, collection.stored.name(), value.getClass().getName()));
+    }
+  }
+
+  /** An index would take a field that is written under a new name for an absent one. */
+  private void checkNotRenamed(Object part, List<String> absentNames) {
+    if (!(part instanceof Record)) {
+      return;
+    }
+    for (RecordComponent component : RecordShape.getInstance(part.getClass()).components) {
+      FieldNames names = FieldNames.fromComponent(component);
+      if (!absentNames.contains(names.name())
+          && names.aliases().stream().anyMatch(absentNames::contains)) {
+        throw new SchemaException(
+            "An index of the collection %s reads the field %s only under a former name of %s. Build it again under a new index name, and drop the old one"
+                .formatted(collection.stored.name(), names.name(), names.aliases()));
       }
     }
-    return keysByIndex;
-  }
-
-  private void checkUnique(
-      ObjectTransaction transaction,
-      StoredCollection collection,
-      long oid,
-      Index<T, ?, ?> index,
-      Change change) {
-    change
-        .current()
-        .visitKeysNotIn(
-            change.previous(),
-            key -> {
-              TreeEntry existing = transaction.openMap(change.index().getHandle()).findEntry(key);
-              if (existing != null) {
-                if (MemberEntries.readMemberOid(index, existing) == oid) {
-                  return; // A damaged member keeps its key.
-                }
-                throw new UniqueViolationException(
-                    declarations.collectionName,
-                    index.name,
-                    index.keyCodec.decode(key),
-                    MemberEntries.readMemberOid(index, existing),
-                    oid);
-              }
-              if (collection.needsVerification(change.index())
-                  && !verifier.isCompleteExcept(transaction, collection, change.index(), oid)) {
-                throw new IncompleteIndexException(
-                    collection.name(), index.name, transaction.getSnapshotTid());
-              }
-            });
-  }
-
-  private static void writeEntries(ObjectTransaction transaction, Change change) {
-    MapWriter map = transaction.openMap(change.index().getHandle());
-    change.previous().visitKeysNotIn(change.current(), map::remove);
-    change.current().visitEntriesNotIn(change.previous(), map::put);
   }
 }

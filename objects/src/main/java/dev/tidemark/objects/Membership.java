@@ -1,52 +1,31 @@
 package dev.tidemark.objects;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.OptionalInt;
 import tools.jackson.core.JsonToken;
 
 /**
- * The part of an {@link ObjectHeader} that makes an object a member of an indexed collection, so
- * that every writer of the object finds its indexes.
+ * The part of an {@link ObjectHeader} that names the collection of a member, so that every writer
+ * finds its indexes. Whether the object is a member is decided by its kind in the store; see {@link
+ * CollectionVersion#hasMember}.
  *
  * <pre>
- * [collectionReference, indexId, checksum, indexId, checksum, ...]
+ * [collectionReference]
  * </pre>
- *
- * @param marks one for each index that holds the object's entries. An index that is being built
- *     lacks one until its build or a writer reaches the object
  */
-record Membership(long collectionOid, List<Mark> marks) {
-  /** The {@linkplain MemberEntries#getChecksum checksum} of the member's entries in one index. */
-  record Mark(int indexId, int checksum) {}
-
+record Membership(long collectionOid) {
   /** Reads the array that starts at the current token. */
   static Membership readMembership(Decoder decoder) {
     decoder.expectToken(JsonToken.START_ARRAY).nextToken();
-    long collectionOid = decoder.readReference();
-    List<Mark> marks = new ArrayList<>();
+    Membership membership = new Membership(decoder.readReference());
+    // Releases 0.2 and 0.3 appended a checksum for each index.
     while (decoder.advanceToElement()) {
-      marks.add(new Mark(decoder.parser.getIntValue(), decoder.parser.nextIntValue(0)));
+      decoder.expectToken(JsonToken.VALUE_NUMBER_INT);
     }
-    return new Membership(collectionOid, marks);
+    return membership;
   }
 
   void writeMembership(Encoder encoder) {
-    encoder.generator.writeStartArray(this, 1 + 2 * marks.size());
+    encoder.generator.writeStartArray(this, 1);
     encoder.writeReference(collectionOid);
-    for (Mark mark : marks) {
-      encoder.generator.writeNumber(mark.indexId());
-      encoder.generator.writeNumber(mark.checksum());
-    }
     encoder.generator.writeEndArray();
-  }
-
-  OptionalInt findChecksum(int indexId) {
-    for (Mark mark : marks) {
-      if (mark.indexId() == indexId) {
-        return OptionalInt.of(mark.checksum());
-      }
-    }
-    return OptionalInt.empty();
   }
 }

@@ -49,8 +49,10 @@ public final class ObjectDatabase {
   final ObjectCodec codec;
   final DecodedCache decodedCache;
 
-  /** The collections whose members this database can write. */
+  /** The open collections, which know the type of their members. */
   final Map<Long, IndexedCollection<?>> collectionByOid = new ConcurrentHashMap<>();
+
+  final Map<Long, CollectionVersion> collectionVersions = new ConcurrentHashMap<>();
 
   private final TidemarkClient client;
 
@@ -88,12 +90,8 @@ public final class ObjectDatabase {
 
   /**
    * Opens the collection that is the root {@code name}, after creating it with {@code indexes} if
-   * it is absent. From then on this database's transactions maintain those indexes in every write
-   * of a member. An index that an existing collection lacks is unused until {@link
+   * it is absent. An index that an existing collection lacks is unused until {@link
    * IndexedCollection#buildIndex}. Call it outside any transaction.
-   *
-   * <p>If version 0.2 stored one of {@code indexes}, the first call reads every member, and adds
-   * those that the index lacks.
    *
    * @throws SchemaException if {@code memberType} is not registered, or the collection has one of
    *     {@code indexes} with another definition
@@ -104,9 +102,9 @@ public final class ObjectDatabase {
       String name, Class<T> memberType, Index<T, ?, ?>... indexes) {
     var _ = codec.createFilter(memberType); // Throws unless it is registered.
     IndexedCollection<T> collection =
-        IndexedCollection.openOrCreate(this, name, memberType, List.of(indexes));
+        new IndexedCollection<>(this, name, memberType, List.of(indexes));
     collectionByOid.put(collection.definitions.oid(), collection);
-    collection.repairIndexes();
+
     return collection;
   }
 
@@ -181,7 +179,7 @@ public final class ObjectDatabase {
   /**
    * Stores the registered types in the objects and sorted collections that version 0.1 or 0.2 wrote
    * without them. Those types must be the ones that wrote the data, or compatible changes of them.
-   * Open every indexed collection first.
+   * Call {@link IndexedCollection#rebuildIndexes} on every collection first.
    *
    * <p>It reads every object, past the caches, and writes in short transactions beside other
    * writers. After an interruption, call it again: it rewrites only what remains.
@@ -197,8 +195,7 @@ public final class ObjectDatabase {
 
   /**
    * Returns a view that reads the data that needs {@link #migrateTypes} as the declared types,
-   * which it cannot check. It serves earlier snapshots, and values that the migration reported. It
-   * can write the members of the collections that are open now.
+   * which it cannot check. It serves earlier snapshots, and values that the migration reported.
    */
   public ObjectDatabase assumeDeclaredTypes() {
     ObjectDatabase view =

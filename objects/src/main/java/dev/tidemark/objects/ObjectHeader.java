@@ -1,6 +1,7 @@
 package dev.tidemark.objects;
 
-import dev.tidemark.protocol.TypedObjects;
+import dev.tidemark.client.ObjectVersion;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +36,9 @@ record ObjectHeader(
   private static final String BUILT_IN_PREFIX = "tidemark.";
   private static final int SELF_DESCRIBED_TAG = 55799;
 
+  /** That tag, and the start of an array of 3, 5 or 6 elements. */
+  private static final IntSet PREFIXES = IntSet.of(0xd9d9f783, 0xd9d9f785, 0xd9d9f786);
+
   /** Returns the header of a new object. The built-in types keep the bytes of the first format. */
   static ObjectHeader createHeader(Class<?> type) {
     String name = TypeIdentity.getInstance(type).name;
@@ -45,11 +49,19 @@ record ObjectHeader(
   }
 
   static boolean isTypedObject(byte[] data) {
-    return TypedObjects.isTypedObject(ByteBuffer.wrap(data));
+    return data.length > Integer.BYTES && PREFIXES.contains(ByteBuffer.wrap(data).getInt());
   }
 
-  static boolean isMember(byte[] data) {
-    return TypedObjects.isMember(ByteBuffer.wrap(data));
+  /** Returns the membership in the header of {@code object}, which may hold any bytes, or null. */
+  static @Nullable Membership findMembership(ObjectVersion object) {
+    ObjectHeader header = findHeader(object);
+    return header == null ? null : header.membership;
+  }
+
+  /** Returns whether {@code object} holds the definitions of an indexed collection. */
+  static boolean isCollection(ObjectVersion object) {
+    ObjectHeader header = findHeader(object);
+    return header != null && header.typeName.equals(StoredCollection.TYPE_NAME);
   }
 
   /** Reads from the object's first token, and stops at the first token of its fields. */
@@ -96,6 +108,20 @@ record ObjectHeader(
     }
     if (membership != null) {
       membership.writeMembership(encoder);
+    }
+  }
+
+  private static @Nullable ObjectHeader findHeader(ObjectVersion object) {
+    byte[] data = object.data();
+    try {
+      return data == null || !isTypedObject(data)
+          ? null
+          : (ObjectHeader)
+              Decoder.decode(
+                      data, new ValueSource(object.oid(), _ -> null), ObjectHeader::readHeader)
+                  .value();
+    } catch (SchemaException _) {
+      return null; // An application's own bytes may have the same prefix.
     }
   }
 

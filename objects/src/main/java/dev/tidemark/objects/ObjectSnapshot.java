@@ -7,6 +7,7 @@ import dev.tidemark.client.ObjectNotFoundException;
 import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.protocol.Limits;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -26,9 +27,14 @@ import org.jspecify.annotations.Nullable;
  * throw {@link IllegalStateException} and make it unusable.
  */
 public sealed class ObjectSnapshot implements AutoCloseable permits ObjectTransaction {
-  /** The object at OID 0. */
+  /**
+   * The object at OID 0.
+   *
+   * @param collections the definitions of every protected collection, also after its name is gone
+   */
   @StoredType(name = "tidemark.Roots")
-  record Roots(Map<String, Ref<?>> entries) {}
+  record Roots(
+      Map<String, Ref<?>> entries, @StoredField(defaultToEmpty = true) Set<Ref<?>> collections) {}
 
   static final Ref<Roots> ROOTS = new Ref<>(TidemarkClient.ROOT_OID);
 
@@ -91,6 +97,22 @@ public sealed class ObjectSnapshot implements AutoCloseable permits ObjectTransa
   public <T> Optional<T> find(Ref<T> reference) {
     Decoded decoded = findDecoded(reference.oid());
     return decoded == null ? Optional.empty() : Optional.of((T) decoded.value());
+  }
+
+  /**
+   * Returns a reference to the object {@code oid}, or empty if that is absent or is no {@code
+   * type}. Use it for an OID from outside the database: nothing checks the type argument of a
+   * {@code new Ref}.
+   *
+   * @throws SchemaException if {@code type} is not registered
+   */
+  public <T> Optional<Ref<T>> findReference(long oid, Class<T> type) {
+    TypeFilter filter = database.codec.createFilter(type);
+    ObjectVersion version = findVersion(oid);
+    byte[] data = version == null ? null : version.data();
+    return data != null && ObjectCodec.testHeader(oid, data, filter::isSelected)
+        ? Optional.of(new Ref<>(oid))
+        : Optional.empty();
   }
 
   /** Returns the objects in the order of {@code references}. All misses share one round trip. */
@@ -187,6 +209,15 @@ public sealed class ObjectSnapshot implements AutoCloseable permits ObjectTransa
 
   Map<String, Ref<?>> getRoots() {
     return find(ROOTS).map(Roots::entries).orElse(Map.of());
+  }
+
+  Set<Ref<?>> getCollections() {
+    return find(ROOTS).map(Roots::collections).orElse(Set.of());
+  }
+
+  /** Returns null for a number that cannot be the OID of an application's object. */
+  @Nullable ObjectVersion findVersion(long oid) {
+    return oid < 0 || oid >= Limits.END_CLIENT_OID ? null : transaction.loadVersion(oid);
   }
 
   Decoded getDecoded(long oid) {

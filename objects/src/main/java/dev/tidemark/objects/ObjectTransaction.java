@@ -2,15 +2,20 @@ package dev.tidemark.objects;
 
 import dev.tidemark.client.MapHandle;
 import dev.tidemark.client.MapWriter;
+import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.References;
 import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.ObjectKind;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -25,17 +30,17 @@ import org.jspecify.annotations.Nullable;
 public final class ObjectTransaction extends ObjectSnapshot {
   final FieldLossCheck fieldLossCheck;
   private final Transaction transaction;
-  private final TypedWriteGuard guard;
+
   private final LongOpenHashSet allocatedOids = new LongOpenHashSet(0);
   private boolean allocationCheckScheduled;
   private int writeCount;
-  private long writtenObjectBytes;
 
   ObjectTransaction(ObjectDatabase database, Transaction transaction) {
     super(database, transaction);
     this.transaction = transaction;
-    guard = TypedWriteGuard.getOrCreateGuard(database, transaction);
-    fieldLossCheck = guard.fieldLossCheck;
+    fieldLossCheck =
+        transaction.getOrCreateAttachment(
+            FieldLossCheck.class, () -> new FieldLossCheck(database, transaction));
   }
 
   @Override
@@ -55,7 +60,7 @@ public final class ObjectTransaction extends ObjectSnapshot {
   public <T> Ref<T> create(T value) {
     try (var _ = enterCall()) {
       long oid = transaction.allocateOids(1);
-      createAt(oid, value, null);
+      createAt(oid, value, ObjectWriter.PLAIN);
       return new Ref<>(oid);
     }
   }
@@ -83,14 +88,14 @@ public final class ObjectTransaction extends ObjectSnapshot {
    *
    * @throws ObjectNotFoundException if the object neither exists nor was allocated here
    * @throws SchemaException if {@code value} would not read back equal, such a field could be lost,
-   *     the object has a type that shares no sealed interface with {@code value}, or it is a member
-   *     of an index that this code version cannot maintain
+   *     the object has a type that shares no sealed interface with {@code value}, or an index
+   *     cannot read {@code value}
    */
   public <T> ObjectTransaction set(Ref<T> reference, T value) {
     try (var _ = enterCall()) {
       long oid = reference.oid();
       if (allocatedOids.contains(oid)) {
-        createAt(oid, value, null);
+        createAt(oid, value, ObjectWriter.PLAIN);
         allocatedOids.remove(oid);
         return this;
       }
@@ -117,7 +122,8 @@ public final class ObjectTransaction extends ObjectSnapshot {
 
   /**
    * Deletes an object and its index entries, but neither the objects that it refers to nor other
-   * references to it. It loads the object, to find its indexes.
+   * references to it. It loads the object, to find its indexes. A damaged object can be deleted
+   * too. Deleting the root of a collection makes its members ordinary objects.
    */
   public ObjectTransaction delete(Ref<?> reference) {
     try (var _ = enterCall()) {
@@ -127,34 +133,27 @@ public final class ObjectTransaction extends ObjectSnapshot {
       }
       long oid = reference.oid();
       Decoded cached = findCached(oid);
-      byte[] data;
+      ObjectVersion previous;
       try {
-        data = cached == null ? transaction.loadVersion(oid).data() : null;
+        previous = transaction.loadVersion(oid);
       } catch (RefusedException refusal) {
-        getWriterOfDamagedMember(oid, refusal)
-            .writeDamagedMember(
-                this, oid, null, _ -> guard.runTypedWrite(() -> transaction.delete(oid)));
-        writeCount++;
+        deleteAt(
+            oid,
+            Objects.requireNonNullElse(
+                findWriterOfDamaged(oid, refusal), ObjectWriter.UNPROTECTING));
         return this;
       }
-      // Only a member must be decodable. The type of any other object may be unknown.
-      Decoded stored =
-          data != null && ObjectHeader.isMember(data)
-              ? database.codec.decodeObject(oid, data)
-              : cached;
-      if (stored == null || stored.membership() == null) {
-        guard.runTypedWrite(() -> transaction.delete(oid));
-      } else {
-        getWriter(stored)
-            .writeMember(
-                this, oid, stored, null, _ -> guard.runTypedWrite(() -> transaction.delete(oid)));
-      }
-      if (stored != null) {
-        fieldLossCheck.recordRemoval(stored);
+      deleteAt(
+          oid,
+          ObjectHeader.isCollection(previous)
+              ? ObjectWriter.UNPROTECTING
+              : MemberWriter.createForObject(this, previous));
+      byte[] data = previous.data();
+      if (cached != null) {
+        fieldLossCheck.recordRemoval(cached);
       } else if (data != null) {
         fieldLossCheck.recordUnreadRemoval(() -> database.codec.decodeObject(oid, data));
       }
-      writeCount++;
       return this;
     }
   }
@@ -185,7 +184,7 @@ public final class ObjectTransaction extends ObjectSnapshot {
     try (var _ = enterCall()) {
       Map<String, Ref<?>> roots = new TreeMap<>(getRoots());
       roots.put(name, reference);
-      storeRoots(roots);
+      storeRoots(new Roots(roots, getCollections()));
       return this;
     }
   }
@@ -195,7 +194,7 @@ public final class ObjectTransaction extends ObjectSnapshot {
     try (var _ = enterCall()) {
       Map<String, Ref<?>> roots = new TreeMap<>(getRoots());
       if (roots.remove(name) != null) {
-        storeRoots(roots);
+        storeRoots(new Roots(roots, getCollections()));
       }
       return this;
     }
@@ -229,39 +228,47 @@ public final class ObjectTransaction extends ObjectSnapshot {
     }
   }
 
-  long getWrittenObjectBytes() {
-    return writtenObjectBytes;
-  }
-
   void replaceObject(long oid, Decoded previous, Object value) {
-    if (previous.membership() == null) {
-      storeAt(oid, value, previous, null);
-    } else {
-      getWriter(previous)
-          .writeMember(
-              this,
-              oid,
-              previous,
-              Objects.requireNonNull(value, "value"),
-              membership -> storeAt(oid, value, previous, membership));
-    }
+    ObjectWriter writer =
+        previous.membership() == null
+            ? ObjectWriter.PLAIN
+            : MemberWriter.createForObject(this, transaction.loadVersion(oid));
+    storeAt(oid, Objects.requireNonNull(value, "value"), previous, writer);
   }
 
-  void createAt(long oid, Object value, @Nullable Membership membership) {
-    Encoded encoded = database.codec.encodeObject(value, null, membership, fieldLossCheck);
-    writtenObjectBytes += encoded.data().length;
-    guard.runTypedWrite(
-        () -> transaction.create(oid, encoded.data(), References.of(encoded.referencedOids())));
+  void createAt(long oid, Object value, ObjectWriter writer) {
+    Encoded encoded =
+        database.codec.encodeObject(value, null, writer.getMembership(), fieldLossCheck);
+    References references = References.of(encoded.referencedOids());
+    writer.runWrite(
+        this, value, encoded.data(), () -> transaction.create(oid, encoded.data(), references));
     writeCount++;
   }
 
-  void storeAt(
-      long oid, Object value, @Nullable Decoded previous, @Nullable Membership membership) {
-    Encoded encoded = database.codec.encodeObject(value, previous, membership, fieldLossCheck);
-    writtenObjectBytes += encoded.data().length;
-    guard.runTypedWrite(
-        () -> transaction.store(oid, encoded.data(), References.of(encoded.referencedOids())));
+  void storeAt(long oid, Object value, @Nullable Decoded previous, ObjectWriter writer) {
+    Encoded encoded =
+        database.codec.encodeObject(value, previous, writer.getMembership(), fieldLossCheck);
+    References references = References.of(encoded.referencedOids());
+    writer.runWrite(
+        this, value, encoded.data(), () -> transaction.store(oid, encoded.data(), references));
     writeCount++;
+  }
+
+  void deleteAt(long oid, ObjectWriter writer) {
+    writer.runWrite(this, null, null, () -> transaction.delete(oid));
+    writeCount++;
+  }
+
+  /** Lets {@code write} change an index or a map of members. */
+  void writeProtectedMap(MapHandle handle, Consumer<MapWriter> write) {
+    transaction.runProtectedWrites(ObjectKind.PROTECTED, () -> write.accept(openMap(handle)));
+  }
+
+  /** Lists {@code definitions} in object 0, where the write of a damaged member finds it. */
+  void registerCollection(Ref<?> definitions) {
+    Set<Ref<?>> collections = new LinkedHashSet<>(getCollections());
+    collections.add(definitions);
+    storeRoots(new Roots(getRoots(), collections));
   }
 
   /** Runs a multi-object change, and makes the commit fail if the change throws. */
@@ -274,19 +281,11 @@ public final class ObjectTransaction extends ObjectSnapshot {
     }
   }
 
-  private MemberWriter<?> getWriter(Decoded member) {
-    long collectionOid = Objects.requireNonNull(member.membership()).collectionOid();
-    IndexedCollection<?> collection = database.collectionByOid.get(collectionOid);
-    if (collection == null) {
-      throw new SchemaException(
-          "The object is a member of the collection %s, whose indexes this ObjectDatabase cannot maintain. Call openCollection first"
-              .formatted(get(new Ref<StoredCollection>(collectionOid)).name()));
-    }
-    return collection.writer;
-  }
-
   private void replaceDamagedMember(long oid, Object value, RefusedException loadRefusal) {
-    MemberWriter<?> writer = getWriterOfDamagedMember(oid, loadRefusal);
+    ObjectWriter writer = findWriterOfDamaged(oid, loadRefusal);
+    if (writer == null) {
+      throw loadRefusal;
+    }
     UnknownFields fields = UnknownFields.find(value);
     if (fields == null || !fields.isCleared()) {
       throw new RefusedException(
@@ -294,26 +293,21 @@ public final class ObjectTransaction extends ObjectSnapshot {
           "%s. If no server has object %s intact, replace it with UnknownFields.clearFields(value)"
               .formatted(loadRefusal.getMessage(), oid));
     }
-    writer.writeDamagedMember(
-        this, oid, value, membership -> storeAt(oid, value, null, membership));
+    storeAt(oid, value, null, writer);
   }
 
-  /** Throws {@code loadRefusal} unless {@code oid} is a damaged member of an open collection. */
-  private MemberWriter<?> getWriterOfDamagedMember(long oid, RefusedException loadRefusal) {
-    if (loadRefusal.getCode() == ErrorCode.DAMAGED_RECORD) {
-      byte[] key = StoredCollection.createMemberEntry(oid).key();
-      for (IndexedCollection<?> collection : database.collectionByOid.values()) {
-        Optional<StoredCollection> stored = find(collection.definitions);
-        if (stored.isPresent() && openMap(stored.get().getMembersHandle()).findEntry(key) != null) {
-          return collection.writer;
-        }
-      }
+  /**
+   * Returns null unless {@code oid} is a member. Throws {@code loadRefusal} unless it is damaged.
+   */
+  private @Nullable ObjectWriter findWriterOfDamaged(long oid, RefusedException loadRefusal) {
+    if (loadRefusal.getCode() != ErrorCode.DAMAGED_RECORD || oid == ROOTS.oid()) {
+      throw loadRefusal;
     }
-    throw loadRefusal;
+    return MemberWriter.findForDamagedObject(this, oid);
   }
 
-  private void storeRoots(Map<String, Ref<?>> roots) {
-    storeAt(ROOTS.oid(), new Roots(roots), findDecoded(ROOTS.oid()), null);
+  private void storeRoots(Roots roots) {
+    storeAt(ROOTS.oid(), roots, findDecoded(ROOTS.oid()), ObjectWriter.PLAIN);
   }
 
   private void checkAllocations() {

@@ -7,7 +7,6 @@ import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.protocol.ErrorCode;
-import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.testkit.EmbeddedServer;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -15,8 +14,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,13 +28,14 @@ class DamagedMemberTest {
   record Post(String slug, String title) {}
 
   private static final String MARKER = "q7x2k9w4z1v8";
+  private static final String DEFINITIONS_MARKER = "j3m8r5t0y6b2";
   private static final Post INTACT_POST = new Post("gale", "old wind");
   private static final Index<Post, String, String> BY_SLUG =
       Index.declareUnique("bySlug", Post.class, String.class, Post::slug)
           .including(String.class, post -> post.title().substring(0, 3));
   private static final Index<Post, String, Void> BY_INITIAL =
       Index.declareMultiValued(
-          "byInitial",
+          "byInitial-" + DEFINITIONS_MARKER,
           Post.class,
           String.class,
           post -> Stream.of(post.title().split(" ")).map(word -> word.substring(0, 1)).toList());
@@ -58,10 +60,7 @@ class DamagedMemberTest {
     damageRecords(MARKER);
     openDatabase();
     for (Ref<Post> reference : List.of(member, nonMember)) {
-      assertThatThrownBy(() -> database.read(tx -> tx.get(reference)))
-          .isInstanceOfSatisfying(
-              RefusedException.class,
-              refusal -> assertThat(refusal.getCode()).isEqualTo(ErrorCode.DAMAGED_RECORD));
+      assertDamagedRecord(() -> database.read(tx -> tx.get(reference)));
     }
   }
 
@@ -83,7 +82,7 @@ class DamagedMemberTest {
         write.accept(transaction);
         assertThatThrownBy(transaction::commit)
             .isInstanceOf(RefusedException.class)
-            .hasMessageContaining("indexed collection " + posts.definitions.oid());
+            .hasMessageContaining("indexed collection");
       }
     }
     client.run(tx -> tx.store(nonMember.oid(), new byte[1]));
@@ -121,67 +120,60 @@ class DamagedMemberTest {
   }
 
   @Test
-  void damagedDefinitionsMustBeReplacedBeforeTheMember() throws IOException {
-    long definitionsOid = posts.definitions.oid();
-    byte[] definitionsData = client.read(tx -> tx.load(definitionsOid));
-    client.run(tx -> tx.store(nonMember.oid(), new byte[1]));
-    damageRecords("byInitial");
+  void damagedDefinitionsMustBeDeletedBeforeTheMember() throws IOException {
+    damageRecords(DEFINITIONS_MARKER);
     startServer();
+    database = ObjectDatabase.open(client, Post.class);
 
-    assertThatThrownBy(() -> client.run(tx -> tx.delete(member.oid())))
-        .isInstanceOf(RefusedException.class)
-        .hasMessageContaining("named root " + definitionsOid);
-    client.run(tx -> tx.store(definitionsOid, definitionsData));
-    closeDatabase();
-    openDatabase();
-    database.run(tx -> tx.delete(member));
-    try (ObjectSnapshot snapshot = database.beginLatest()) {
-      assertThat(posts.checkIndexes(snapshot)).isEqualTo(new IndexReport(1, 3, List.of()));
-    }
+    assertDamagedRecord(() -> database.run(tx -> tx.delete(member)));
+    database.run(tx -> tx.delete(posts.definitions).removeRoot("posts"));
+    database.run(tx -> tx.delete(member).delete(nonMember));
+    assertThat(database.<Boolean>read(tx -> tx.find(member).isEmpty())).isTrue();
   }
 
   @Test
-  void oneCommitReplacesSeveralDamagedNamedRoots() throws IOException {
-    damageRecords("byInitial");
-    startServer();
-
-    client.run(tx -> tx.store(nonMember.oid(), new byte[1]).delete(posts.definitions.oid()));
-    client.run(tx -> tx.delete(member.oid()));
-    assertThat(client.<byte[]>read(tx -> tx.load(nonMember.oid()))).hasSize(1);
-  }
-
-  @Test
-  @ExpectedFailure(bug = 160, message = "the entries of a collection without a name")
-  void byteLevelDeleteLeavesNoEntryInACollectionWithoutAName() {
+  void deleteLeavesNoEntryInACollectionWithoutAName() {
     database.run(tx -> tx.removeRoot("posts").removeRoot("note"));
-    long memberCount = 1;
-    try {
-      client.run(tx -> tx.delete(member.oid()));
-    } catch (RefusedException _) {
-      memberCount = 2;
-    }
-    try (ObjectSnapshot snapshot = database.beginLatest()) {
-      assertThat(posts.select(snapshot, BY_SLUG).countEntries())
-          .as("the entries of a collection without a name")
-          .isEqualTo(memberCount);
-    }
+    assertThatThrownBy(() -> client.run(tx -> tx.delete(member.oid())))
+        .hasMessageContaining("indexed collection");
+    assertThat(countEntries()).isEqualTo(2);
+    ObjectDatabase.open(client).run(tx -> tx.delete(member));
+    assertThat(countEntries()).isEqualTo(1);
   }
 
   @Test
-  @ExpectedFailure(bug = 160, message = "the entries after an unchecked delete")
-  void entryThatAnUncheckedDeleteLeftIsNotCounted() {
-    // An import that writes the definitions is unchecked, as every commit of version 0.2 was.
+  void commitThatAllowsDanglingReferencesCannotDeleteTheMember() {
     long definitionsOid = posts.definitions.oid();
-    client.run(
-        tx ->
-            tx.allowDanglingReferences()
-                .store(definitionsOid, tx.load(definitionsOid))
-                .delete(member.oid()));
-    try (ObjectSnapshot snapshot = database.beginLatest()) {
-      assertThat(posts.select(snapshot, BY_SLUG).countEntries())
-          .as("the entries after an unchecked delete")
-          .isEqualTo(1);
-    }
+    assertThatThrownBy(
+            () ->
+                client.run(
+                    tx ->
+                        tx.allowDanglingReferences()
+                            .store(definitionsOid, tx.load(definitionsOid))
+                            .delete(member.oid())))
+        .hasMessageContaining("indexed collection");
+    assertThat(countEntries()).isEqualTo(2);
+  }
+
+  @Test
+  void rebuildStopsAtTheMemberUntilItIsReplaced() {
+    assertDamagedRecord(
+        () -> CollectionAdmin.open(client, "posts").rebuildIndexes(Set.of("bySlug")));
+    assertThatThrownBy(this::countEntries).isInstanceOf(IncompleteIndexException.class);
+    database.run(tx -> tx.set(member, UnknownFields.clearFields(new Post("tide", "new"))));
+    posts.rebuildIndexes();
+    assertThat(database.read(posts::checkIndexes)).isEqualTo(new IndexReport(2, 5, List.of()));
+  }
+
+  private long countEntries() {
+    return database.read(snapshot -> posts.select(snapshot, BY_SLUG).countEntries());
+  }
+
+  private static void assertDamagedRecord(ThrowingCallable call) {
+    assertThatThrownBy(call)
+        .isInstanceOfSatisfying(
+            RefusedException.class,
+            refusal -> assertThat(refusal.getCode()).isEqualTo(ErrorCode.DAMAGED_RECORD));
   }
 
   /** Stops the server, and overwrites each occurrence of {@code text} in its first segment. */

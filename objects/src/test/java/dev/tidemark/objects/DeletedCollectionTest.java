@@ -20,15 +20,17 @@ class DeletedCollectionTest {
   private final long replacedOid = members.getLast().oid();
 
   @Test
-  void serversAcceptByteLevelWritesOfFormerMembers() {
-    database.getClient().run(tx -> tx.delete(deletedOid).store(replacedOid, REPLACEMENT_DATA));
+  void typedWriteMakesAFormerMemberAPlainObject() {
+    database.run(tx -> tx.delete(members.getFirst()).set(members.getLast(), new User("c")));
+    database.getClient().run(tx -> tx.store(replacedOid, REPLACEMENT_DATA));
     assertWritesSaved();
   }
 
   @Test
-  void typedTransactionAcceptsByteLevelWritesOfFormerMembers() {
-    database.run(tx -> tx.unwrap().delete(deletedOid).store(replacedOid, REPLACEMENT_DATA));
-    assertWritesSaved();
+  void formerMemberCanJoinAnotherCollection() {
+    IndexedCollection<User> others = database.openCollection("others", User.class);
+    database.run(tx -> others.add(tx, members.getFirst()));
+    assertThat(database.read(others::checkIndexes)).isEqualTo(new IndexReport(1, 0, List.of()));
   }
 
   private List<Ref<User>> createMembersOfDeletedCollection() {

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
- * Interleaves the transactions of four code versions with the steps of builds and drops, in an
+ * Interleaves the transactions of three code versions with the steps of builds and drops, in an
  * order that a seed decides, and compares queries with a map of the members. For more seeds, set
  * the property {@code tidemark.indexes.seeds}.
  */
@@ -45,15 +45,11 @@ class IndexModelTest {
   private static final Index<Note, String, Void> BY_WORD =
       Index.declareMultiValued("byWord", Note.class, String.class, Note::words)
           .orderedBy(int.class, Note::time);
-  private static final Index<Note, String, Void> CHANGED_BY_WORD =
-      Index.declareMultiValued("byWord", Note.class, String.class, Note::words)
-          .orderedBy(int.class, note -> note.time() + 1);
 
   private enum Event {
     COMMIT,
     CONFLICT,
     UNIQUE_VIOLATION,
-    REFUSED_WRITE,
     WRITE_DURING_BUILD,
     WORD_QUERY,
     DROP
@@ -95,7 +91,8 @@ class IndexModelTest {
     private final String name = UUID.randomUUID().toString();
     private final CodeVersion older = openVersion(BY_CODE, BY_GROUP);
     private final CodeVersion current = openVersion(BY_CODE, BY_GROUP, BY_WORD);
-    private final CodeVersion changed = openVersion(BY_CODE, BY_GROUP, CHANGED_BY_WORD);
+
+    private final IndexBatches batches = new IndexBatches(current.notes().definitions.oid());
     private final ObjectDatabase plain = ObjectDatabase.open(client, Note.class);
     private final Map<Ref<Note>, Note> committed = new TreeMap<>();
     private final List<OpenTransaction> openTransactions = new ArrayList<>();
@@ -146,30 +143,30 @@ class IndexModelTest {
     private void beginLifecycleStep() {
       ObjectTransaction tx = current.database().begin();
       openTransactions.add(new OpenTransaction(tx, Map.of()));
-      IndexLifecycle lifecycle = current.notes().lifecycle;
+      IndexLifecycle lifecycle = current.notes().admin.openLifecycle(tx);
       StoredIndex stored = findWordIndex(tx);
-      if (stored == null) {
-        lifecycle.startBuild(tx, BY_WORD);
-      } else if (stored.state() == State.DROPPING) {
-        lifecycle.dropBatch(tx, stored);
+      StoredIndex last = tx.get(current.notes().definitions).indexes().getLast();
+      if (last.state() == State.DROPPING) {
+        batches.dropBatch(tx, last);
         events.add(Event.DROP);
+      } else if (stored == null) {
+        lifecycle.startBuild(BY_WORD);
       } else if (random.nextInt(stored.state() == State.COMPLETE ? 3 : 30) == 0) {
-        lifecycle.startDrop(tx, stored.name());
+        lifecycle.startDrop(stored.name());
       } else {
-        lifecycle.buildBatch(tx, stored);
+        batches.buildBatch(tx, _ -> true);
       }
     }
 
     private void beginWriter() {
       CodeVersion version =
-          List.of(current, current, current, older, changed, new CodeVersion(plain, null))
-              .get(random.nextInt(6));
+          List.of(current, current, current, older, new CodeVersion(plain, null))
+              .get(random.nextInt(5));
       ObjectTransaction tx = version.database().wrap(beginTransaction());
       OpenTransaction open = new OpenTransaction(tx, new TreeMap<>());
       openTransactions.add(open);
       StoredIndex stored = findWordIndex(tx);
-      boolean isMaintained = stored != null && stored.state() != State.DROPPING;
-      boolean isRefused = version.notes() == null || (isMaintained && !version.equals(current));
+
       Map<Ref<Note>, Note> visible = new TreeMap<>(committed);
       for (int count = 1 + random.nextInt(3); count > 0; count--) {
         List<Ref<Note>> references = List.copyOf(visible.keySet());
@@ -194,19 +191,15 @@ class IndexModelTest {
           } else {
             tx.set(target, note);
           }
-        } catch (SchemaException e) {
-          assertThat(isRefused).as("seed %s: %s", seed, e).isTrue();
-          events.add(Event.REFUSED_WRITE);
-          continue;
         } catch (UniqueViolationException e) {
           assertThat(isDuplicate).as("seed %s: %s", seed, e).isTrue();
           events.add(Event.UNIQUE_VIOLATION);
           continue;
         }
-        assertThat(isRefused || isDuplicate).as("seed %s: an invalid write", seed).isFalse();
+        assertThat(isDuplicate).as("seed %s: an invalid write", seed).isFalse();
         open.writes().put(written, note);
         visible.compute(written, (_, _) -> note);
-        if (isMaintained && stored.state() == State.BUILDING) {
+        if (stored != null && stored.state() == State.BUILDING) {
           events.add(Event.WRITE_DURING_BUILD);
         }
       }
@@ -248,22 +241,12 @@ class IndexModelTest {
                   (proxy, method, arguments) -> {
                     try {
                       return method.getName().equals("checkCurrent")
-                          ? checkLatestVersion(transaction, (Long) arguments[0])
+                          ? proxy
                           : method.invoke(transaction, arguments);
                     } catch (InvocationTargetException e) {
                       throw e.getCause();
                     }
                   });
-    }
-
-    /** Adds a check that never conflicts. Servers refuse a member's write without any check. */
-    private Transaction checkLatestVersion(Transaction transaction, long oid) {
-      return transaction.beforeCommit(
-          () -> {
-            try (Transaction latest = client.beginLatest()) {
-              transaction.checkCurrent(oid, latest.loadVersion(oid).startTid());
-            }
-          });
     }
 
     private void commitTransaction(OpenTransaction open) {

@@ -11,7 +11,6 @@ import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.objects.StoredCollection.StoredIndex;
-import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.tree.TreeEntry;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -19,13 +18,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class IndexedCollectionTest {
   @StoredType(name = "Post")
@@ -37,13 +33,6 @@ class IndexedCollectionTest {
 
   @StoredType(name = "Post")
   record RatedPost(String slug, String section, int day, String title, String body, int stars) {}
-
-  @StoredType(name = "Post")
-  record IdentifiedPost(String slug, @StoredField(defaultToEmpty = true) UUID id) {
-    IdentifiedPost {
-      id = id == null ? UUID.randomUUID() : id;
-    }
-  }
 
   record SectionDay(String section, int day) {}
 
@@ -222,33 +211,31 @@ class IndexedCollectionTest {
     try (ObjectTransaction reader = database.begin()) {
       posts.select(reader, BY_SECTION).equalTo("news").checkCurrent(reader);
       reader.create(createPost(0));
-      database.run(tx -> posts.lifecycle.startDrop(tx, BY_SECTION.getName()));
+      database.run(tx -> posts.admin.openLifecycle(tx).startDrop(BY_SECTION.getName()));
       database.run(tx -> posts.insert(tx, new Post("s", "news", 1, "t", "a")));
       assertThatThrownBy(reader::commit).isInstanceOf(ConflictException.class);
     }
   }
 
   @Test
-  void codeWithoutAnIndexReadsButCannotWrite() {
-    Ref<Post> post = insertPosts(1).getFirst();
+  void codeWithoutADeclarationMaintainsEveryIndex() {
+    List<Ref<Post>> references = insertPosts(2);
     ObjectDatabase other = SERVER.openDatabase(Post.class);
-    assertWritesRefused(other, post, "openCollection");
-    IndexedCollection<Post> partial = other.openCollection(name, Post.class, BY_SLUG, BY_SECTION);
-    assertWritesRefused(other, post, "byWord");
-    assertThatThrownBy(() -> other.run(tx -> partial.insert(tx, createPost(1))))
-        .isInstanceOf(SchemaException.class);
-    other.read(
-        snapshot -> {
-          assertThat(partial.find(snapshot, BY_SLUG, "s0")).isPresent();
-        });
+    other.run(tx -> tx.update(references.getFirst(), old -> old.withBody("changed")));
+    SERVER.openDatabase().run(tx -> tx.delete(references.getLast()));
+    IndexedCollection<Post> partial = other.openCollection(name, Post.class);
+    other.run(tx -> partial.insert(tx, createPost(2)));
+    assertThatThrownBy(() -> other.run(tx -> partial.insert(tx, createPost(0))))
+        .isInstanceOf(UniqueViolationException.class);
+    TestDatabase.catchUp(database);
+    assertIndexesMatch(posts, 2, 8);
     assertThat(partial.dropIndex("byWord")).isTrue();
     assertThat(partial.dropIndex("byWord")).isFalse();
-    other.run(tx -> tx.update(post, old -> old.withBody("changed")));
     TestDatabase.catchUp(database);
     assertThatThrownBy(() -> database.read(snapshot -> posts.select(snapshot, BY_WORD)))
         .isInstanceOf(IncompleteIndexException.class);
     posts.buildIndex(BY_WORD);
-    assertIndexesMatch(posts, 1, 3);
+    assertIndexesMatch(posts, 2, 8);
   }
 
   @Test
@@ -257,99 +244,79 @@ class IndexedCollectionTest {
     var upperCase =
         Index.declareUnique(
             "bySlug", Post.class, String.class, post -> post.slug().toUpperCase(Locale.ROOT));
-    var early = other.openCollection(name, Post.class, upperCase, BY_SECTION, BY_WORD);
-    Ref<Post> post = insertPosts(1).getFirst();
-    TestDatabase.catchUp(other);
-    assertWritesRefused(other, post, "bySlug");
-    assertThatThrownBy(() -> other.run(tx -> early.insert(tx, createPost(1))))
-        .isInstanceOf(SchemaException.class);
-    assertThatThrownBy(() -> other.read(snapshot -> early.find(snapshot, upperCase, "S0")))
-        .isInstanceOf(SchemaException.class);
     assertThatThrownBy(() -> other.openCollection(name, Post.class, upperCase))
-        .hasMessageContaining("another code version declares it differently");
-    var nonUnique = Index.declareNonUnique("bySlug", Post.class, String.class, Post::slug);
-    assertThatThrownBy(() -> other.openCollection(name, Post.class, nonUnique))
-        .hasMessageContaining("stored as UNIQUE(string), but declared as NON_UNIQUE(string)");
-  }
-
-  @Test
-  void differenceOutsideTheSampleRefusesTheWriteOfThatMember() {
-    Ref<Post> post = insertPosts(40).getLast();
-    ObjectDatabase other = SERVER.openDatabase(Post.class);
-    var skipsOne =
-        Index.declareUnique(
-            "bySlug", Post.class, String.class, value -> value.day() == 39 ? null : value.slug());
-    other.openCollection(name, Post.class, skipsOne, BY_SECTION, BY_WORD);
-    assertWritesRefused(other, post, "bySlug");
-  }
-
-  @Test
-  void queryRefusesAMemberThatLacksTheKeyOfItsEntry() {
-    insertPosts(20);
-    ObjectDatabase other = SERVER.openDatabase(Post.class);
-    var lowerCaseSlug =
-        Index.declareUnique(
-            "bySlug", Post.class, String.class, post -> post.slug().toLowerCase(Locale.ROOT));
+        .isInstanceOf(SchemaException.class)
+        .hasMessageContaining(
+            "stored as UNIQUE(string: slug), but declared as UNIQUE(string: upper_case[16](slug))");
     var absoluteDay =
-        Index.declareMultiValued(
-                "byWord", Post.class, String.class, post -> List.of(post.body().split(" ")))
-            .orderedBy(int.class, post -> Math.abs(post.day()));
-    var changed = other.openCollection(name, Post.class, lowerCaseSlug, BY_SECTION, absoluteDay);
-    Ref<Post> post = other.run(tx -> changed.insert(tx, new Post("Tide", "news", -7, "t", "all")));
-    try (ObjectSnapshot snapshot = database.beginLatest()) {
-      for (Supplier<?> query :
-          List.<Supplier<?>>of(
-              () -> posts.find(snapshot, BY_SLUG, "tide"),
-              () -> posts.select(snapshot, BY_SLUG).startingWith("t").listValues(),
-              () -> posts.select(snapshot, BY_WORD).equalTo("all").listMembers())) {
-        assertThatThrownBy(query::get)
-            .isInstanceOf(SchemaException.class)
-            .hasMessageContaining("object " + post.oid());
-      }
-      assertThat(posts.find(snapshot, BY_SLUG, "s19")).isPresent();
+        Index.declareNonUnique("bySection", Post.class, String.class, Post::section)
+            .orderedBy(int.class, post -> post.day() < 0 ? -post.day() : post.day())
+            .including(String.class, Post::title);
+    var nonUnique = Index.declareNonUnique("bySlug", Post.class, String.class, Post::slug);
+    for (Index<Post, String, ?> changed : List.of(upperCase, absoluteDay, nonUnique)) {
+      assertThatThrownBy(() -> database.read(snapshot -> posts.select(snapshot, changed)))
+          .isInstanceOf(SchemaException.class);
+      assertThatThrownBy(() -> posts.buildIndex(changed)).isInstanceOf(SchemaException.class);
     }
   }
 
   @Test
-  void intersectionRefusesAMemberThatLacksTheSecondKey() {
-    insertPosts(20);
-    ObjectDatabase other = SERVER.openDatabase(Post.class);
-    var lowerCaseWord =
-        Index.declareMultiValued(
-                "byWord",
-                Post.class,
-                String.class,
-                post -> List.of(post.body().replace("US", "us").split(" ")))
-            .orderedBy(int.class, Post::day);
-    var changed = other.openCollection(name, Post.class, BY_SLUG, BY_SECTION, lowerCaseWord);
-    Post post = new Post("tide", "news", 7, "t", "all tides US");
-    other.run(tx -> changed.insert(tx, post));
-    try (ObjectSnapshot snapshot = database.beginLatest()) {
-      var query = posts.select(snapshot, BY_WORD);
-      assertThatThrownBy(() -> query.withBothKeys("all", "us").listValues())
-          .isInstanceOf(SchemaException.class)
-          .hasMessageContaining("the key us,");
-      assertThat(query.withBothKeys("all", "tides").listValues()).containsExactly(post);
+  void serversRefuseByteLevelWritesOfEveryPart() {
+    long memberOid = insertPosts(1).getFirst().oid();
+    StoredCollection stored = database.read(tx -> tx.get(posts.definitions));
+    List<Consumer<Transaction>> writes = new ArrayList<>();
+    for (long oid :
+        List.of(
+            memberOid, posts.definitions.oid(), stored.membersDescriptor().orElseThrow().oid())) {
+      writes.add(tx -> tx.store(oid, new byte[] {1}));
+      writes.add(tx -> tx.allowDanglingReferences().store(oid, tx.load(oid)));
+      writes.add(tx -> tx.delete(oid));
+      writes.add(tx -> tx.replaceWithMap(new MapHandle(oid, 4096)));
     }
-  }
-
-  @Test
-  void serversRefuseByteLevelWritesOfMembers() {
-    long oid = insertPosts(1).getFirst().oid();
-    byte[] data = database.getClient().read(tx -> tx.loadVersion(oid).data());
-    for (Consumer<Transaction> write :
-        List.<Consumer<Transaction>>of(
-            tx -> tx.store(oid, new byte[] {1}),
-            tx -> tx.delete(oid),
-            tx -> tx.replaceWithMap(new MapHandle(oid, 4096)),
-            tx -> tx.create(data))) {
+    for (MapHandle handle :
+        List.of(stored.getMemberMap().getHandle(), stored.findIndex("byWord").getHandle())) {
+      writes.add(tx -> tx.openMap(handle, NodeCache.NONE).remove(new byte[1]));
+      writes.add(tx -> tx.openMap(handle, NodeCache.NONE).clear());
+      writes.add(tx -> tx.openMap(handle, NodeCache.NONE).delete());
+    }
+    writes.add(tx -> database.wrap(tx).set(posts.definitions, stored));
+    writes.add(tx -> database.wrap(tx).delete(stored.membersDescriptor().orElseThrow()));
+    for (Consumer<Transaction> write : writes) {
       try (Transaction transaction = database.getClient().beginLatest()) {
         write.accept(transaction);
         assertThatThrownBy(transaction::commit)
             .isInstanceOf(RefusedException.class)
-            .hasMessageContaining("indexed collection " + posts.definitions.oid());
+            .hasMessageContaining("indexed collection");
       }
     }
+  }
+
+  @Test
+  void byteLevelWriteOfAnIndexIsRefusedBeforeAndAfterATypedOne() {
+    MapHandle handle = database.read(snapshot -> getStored(snapshot, BY_SLUG).getHandle());
+    try (ObjectTransaction tx = database.begin()) {
+      tx.unwrap().openMap(handle, NodeCache.NONE).remove(new byte[1]);
+      posts.insert(tx, createPost(1));
+      assertThatThrownBy(tx::commit).isInstanceOf(RefusedException.class);
+    }
+    database.execute(
+        tx -> {
+          long oid = posts.insert(tx, createPost(1)).oid();
+          assertThatThrownBy(() -> tx.unwrap().openMap(handle, NodeCache.NONE).clear())
+              .hasMessageContaining("indexed collection");
+          assertThatThrownBy(() -> tx.unwrap().delete(oid))
+              .hasMessageContaining("indexed collection");
+        });
+    assertIndexesMatch(posts, 1, 5);
+  }
+
+  @Test
+  void byteLevelCopyOfAMemberIsNoMember() {
+    long oid = insertPosts(1).getFirst().oid();
+    Ref<Post> copy = new Ref<>(database.getClient().run(tx -> tx.create(tx.load(oid))));
+    assertThat(database.<Boolean>read(tx -> posts.findMember(tx, copy.oid()).isEmpty())).isTrue();
+    database.run(tx -> tx.delete(copy));
+    assertIndexesMatch(posts, 1, 5);
   }
 
   @Test
@@ -370,7 +337,6 @@ class IndexedCollectionTest {
     List<Consumer<Transaction>> writes =
         List.of(
             tx -> tx.store(post.oid(), earlier),
-            tx -> tx.create(earlier),
             tx -> tx.store(post.oid(), new byte[1]),
             tx -> tx.replaceWithMap(handle),
             tx -> tx.replaceWithMap(handle).openMap(handle, NodeCache.NONE).delete(),
@@ -386,21 +352,12 @@ class IndexedCollectionTest {
         posts.insert(database.wrap(transaction), createPost(2));
         assertThatThrownBy(transaction::commit).hasMessageContaining("indexed collection");
       }
-      try (ObjectTransaction transaction = database.begin()) {
-        assertThatThrownBy(() -> write.accept(transaction.unwrap()))
-            .hasMessageContaining("indexed collection");
-      }
     }
     assertThat(database.read(posts::checkIndexes).violations()).isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void byteLevelDeleteIsRefusedIfAnotherMapWritesTheMemberKey(boolean definitionsListReferences) {
-    if (!definitionsListReferences) {
-      long oid = posts.definitions.oid();
-      database.getClient().run(tx -> tx.store(oid, tx.load(oid)));
-    }
+  @Test
+  void byteLevelDeleteIsRefusedIfAnotherMapWritesTheMemberKey() {
     List<Ref<Post>> members = insertPosts(2);
     Ref<Post> deleted = members.getFirst();
     PersistentSortedSet<Ref<Post>> favorites =
@@ -412,7 +369,7 @@ class IndexedCollectionTest {
       favorites.remove(typed, deleted);
       assertThatThrownBy(transaction::commit)
           .isInstanceOf(RefusedException.class)
-          .hasMessageContaining("indexed collection " + posts.definitions.oid());
+          .hasMessageContaining("indexed collection");
     }
     assertThat(database.read(posts::checkIndexes).violations()).isEmpty();
   }
@@ -423,8 +380,7 @@ class IndexedCollectionTest {
     Ref<Post> nonMember = database.run(tx -> tx.create(createPost(1)));
     try (Transaction transaction = database.getClient().begin()) {
       transaction.store(member.oid(), transaction.load(nonMember.oid()));
-      assertThatThrownBy(() -> posts.add(database.wrap(transaction), member))
-          .isInstanceOf(SchemaException.class);
+      posts.add(database.wrap(transaction), member);
       assertThatThrownBy(transaction::commit).isInstanceOf(RefusedException.class);
     }
     try (Transaction transaction = database.getClient().begin()) {
@@ -433,57 +389,6 @@ class IndexedCollectionTest {
       transaction.commit();
     }
     assertThat(database.read(posts::checkIndexes).violations()).isEmpty();
-  }
-
-  @Test
-  void indexFunctionReceivesOnlyTheApplicationsValues() {
-    List<Post> arguments = new ArrayList<>();
-    var recordingIndex =
-        Index.declareUnique(
-            "bySlug",
-            Post.class,
-            String.class,
-            post -> {
-              arguments.add(post);
-              return post.slug();
-            });
-    var recorded = database.openCollection(name + "-recorded", Post.class, recordingIndex);
-    database.run(tx -> recorded.insert(tx, createPost(1)));
-    assertThat(arguments).containsOnly(createPost(1));
-  }
-
-  @Test
-  void nondeterministicDefaultChangesNeitherTheDefinitionsNorTheIndex() {
-    String collectionName = name + "-identified";
-    var unindexed = database.openCollection(collectionName, Post.class);
-    long oid = database.run(tx -> unindexed.insert(tx, createPost(1))).oid();
-    var byId = Index.declareUnique("byId", IdentifiedPost.class, UUID.class, IdentifiedPost::id);
-    List<Long> definitionTids = new ArrayList<>();
-    for (int processIndex = 0; processIndex < 3; processIndex++) {
-      ObjectDatabase other = SERVER.openDatabase(IdentifiedPost.class);
-      var indexed = other.openCollection(collectionName, IdentifiedPost.class, byId);
-      indexed.buildIndex(byId);
-      other.run(tx -> indexed.insert(tx, new IdentifiedPost("new", null)));
-      other.read(
-          snapshot -> {
-            UUID id = snapshot.get(new Ref<IdentifiedPost>(oid)).id();
-            assertThat(indexed.find(snapshot, byId, id)).isPresent();
-            assertThat(indexed.checkIndexes(snapshot).violations()).isEmpty();
-            definitionTids.add(snapshot.unwrap().loadVersion(indexed.definitions.oid()).startTid());
-          });
-    }
-    assertThat(definitionTids).containsOnly(definitionTids.getFirst());
-  }
-
-  @Test
-  void unusedDeclarationDoesNotRefuseAnotherFunction() {
-    var lowerCase =
-        Index.declareUnique(
-            "bySlug", Post.class, String.class, post -> post.slug().toLowerCase(Locale.ROOT));
-    database.openCollection(name + "-corrected", Post.class, lowerCase);
-    var corrected = database.openCollection(name + "-corrected", Post.class, BY_SLUG);
-    database.run(tx -> corrected.insert(tx, new Post("Tide", "news", 1, "t", "a")));
-    assertThat(database.read(corrected::checkIndexes).violations()).isEmpty();
   }
 
   @Test
@@ -510,7 +415,6 @@ class IndexedCollectionTest {
   }
 
   @Test
-  @ExpectedFailure(bug = 55, message = "Expecting code to raise a throwable")
   void changedFunctionKeepsUniqueKeys() {
     insertPosts(20);
     Post post = new Post("Tide", "news", 1, "t", "a");
@@ -602,16 +506,15 @@ class IndexedCollectionTest {
     Ref<Post> post = insertPosts(2).getFirst();
     database.run(
         tx -> {
-          var map = tx.openMap(getStored(tx, BY_WORD).getHandle());
-          MemberEntries.computeEntries(BY_WORD, post.oid(), createPost(0).withBody("extra"))
-              .visitEntries(map::put);
+          MapHandle handle = getStored(tx, BY_WORD).getHandle();
+          tx.writeProtectedMap(
+              handle, map -> map.put(TreeEntry.ofKey(encodeWordKey("extra", post))));
           assertThat(posts.checkIndexes(tx).violations())
               .singleElement()
               .asString()
               .contains("byWord");
           assertThat(posts.checkMembers(tx, List.of(post)).violations()).isEmpty();
-          MemberEntries.computeEntries(BY_WORD, post.oid(), createPost(0).withBody("a0"))
-              .visitEntries(entry -> map.remove(entry.key()));
+          tx.writeProtectedMap(handle, map -> map.remove(encodeWordKey("a0", post)));
           assertThat(posts.checkIndexes(tx).violations()).hasSize(1);
           assertThat(posts.checkMembers(tx, List.of(post)).violations())
               .singleElement()
@@ -636,15 +539,53 @@ class IndexedCollectionTest {
   }
 
   @Test
-  void entryBytesAndChecksumArePinned() {
-    MemberEntries entries =
-        MemberEntries.computeEntries(BY_WORD, 0x10203, createPost(7).withBody("ab ab"));
-    List<TreeEntry> list = new ArrayList<>();
-    entries.visitEntries(list::add);
-    assertThat(list).hasSize(1);
-    assertThat(HexFormat.of().formatHex(list.getFirst().key())).isEqualTo("616200210723010203");
-    assertThat(list.getFirst().getSizeBytes()).isEqualTo(15);
-    assertThat(entries.getChecksum()).isEqualTo(0xf6a922ad);
+  void entryBytesArePinned() {
+    Ref<Post> post = database.run(tx -> posts.insert(tx, createPost(7).withBody("ab ab")));
+    TreeEntry entry =
+        database.read(tx -> posts.select(tx, BY_WORD).listEntries().getFirst().stored);
+    String oid = HexFormat.of().formatHex(KeyCodec.create(long.class).encode(post.oid()).data());
+    assertThat(HexFormat.of().formatHex(entry.key())).isEqualTo("6162002107" + oid);
+    assertThat(entry.getSizeBytes()).isEqualTo(entry.key().length + 6);
+  }
+
+  @Test
+  void buildConflictsWithAWriterThatLeavesADuplicateKey() {
+    List<Ref<Post>> references = insertPosts(2);
+    database.run(tx -> tx.set(references.getLast(), new Post("s1", "odd", 1, "t0", "all")));
+    assertThatThrownBy(() -> posts.buildIndex(BY_TITLE))
+        .isInstanceOf(UniqueViolationException.class);
+    try (ObjectTransaction writer = database.begin()) {
+      writer.set(references.getLast(), createPost(1));
+      database.run(tx -> tx.delete(references.getFirst()));
+      database.run(tx -> new IndexBatches(posts.definitions.oid()).buildBatch(tx, _ -> true));
+      assertThatThrownBy(writer::commit).isInstanceOf(ConflictException.class);
+    }
+    posts.buildIndex(BY_TITLE);
+    assertIndexesMatch(posts, 1, 4);
+  }
+
+  @Test
+  void buildStopsAtALongKeyUntilTheMemberIsCorrected() {
+    Post post = new Post("s", "news", 1, "t".repeat(600), "a");
+    Ref<Post> member = database.run(tx -> posts.insert(tx, post));
+    assertThatThrownBy(() -> posts.buildIndex(BY_TITLE))
+        .hasMessageContaining("object " + member.oid());
+    database.run(tx -> tx.set(member, createPost(1)));
+    long writeTid = database.getClient().getLastTid();
+    posts.buildIndex(BY_TITLE);
+    assertIndexesMatch(posts, 1, 6);
+    assertThat(database.getClient().<Long>read(tx -> tx.loadVersion(member.oid()).startTid()))
+        .as("a build writes no member")
+        .isEqualTo(writeTid);
+  }
+
+  /** Returns the key of an entry of day 0 in {@link #BY_WORD}. */
+  private static byte[] encodeWordKey(String word, Ref<Post> member) {
+    KeyWriter output = new KeyWriter();
+    output.writeString(word);
+    output.writeLong(0);
+    output.writeLong(member.oid());
+    return output.toEncoded().data();
   }
 
   private static Post createPost(int day) {
@@ -674,17 +615,5 @@ class IndexedCollectionTest {
       IndexedCollection<Post> collection, int memberCount, int entryCount) {
     IndexReport report = database.read(snapshot -> collection.checkIndexes(snapshot));
     assertThat(report).isEqualTo(new IndexReport(memberCount, entryCount, List.of()));
-  }
-
-  private static void assertWritesRefused(ObjectDatabase other, Ref<Post> post, String message) {
-    try (ObjectTransaction tx = other.begin()) {
-      assertThatThrownBy(() -> tx.update(post, old -> old.withBody("changed")))
-          .isInstanceOf(SchemaException.class)
-          .hasMessageContaining(message);
-      assertThatThrownBy(() -> tx.delete(post))
-          .isInstanceOf(SchemaException.class)
-          .hasMessageContaining(message);
-      assertThat(tx.getWriteCount()).isZero();
-    }
   }
 }

@@ -3,7 +3,6 @@ package dev.tidemark.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.protocol.TypedObjects;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Arrays;
@@ -75,14 +74,6 @@ class KeyCodecTest {
       assertThat(Integer.signum(Arrays.compareUnsigned(encoded, codec.encode(second).data())))
           .as("%s against %s", first, second)
           .isEqualTo(Integer.signum(ORDER.compare(first, second)));
-    }
-  }
-
-  @Test
-  void memberKeyIsTheKeyOfItsReference() {
-    for (long oid : new long[] {0, 1, 255, 256, 65_536, (1L << 40) - 1}) {
-      assertThat(TypedObjects.encodeMemberKey(oid))
-          .isEqualTo(KeyCodec.create(Ref.class).encode(new Ref<>(oid)).data());
     }
   }
 

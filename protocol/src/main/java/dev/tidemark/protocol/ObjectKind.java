@@ -54,6 +54,12 @@ public enum ObjectKind {
     return this == UNCACHED_NODE || this == UNCACHED_ROOT || this == UNCACHED_MAP_WRITE;
   }
 
+  /** Returns the reason for the refusal of a byte-level write of the protected {@code oid}. */
+  public static String describeProtection(long oid) {
+    return "Object %s is a member or another part of an indexed collection, whose indexes a byte-level write bypasses. Write or delete members through an ObjectTransaction"
+        .formatted(oid);
+  }
+
   public static boolean isKnownCode(int code) {
     return code >= 0 && code < KINDS.length;
   }

@@ -2,7 +2,6 @@ package dev.tidemark.client.core;
 
 import dev.tidemark.protocol.AddedReferences;
 import dev.tidemark.protocol.ObjectKind;
-import dev.tidemark.protocol.TypedObjects;
 import dev.tidemark.protocol.Write;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -53,7 +52,7 @@ public final class ProtectedWrites {
         exclusiveOids.add(oid);
       }
     } else if (writtenOids.contains(oid)) {
-      throw new IllegalArgumentException(TypedObjects.describeBypass(oid));
+      throw new IllegalArgumentException(ObjectKind.describeProtection(oid));
     }
   }
 

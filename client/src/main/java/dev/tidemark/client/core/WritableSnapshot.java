@@ -25,7 +25,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -136,20 +135,6 @@ public final class WritableSnapshot extends Snapshot {
     checkedTids.put(oid, mergeConditions(oid, checkedTids.get(oid), readTid));
     if (readTid == AS_READ) {
       snapshotCheckedOids.add(oid);
-    }
-  }
-
-  /** Returns whether the commit depends on the version of {@code oid} that was read or named. */
-  public boolean checksObject(long oid) {
-    return checkedTids.containsKey(oid) || (serializable && readTids.containsKey(oid));
-  }
-
-  /** Visits the objects that the buffered writes replace or delete. */
-  public void visitReplacedOids(LongConsumer visitor) {
-    for (Write write : writes.values()) {
-      if (write.readTid() != Write.CREATE) {
-        visitor.accept(write.oid());
-      }
     }
   }
 

@@ -39,7 +39,6 @@ final class ConflictIndex {
   private final ObjectStore store;
   private final RecentCommits recentCommits;
   private final RecentKeys recentKeys;
-  private final MemberGuard memberGuard;
 
   /** Runs the validations that read larger versions, one at a time. No thread waits for it. */
   private final Executor largeReadExecutor;
@@ -50,7 +49,7 @@ final class ConflictIndex {
     this.largeReadExecutor = task -> loadExecutor.execute(() -> serialExecutor.execute(task));
     this.context = context;
     this.store = context.environment().store();
-    this.memberGuard = new MemberGuard(store);
+
     // Both hold the end of the change log, so one setting sizes them.
     long maxReferenceBytes =
         Long.highestOneBit(HeapShare.RECENT_REFERENCES.getBytes(context.settings().heapBytes()));
@@ -106,13 +105,12 @@ final class ConflictIndex {
         && (!belowKeyFloor || footprint.maps().isEmpty())
         && !CheckedRoots.needsNodes(footprint.vote(), store, recentKeys.getFloorTid())
         && footprint.readsVerified()
-        && !memberGuard.needsCheck(footprint)
         && !countsNodes) {
       verdict.accept(new Verdict(null, cost));
       return;
     }
     DiskValidation validation =
-        new DiskValidation(context, memberGuard, footprint, absentTargets, floorTid, belowKeyFloor);
+        new DiskValidation(context, footprint, absentTargets, floorTid, belowKeyFloor);
     Executor executor =
         belowFloor ? context.catchUpExecutor() : context.environment().loadExecutor();
     LongFunction<Verdict> computation =

@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 final class DiskValidation {
   private final CommitContext context;
   private final NodeCachingStore store;
-  private final MemberGuard memberGuard;
   private final Footprint footprint;
   private final Vote vote;
   private final LongSet absentTargets;
@@ -37,14 +36,12 @@ final class DiskValidation {
    */
   DiskValidation(
       CommitContext context,
-      MemberGuard memberGuard,
       Footprint footprint,
       LongSet absentTargets,
       long floorTid,
       boolean belowKeyFloor) {
     this.belowKeyFloor = belowKeyFloor;
     this.context = context;
-    this.memberGuard = memberGuard;
     this.store = context.environment().store();
     this.footprint = footprint;
     this.vote = footprint.vote();
@@ -64,10 +61,6 @@ final class DiskValidation {
       }
       if (rejection == null) {
         rejection = findDanglingReference(versions);
-      }
-      if (rejection == null) {
-        rejection =
-            memberGuard.findRefusal(footprint, versions, context.state().get().getLastTid());
       }
       if (rejection == null && countsNodes) {
         cost = cost.addNodes(footprint.maps(), store.viewNodes(context.state().get().getLastTid()));

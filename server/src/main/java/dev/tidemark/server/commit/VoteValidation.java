@@ -7,7 +7,6 @@ import dev.tidemark.protocol.Message.PrimaryReply;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.ObjectKind;
-import dev.tidemark.protocol.TypedObjects;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.server.state.ImportGuard;
 import dev.tidemark.server.state.ReplicatedState;
@@ -160,7 +159,7 @@ final class VoteValidation {
   }
 
   private static Refused createProtectionRefusal(long oid) {
-    return new Refused(ErrorCode.INVALID_REQUEST, TypedObjects.describeBypass(oid));
+    return new Refused(ErrorCode.INVALID_REQUEST, ObjectKind.describeProtection(oid));
   }
 
   /** Returns whether the read is current, and otherwise adds a conflict. */

@@ -1,0 +1,168 @@
+package dev.tidemark.objects;
+
+import dev.tidemark.client.RefusedException;
+import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.objects.StoredCollection.State;
+import dev.tidemark.objects.StoredCollection.StoredIndex;
+import dev.tidemark.protocol.ErrorCode;
+import java.util.List;
+import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Builds, checks and drops the indexes of one collection from their stored definitions, without the
+ * application's classes. {@code tidemark index} uses it. Every change runs in short transactions
+ * beside other writers, and any process can resume it. Thread-safe.
+ */
+public final class CollectionAdmin {
+  private static final Logger LOG = LoggerFactory.getLogger(CollectionAdmin.class);
+
+  /**
+   * One index.
+   *
+   * @param state {@code COMPLETE}, {@code BUILDING}, {@code REBUILDING}, or {@code OUTDATED} if it
+   *     needs {@link IndexedCollection#rebuildIndexes}
+   * @param definition empty if release 0.2 or 0.3 stored the index
+   */
+  public record IndexStatus(String name, String state, boolean cached, String definition) {}
+
+  private final ObjectDatabase database;
+  private final long collectionOid;
+
+  CollectionAdmin(ObjectDatabase database, long collectionOid) {
+    this.database = database;
+    this.collectionOid = collectionOid;
+  }
+
+  /** Returns the sorted names of the roots that are collections. */
+  public static List<String> listCollections(TidemarkClient client) {
+    try (ObjectSnapshot snapshot = ObjectDatabase.open(client).beginLatest()) {
+      return snapshot.getRoots().entrySet().stream()
+          .filter(root -> isCollection(snapshot, root.getValue()))
+          .map(Map.Entry::getKey)
+          .sorted()
+          .toList();
+    }
+  }
+
+  /** Opens the root {@code name}, or throws a {@link NoSuchElementException}. */
+  public static CollectionAdmin open(TidemarkClient client, String name) {
+    ObjectDatabase database = ObjectDatabase.open(client);
+    try (ObjectSnapshot snapshot = database.beginLatest()) {
+      Ref<?> root = snapshot.getRoots().get(name);
+      if (root == null || !isCollection(snapshot, root)) {
+        throw new NoSuchElementException(
+            "No collection is named %s; the collections are %s"
+                .formatted(name, listCollections(client)));
+      }
+      return new CollectionAdmin(database, root.oid());
+    }
+  }
+
+  public List<IndexStatus> listIndexes() {
+    CollectionVersion collection = readCollection();
+    return collection.indexes.stream()
+        .map(
+            index ->
+                new IndexStatus(
+                    index.name(),
+                    collection.isOutdated(index) ? "OUTDATED" : index.state().name(),
+                    index.cached(),
+                    index.definition().map(String::valueOf).orElse("")))
+        .toList();
+  }
+
+  /**
+   * Finishes every build, rebuild and drop that has started.
+   *
+   * @throws UniqueViolationException if two members have one key; change one and call it again
+   * @throws IncompleteIndexException if an index is outdated
+   */
+  public void finishBuilds() {
+    finishBuilds(_ -> true);
+  }
+
+  /**
+   * Replaces the outdated indexes and those called {@code names}, which may be damaged, with new
+   * ones. Queries refuse them until it returns. After a failure, {@link #finishBuilds} resumes it.
+   *
+   * @throws NoSuchElementException if the collection lacks one of {@code names}
+   * @throws SchemaException if release 0.2 or 0.3 stored an index, which needs its declaration
+   */
+  public void rebuildIndexes(Set<String> names) {
+    StoredCollection stored = readCollection().stored;
+    for (String name : names) {
+      if (stored.findIndex(name) == null) {
+        throw new NoSuchElementException(
+            "The collection %s has no index %s".formatted(stored.name(), name));
+      }
+    }
+    database.execute(tx -> openLifecycle(tx).startRebuild(names, List.of(), Set.of()));
+    finishBuilds();
+  }
+
+  /** See {@link IndexedCollection#dropIndex}. */
+  public boolean dropIndex(String name) {
+    boolean exists = database.run(transaction -> openLifecycle(transaction).startDrop(name));
+    removeDroppedMaps();
+    return exists;
+  }
+
+  /** See {@link IndexedCollection#checkIndexes}. It checks the latest snapshot. */
+  public IndexReport checkIndexes() {
+    try (ObjectSnapshot snapshot = database.beginLatest()) {
+      return new IndexChecker(snapshot, collectionOid).checkAll();
+    }
+  }
+
+  void finishBuilds(Predicate<String> isSelected) {
+    IndexBatches batches = new IndexBatches(collectionOid);
+    repeatUntilDone(batches::protectBatch);
+    repeatUntilDone(transaction -> batches.buildBatch(transaction, isSelected));
+    removeDroppedMaps();
+  }
+
+  IndexLifecycle openLifecycle(ObjectTransaction transaction) {
+    return new IndexLifecycle(transaction, collectionOid);
+  }
+
+  private void removeDroppedMaps() {
+    IndexBatches batches = new IndexBatches(collectionOid);
+    for (StoredIndex index : readCollection().stored.indexes()) {
+      if (index.state() != State.DROPPING) {
+        continue;
+      }
+      try {
+        repeatUntilDone(transaction -> batches.dropBatch(transaction, index));
+      } catch (RefusedException refusal) {
+        if (refusal.getCode() != ErrorCode.DAMAGED_RECORD) {
+          throw refusal;
+        }
+        LOG.warn(
+            "The unused map {} has a damaged node, and keeps its disk space: {}",
+            index.root().oid(),
+            refusal.getMessage());
+        database.execute(transaction -> openLifecycle(transaction).finishDrop(index));
+      }
+    }
+  }
+
+  private CollectionVersion readCollection() {
+    return database.read(snapshot -> CollectionVersion.getVersion(snapshot, collectionOid));
+  }
+
+  private void repeatUntilDone(Predicate<ObjectTransaction> batch) {
+    boolean isDone = false;
+    while (!isDone) {
+      isDone = database.run(transaction -> batch.test(transaction));
+    }
+  }
+
+  private static boolean isCollection(ObjectSnapshot snapshot, Ref<?> root) {
+    return ObjectHeader.isCollection(snapshot.unwrap().loadVersion(root.oid()));
+  }
+}

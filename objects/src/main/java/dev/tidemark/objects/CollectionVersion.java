@@ -1,0 +1,155 @@
+package dev.tidemark.objects;
+
+import dev.tidemark.client.ObjectNotFoundException;
+import dev.tidemark.client.ObjectVersion;
+import dev.tidemark.objects.StoredCollection.State;
+import dev.tidemark.objects.StoredCollection.StoredIndex;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One version of a collection's definitions, with what writes and queries derive from it. The
+ * database keeps the last one of each collection. Thread-safe.
+ */
+final class CollectionVersion {
+  final long oid;
+  final StoredCollection stored;
+
+  /**
+   * False if release 0.2 or 0.3, or a byte-level copy, wrote the definitions. Then nothing has kept
+   * the indexes exact, and only a rebuild uses them.
+   */
+  final boolean isProtected;
+
+  /** The indexes that writers maintain. */
+  final List<StoredIndex> indexes;
+
+  private final Map<String, Set<String>> fieldNamesByIndex = new HashMap<>();
+  private final Set<String> fieldNames = new HashSet<>();
+  private final Set<String> outdatedNames = new HashSet<>();
+
+  /** For each name, the last declaration that has matched its stored definition. */
+  private final Map<String, Index<?, ?, ?>> matchedDeclarations = new ConcurrentHashMap<>();
+
+  private CollectionVersion(long oid, StoredCollection stored, boolean isProtected) {
+    this.oid = oid;
+    this.stored = stored;
+    this.isProtected = isProtected;
+    indexes = stored.listIndexes();
+    for (StoredIndex index : indexes) {
+      Set<String> names =
+          index.definition().map(IndexDefinition::collectFieldNames).orElse(Set.of());
+      fieldNamesByIndex.put(index.name(), names);
+      fieldNames.addAll(names);
+      if (!isProtected || index.getDefinition().hasOtherTokenizer()) {
+        outdatedNames.add(index.name());
+      }
+    }
+  }
+
+  /** Returns null if the object {@code oid} is absent, or is no collection. */
+  @SuppressWarnings("ReferenceEquality") // The cache of decoded objects has one for each version.
+  static @Nullable CollectionVersion findVersion(ObjectSnapshot snapshot, long oid) {
+    Decoded decoded = snapshot.findDecoded(oid);
+    if (decoded == null || !(decoded.value() instanceof StoredCollection stored)) {
+      return null;
+    }
+    CollectionVersion version = snapshot.database.collectionVersions.get(oid);
+    if (version == null || version.stored != stored) {
+      boolean isProtected = snapshot.unwrap().loadVersion(oid).kind().isProtected();
+      version = new CollectionVersion(oid, stored, isProtected);
+      snapshot.database.collectionVersions.put(oid, version);
+    }
+    return version;
+  }
+
+  static CollectionVersion getVersion(ObjectSnapshot snapshot, long oid) {
+    CollectionVersion version = findVersion(snapshot, oid);
+    if (version == null) {
+      throw new ObjectNotFoundException(oid, snapshot.getSnapshotTid());
+    }
+    return version;
+  }
+
+  /** Returns whether an object whose header names this collection is one of its members. */
+  boolean hasMember(ObjectVersion object) {
+    return object.kind().isProtected() || !isProtected || !stored.previousMembers().isEmpty();
+  }
+
+  /** Returns an evaluator with the fields of {@code data} that any index reads. */
+  KeyEvaluator createEvaluator(long memberOid, byte[] data) {
+    return new KeyEvaluator(StoredFields.readObject(memberOid, data, fieldNames));
+  }
+
+  /** Returns whether two members must have equal entries in {@code index}, apart from the OID. */
+  boolean hasEqualFields(StoredIndex index, KeyEvaluator first, KeyEvaluator second) {
+    Set<String> names = Objects.requireNonNull(fieldNamesByIndex.get(index.name()));
+    return first.getMember().hasEqualFields(second.getMember(), names);
+  }
+
+  boolean needsRebuild() {
+    return !isProtected || !outdatedNames.isEmpty();
+  }
+
+  /** Returns whether this process cannot compute, or must not trust, the entries of the index. */
+  boolean isOutdated(StoredIndex index) {
+    return outdatedNames.contains(index.name());
+  }
+
+  boolean isComplete(@Nullable StoredIndex index) {
+    return index != null && index.state() == State.COMPLETE && !isOutdated(index);
+  }
+
+  /** Throws unless this process can maintain every index. */
+  void checkWritable() {
+    if (needsRebuild()) {
+      throw createRebuildException();
+    }
+  }
+
+  /** Returns the stored index of {@code declared}, or throws unless queries can use it. */
+  StoredIndex getCompleteIndex(ObjectSnapshot snapshot, Index<?, ?, ?> declared) {
+    StoredIndex index = findDeclaredIndex(declared);
+    if (!isProtected || (index != null && isOutdated(index))) {
+      throw createRebuildException();
+    }
+    if (index == null || !isComplete(index)) {
+      throw new IncompleteIndexException(
+          "The index %s of the collection %s is not complete at transaction %s. Call buildIndex, which also resumes an interrupted build"
+              .formatted(declared.name, stored.name(), snapshot.getSnapshotTid()));
+    }
+    return index;
+  }
+
+  /** Returns the stored index with the name of {@code declared}, or throws if they differ. */
+  @SuppressWarnings("ReferenceEquality")
+  @Nullable StoredIndex findDeclaredIndex(Index<?, ?, ?> declared) {
+    StoredIndex index = stored.findIndex(declared.name);
+    if (index != null && matchedDeclarations.get(declared.name) != declared) {
+      if (index.definition().isPresent()
+          && !index.getDefinition().matchesDeclaration(declared.definition)) {
+        throw new SchemaException(
+            "The index %s of the collection %s is stored as %s, but declared as %s. Give a changed index a new name"
+                .formatted(
+                    declared.name, stored.name(), index.getDefinition(), declared.definition));
+      }
+      matchedDeclarations.put(declared.name, declared);
+    }
+    return index;
+  }
+
+  private IncompleteIndexException createRebuildException() {
+    return new IncompleteIndexException(
+        isProtected
+            ? "The indexes %s of the collection %s split words with another tokenizer than this process, which has %s. Use the same ICU4J and Tidemark in every process, and call rebuildIndexes after changing them"
+                .formatted(outdatedNames, stored.name(), Words.VERSION)
+            : "The collection %s was written by release 0.2 or 0.3, or copied at the byte level. Open it with all its indexes, and call rebuildIndexes once"
+                .formatted(stored.name()));
+  }
+}

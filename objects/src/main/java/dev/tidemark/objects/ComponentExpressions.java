@@ -1,0 +1,185 @@
+package dev.tidemark.objects;
+
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.IncrementInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.classfile.instruction.StoreInstruction;
+import java.lang.constant.ConstantDescs;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** Creates the {@link KeyExpression}s that read and construct the application's records. */
+final class ComponentExpressions {
+  /** They return their only argument, or an equal copy. */
+  private static final Set<String> COPYING_METHODS =
+      Set.of(
+          "java/util/List.copyOf",
+          "java/util/Set.copyOf",
+          "java/util/Map.copyOf",
+          "java/util/Objects.requireNonNull");
+
+  private ComponentExpressions() {}
+
+  static Optional<RecordComponent> findComponent(Class<?> type, String name) {
+    return type.isRecord()
+        ? Arrays.stream(type.getRecordComponents())
+            .filter(component -> component.getName().equals(name))
+            .findFirst()
+        : Optional.empty();
+  }
+
+  /** Returns the stored value of {@code component} in the record {@code source}. */
+  static KeyExpression readComponent(KeyExpression source, RecordComponent component) {
+    if (component.getDeclaringRecord() == Ref.class) {
+      return source; // A reference is evaluated as its OID.
+    }
+    Class<?> type = component.getType();
+    if (Conversion.find(component) != null || type == char.class || type == Character.class) {
+      throw new UntranslatableException(
+          "reads %s, which is a char or has a converter".formatted(describeComponent(component)));
+    }
+    FieldNames names = FieldNames.fromComponent(component);
+    if (source.operator() == KeyOperator.RECORD) {
+      return source.operands().get(source.arguments().indexOf(names.name()));
+    }
+    List<String> allNames = new ArrayList<>(List.of(names.name()));
+    allNames.addAll(names.aliases());
+    List<KeyExpression> operands = new ArrayList<>(List.of(source));
+    if (isKeptByConstructor(component)) {
+      findDefault(component).ifPresent(operands::add);
+    }
+    return new KeyExpression(KeyOperator.FIELD, operands, allNames);
+  }
+
+  /** Returns the record that the canonical constructor of {@code type} makes of {@code values}. */
+  static KeyExpression constructRecord(Class<?> type, List<KeyExpression> values) {
+    List<String> names = new ArrayList<>();
+    for (RecordComponent component : type.getRecordComponents()) {
+      if (!isKeptByConstructor(component)) {
+        throw new UntranslatableException(
+            "calls a constructor that may change " + describeComponent(component));
+      }
+      names.add(FieldNames.fromComponent(component).name());
+    }
+    return new KeyExpression(KeyOperator.RECORD, values, names);
+  }
+
+  /** Returns {@code key}, with a list of its components in place of each record. */
+  static KeyExpression flattenKey(KeyExpression key, KeyCodec codec) {
+    if (!codec.isRecord() || key.equals(KeyExpression.NULL)) {
+      return key;
+    }
+    if (key.operator() == KeyOperator.IF) {
+      List<KeyExpression> operands = key.operands();
+      return KeyExpression.createIf(
+          operands.getFirst(),
+          flattenKey(operands.get(1), codec),
+          flattenKey(operands.getLast(), codec));
+    }
+    RecordComponent[] components = codec.type().getRecordComponents();
+    KeyExpression[] values = new KeyExpression[components.length];
+    Arrays.setAll(
+        values,
+        index -> flattenKey(readComponent(key, components[index]), codec.components().get(index)));
+    return key.selectByNull(KeyExpression.NULL, KeyExpression.createNode(KeyOperator.LIST, values));
+  }
+
+  /** Applies {@link #flattenKey} to each element of the list {@code keys}. */
+  static KeyExpression flattenKeys(KeyExpression keys, KeyCodec codec) {
+    if (!codec.isRecord()) {
+      return keys;
+    }
+    KeyExpression key = flattenKey(KeyExpression.createVariable(1), codec);
+    return KeyExpression.createNode(
+        KeyOperator.FLAT_MAP, "1", keys, KeyExpression.createNode(KeyOperator.LIST, key));
+  }
+
+  static MethodTypeDesc getCanonicalSignature(Class<?> recordType) {
+    List<Class<?>> parameterTypes =
+        Arrays.stream(recordType.getRecordComponents())
+            .<Class<?>>map(RecordComponent::getType)
+            .toList();
+    return MethodType.methodType(void.class, parameterTypes).describeConstable().orElseThrow();
+  }
+
+  /** Returns what a read passes to the constructor if the field is absent. */
+  private static Optional<KeyExpression> findDefault(RecordComponent component) {
+    Class<?> type = component.getType();
+    StoredField annotation = component.getAnnotation(StoredField.class);
+    ScalarCodec scalar = ScalarCodec.find(type);
+    if (scalar == null) {
+      boolean isCollection = type == List.class || type == Set.class || type == Map.class;
+      return Optional.of(isCollection ? KeyExpression.EMPTY_LIST : KeyExpression.NULL);
+    }
+    Object value =
+        annotation == null || annotation.defaultValue().isEmpty()
+            ? scalar.emptyValue()
+            : scalar.textParser().apply(annotation.defaultValue());
+    return value instanceof Bytes
+        ? Optional.empty()
+        : Optional.of(value == null ? KeyExpression.NULL : KeyExpression.createConstant(value));
+  }
+
+  /** Returns whether the canonical constructor certainly assigns the argument that it was given. */
+  private static boolean isKeptByConstructor(RecordComponent component) {
+    Class<?> type = component.getDeclaringRecord();
+    List<CodeElement> code =
+        ClassFiles.findCode(type, ConstantDescs.INIT_NAME, getCanonicalSignature(type))
+            .orElse(List.of());
+    int slot = getParameterSlot(component);
+    for (int index = 0; index < code.size(); index++) {
+      boolean isChanged =
+          switch (code.get(index)) {
+            case IncrementInstruction increment -> increment.slot() == slot;
+            case StoreInstruction store -> store.slot() == slot && !followsLoad(code, index, slot);
+            case FieldInstruction field ->
+                field.opcode() == Opcode.PUTFIELD
+                    && field.name().equalsString(component.getName())
+                    && !followsLoad(code, index, slot);
+            default -> false;
+          };
+      if (isChanged) {
+        return false;
+      }
+    }
+    return !code.isEmpty();
+  }
+
+  /** Returns whether the instruction at {@code index} gets the value of {@code slot}, or a copy. */
+  private static boolean followsLoad(List<CodeElement> code, int index, int slot) {
+    return switch (code.get(index - 1)) {
+      case LoadInstruction load -> load.slot() == slot;
+      case InvokeInstruction call ->
+          call.typeSymbol().parameterCount() == 1
+              && COPYING_METHODS.contains(call.owner().asInternalName() + "." + call.name())
+              && followsLoad(code, index - 1, slot);
+      case Instruction other ->
+          other.opcode() == Opcode.CHECKCAST && followsLoad(code, index - 1, slot);
+      default -> false;
+    };
+  }
+
+  private static int getParameterSlot(RecordComponent component) {
+    return 1
+        + Arrays.stream(component.getDeclaringRecord().getRecordComponents())
+            .takeWhile(other -> !other.getName().equals(component.getName()))
+            .mapToInt(other -> TypeKind.from(other.getType()).slotSize())
+            .sum();
+  }
+
+  private static String describeComponent(RecordComponent component) {
+    return component.getDeclaringRecord().getSimpleName() + "." + component.getName();
+  }
+}

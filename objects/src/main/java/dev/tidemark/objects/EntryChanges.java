@@ -1,0 +1,100 @@
+package dev.tidemark.objects;
+
+import dev.tidemark.client.MapWriter;
+import dev.tidemark.objects.Index.Kind;
+import dev.tidemark.objects.StoredCollection.State;
+import dev.tidemark.objects.StoredCollection.StoredIndex;
+import dev.tidemark.tree.KeyInterval;
+import dev.tidemark.tree.TreeEntry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The changes of one member's entries. All are checked before any is written, so that a refused
+ * write has no effect. It belongs to the calling thread.
+ *
+ * <p>An index that is being built gets the same changes as a complete one. It may lack the previous
+ * entries, and its build adds the unchanged ones.
+ */
+final class EntryChanges {
+  private final ObjectTransaction transaction;
+  private final CollectionVersion collection;
+  private final long oid;
+  private final List<Runnable> writes = new ArrayList<>();
+
+  EntryChanges(ObjectTransaction transaction, CollectionVersion collection, long oid) {
+    this.transaction = transaction;
+    this.collection = collection;
+    this.oid = oid;
+  }
+
+  /**
+   * Adds the difference between two sets of entries.
+   *
+   * @param isRepair whether the build of {@code index} needs this change to continue
+   */
+  void addChange(
+      StoredIndex index, MemberEntries previous, MemberEntries current, boolean isRepair) {
+    if (index.getDefinition().kind() == Kind.UNIQUE) {
+      boolean isDuplicate = addUniqueRemoval(index, previous, current);
+      current.visitEntriesNotIn(
+          previous,
+          entry -> checkUnique(index, entry, previous, /* isRepair= */ isRepair || isDuplicate));
+    } else {
+      addWrite(index, map -> previous.visitKeysNotIn(current, map::remove));
+    }
+    addWrite(index, map -> current.visitEntriesNotIn(previous, map::put));
+  }
+
+  void addRemovals(StoredIndex index, List<byte[]> keys) {
+    addWrite(index, map -> keys.forEach(map::remove));
+  }
+
+  void writeEntries() {
+    writes.forEach(Runnable::run);
+  }
+
+  /** Returns whether a build has given the member's previous key to another member. */
+  private boolean addUniqueRemoval(
+      StoredIndex index, MemberEntries previous, MemberEntries current) {
+    List<byte[]> keys = new ArrayList<>(1);
+    previous.visitKeysNotIn(current, keys::add);
+    if (keys.isEmpty() || !index.isBeingBuilt() || findOwnerOid(index, keys.getFirst()) == oid) {
+      addRemovals(index, keys);
+      return false;
+    }
+    // The other member may release the key, and the build then give it to this one.
+    addWrite(index, map -> map.checkCurrent(KeyInterval.ofKey(keys.getFirst())));
+    return true;
+  }
+
+  private void checkUnique(
+      StoredIndex index, TreeEntry entry, MemberEntries previous, boolean isRepair) {
+    boolean isNewKey = !previous.containsEntryKey(entry.key());
+    if (!isNewKey && !index.isBeingBuilt()) {
+      return;
+    }
+    long ownerOid = findOwnerOid(index, entry.key());
+    if (ownerOid != oid) {
+      String key = index.getDefinition().key().getKeyLayout().formatValue(entry.key());
+      throw new UniqueViolationException(
+          collection.stored.name(), index.name(), key, ownerOid, oid);
+    }
+    if (isNewKey && index.state() == State.REBUILDING && !isRepair) {
+      throw new IncompleteIndexException(
+          "The unique index %s of the collection %s is being rebuilt, so it cannot tell whether a new key is free. Call rebuildIndexes, which also resumes an interrupted rebuild"
+              .formatted(index.name(), collection.stored.name()));
+    }
+  }
+
+  /** Returns the member that has {@code key}, or this member if it is free. */
+  private long findOwnerOid(StoredIndex index, byte[] key) {
+    TreeEntry existing = transaction.openMap(index.getHandle()).findEntry(key);
+    return existing == null ? oid : MemberEntries.readMemberOid(index.getDefinition(), existing);
+  }
+
+  private void addWrite(StoredIndex index, Consumer<MapWriter> write) {
+    writes.add(() -> transaction.writeProtectedMap(index.getHandle(), write));
+  }
+}

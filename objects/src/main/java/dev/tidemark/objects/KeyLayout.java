@@ -1,0 +1,102 @@
+package dev.tidemark.objects;
+
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives the values of a {@link KeyEvaluator} the bytes that {@link KeyCodec} gives the
+ * application's keys, from the {@linkplain KeyCodec#layout layout} alone. Thread-safe.
+ */
+final class KeyLayout {
+  /** {@code conversion} turns a stored value into an instance of the codec's type. */
+  private record Scalar(KeyCodec codec, Function<Object, Object> conversion) {
+    Scalar(Class<?> type, Function<Object, Object> conversion) {
+      this(KeyCodec.create(type), conversion);
+    }
+  }
+
+  private static final Map<String, Scalar> SCALARS =
+      Stream.of(
+              new Scalar(String.class, String.class::cast),
+              new Scalar(Long.class, Long.class::cast),
+              new Scalar(Bytes.class, Bytes.class::cast),
+              new Scalar(Boolean.class, value -> (Long) value != 0),
+              new Scalar(Double.class, value -> ((Number) value).doubleValue()),
+              new Scalar(Ref.class, value -> new Ref<>((Long) value)),
+              new Scalar(Instant.class, value -> parseInstant((String) value)),
+              new Scalar(LocalDate.class, value -> LocalDate.parse((String) value)),
+              new Scalar(LocalDateTime.class, value -> LocalDateTime.parse((String) value)),
+              new Scalar(UUID.class, value -> UUID.fromString((String) value)))
+          .collect(Collectors.toUnmodifiableMap(scalar -> scalar.codec().layout(), each -> each));
+
+  private static final Map<String, KeyLayout> INSTANCES = new ConcurrentHashMap<>();
+
+  private final List<Scalar> scalars;
+
+  private KeyLayout(String layout) {
+    scalars =
+        Stream.of(layout.split(",", -1))
+            .filter(name -> !name.isEmpty())
+            .map(name -> Objects.requireNonNull(SCALARS.get(name), name))
+            .toList();
+  }
+
+  static KeyLayout getInstance(String layout) {
+    return INSTANCES.computeIfAbsent(layout, KeyLayout::new);
+  }
+
+  /** Writes a scalar, or a list of the components of a record. */
+  void writeValue(KeyWriter output, @Nullable Object value) {
+    Iterator<Scalar> remainingScalars = scalars.iterator();
+    writeComponents(output, value, remainingScalars);
+    if (remainingScalars.hasNext()) {
+      throw new ClassCastException("a list is stored in place of a scalar");
+    }
+  }
+
+  /** Reads one value, and returns its scalars. */
+  List<Object> readValue(KeyReader input) {
+    List<Object> values = new ArrayList<>(scalars.size());
+    scalars.forEach(scalar -> values.add(scalar.codec().reader().apply(input)));
+    return values;
+  }
+
+  /** Returns the value at the start of {@code entryKey}, for a message. */
+  String formatValue(byte[] entryKey) {
+    List<Object> values = readValue(new KeyReader(entryKey));
+    return String.valueOf(values.size() == 1 ? values.getFirst() : values);
+  }
+
+  private static void writeComponents(
+      KeyWriter output, @Nullable Object value, Iterator<Scalar> remainingScalars) {
+    switch (value) {
+      case null -> throw new IllegalArgumentException("a sort value or a component is null");
+      case List<?> components ->
+          components.forEach(component -> writeComponents(output, component, remainingScalars));
+      default -> {
+        if (!remainingScalars.hasNext()) {
+          throw new ClassCastException("a list is stored in place of a scalar");
+        }
+        Scalar scalar = remainingScalars.next();
+        scalar.codec().write(output, scalar.conversion().apply(value));
+      }
+    }
+  }
+
+  private static Instant parseInstant(String text) {
+    Instant instant = text.isEmpty() ? null : InstantText.parseCanonical(text);
+    return instant != null ? instant : Instant.parse(text);
+  }
+}

@@ -1,0 +1,60 @@
+package dev.tidemark.objects;
+
+/**
+ * What a {@link KeyExpression} computes. Definitions store these names, so a meaning never changes.
+ * Unless a constant says otherwise, a null operand gives null. Truth values are 0 and 1.
+ */
+enum KeyOperator {
+  /** The member if the argument is 0, and otherwise the element of that {@link #FLAT_MAP}. */
+  VARIABLE,
+  /**
+   * The field of a record that has one of the names in the arguments. A second operand is the value
+   * of an absent field; without it, a member that lacks the field cannot be indexed.
+   */
+  FIELD,
+  /** The second operand if the first is 1, and otherwise the third. */
+  IF,
+  /**
+   * Joins the lists that the second operand gives for each element of the first. The argument
+   * numbers the element's {@link #VARIABLE}. A null list counts as empty.
+   */
+  FLAT_MAP,
+
+  NULL,
+  /** The constant in the argument, as are the next two. */
+  TEXT,
+  INTEGER,
+  DECIMAL,
+
+  /** A list of the operands, which may be null. */
+  LIST,
+  /** A record whose fields have the names in the arguments. The operands may be null. */
+  RECORD,
+  /** Accepts null operands. */
+  EQUALS,
+  /** Joins texts and integers, and "null" for null. */
+  CONCATENATE,
+
+  LESS,
+  COMPARE,
+  NEGATE,
+  MINIMUM,
+
+  SIZE,
+  ELEMENT,
+  DISTINCT,
+
+  LENGTH,
+  SUBSTRING,
+  STRIP,
+  TRIM,
+  /** Splits at the regular expression in the argument. */
+  SPLIT,
+  /** The argument is the version of {@link CaseMapping}. */
+  LOWER_CASE,
+  UPPER_CASE,
+  /** {@link Words#splitText}. The argument is {@link Words#VERSION}. */
+  WORDS,
+  /** {@link Words#createKey}, with the same argument. */
+  WORD
+}

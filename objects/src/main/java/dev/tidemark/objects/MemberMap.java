@@ -1,0 +1,45 @@
+package dev.tidemark.objects;
+
+import dev.tidemark.client.FetchHint;
+import dev.tidemark.client.MapHandle;
+import dev.tidemark.tree.EntryCursor;
+import dev.tidemark.tree.KeyInterval;
+import dev.tidemark.tree.TreeEntry;
+
+/** The map with one entry for each member of a collection, by OID. It keeps them reachable. */
+record MemberMap(Ref<?> root) {
+  MapHandle getHandle() {
+    return new MapHandle(root.oid(), StoredCollection.NODE_BYTES);
+  }
+
+  boolean containsMember(ObjectSnapshot snapshot, long oid) {
+    return snapshot.openMap(getHandle()).findEntry(encodeKey(oid)) != null;
+  }
+
+  /** Returns the OIDs of the first {@code maxCount} members from {@code firstOid} on. */
+  long[] listOids(ObjectSnapshot snapshot, long firstOid, int maxCount) {
+    EntryCursor cursor =
+        snapshot
+            .openMap(getHandle())
+            .openCursor(
+                new KeyInterval(encodeKey(firstOid), null), false, new FetchHint(maxCount, 0));
+    return EntryStreams.streamCursor(cursor, maxCount, entry -> entry.referencedOids()[0])
+        .mapToLong(Long::longValue)
+        .toArray();
+  }
+
+  void addMember(ObjectTransaction transaction, long oid) {
+    TreeEntry entry = new TreeEntry(encodeKey(oid), Encoded.NO_DATA, new long[] {oid});
+    transaction.writeProtectedMap(getHandle(), map -> map.put(entry));
+  }
+
+  void removeMember(ObjectTransaction transaction, long oid) {
+    transaction.writeProtectedMap(getHandle(), map -> map.remove(encodeKey(oid)));
+  }
+
+  private static byte[] encodeKey(long oid) {
+    KeyWriter output = new KeyWriter();
+    output.writeLong(oid);
+    return output.toEncoded().data();
+  }
+}

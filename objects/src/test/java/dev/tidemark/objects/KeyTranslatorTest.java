@@ -1,0 +1,364 @@
+package dev.tidemark.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.objects.StoredCollection.State;
+import dev.tidemark.objects.StoredCollection.StoredIndex;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+import org.junit.jupiter.api.Test;
+
+/** Compares the keys of each translated function with those that the JVM computes from it. */
+class KeyTranslatorTest {
+  enum Status {
+    DRAFT,
+    PUBLISHED;
+
+    boolean isPublic() {
+      return this == PUBLISHED;
+    }
+  }
+
+  record Author(String name, int rank) {}
+
+  record SectionDay(String section, LocalDate date) {
+    SectionDay {
+      Objects.requireNonNull(section);
+    }
+  }
+
+  record NestedKey(SectionDay first, long second) {}
+
+  record NormalizedKey(String text) {
+    NormalizedKey {
+      text = text.strip();
+    }
+  }
+
+  record Post(
+      String title,
+      String text,
+      @StoredField(name = "formerNumber") int number,
+      long views,
+      double score,
+      boolean featured,
+      Status status,
+      Instant time,
+      LocalDateTime localTime,
+      UUID id,
+      Bytes digest,
+      Ref<Post> parent,
+      SectionDay position,
+      Author author,
+      Optional<Author> editor,
+      String subtitle,
+      List<String> tags,
+      List<Author> reviewers,
+      Map<String, Integer> countByLanguage) {
+    Post {
+      tags = List.copyOf(tags);
+    }
+
+    String createSlug() {
+      return normalizeText(title) + "-" + number;
+    }
+  }
+
+  sealed interface Content {
+    String slug();
+
+    String summary();
+
+    default String createKey() {
+      return slug().toUpperCase(Locale.ROOT);
+    }
+  }
+
+  record Story(String slug, String summary) implements Content {}
+
+  record Video(int seconds, String slug) implements Content {
+    @Override
+    public String summary() {
+      return slug;
+    }
+  }
+
+  private static final String SEPARATOR = String.valueOf(':');
+  private static final ObjectCodec CODEC = new ObjectCodec(List.of(Post.class, Content.class));
+  private static final List<String> TEXTS =
+      List.of("", " ", "Tide", " High Tide ", "a,B, c", "İSTANBUL Straße", "ΟΔΟΣ ΑΣ1Α", "𐐀😀x");
+  private static final List<Post> POSTS =
+      IntStream.range(0, 100).mapToObj(seed -> createPost(new Random(seed))).toList();
+
+  @SuppressWarnings("FieldCanBeFinal") // A function must not read a field that can change.
+  private static String variablePrefix = "a";
+
+  @Test
+  void componentsOfEveryKeyType() {
+    assertKeysMatch(String.class, Post::title);
+    assertKeysMatch(int.class, Post::number);
+    assertKeysMatch(Long.class, Post::views);
+    assertKeysMatch(Long.class, post -> (long) post.number());
+    assertKeysMatch(double.class, Post::score);
+    assertKeysMatch(double.class, post -> (double) post.number());
+    assertKeysMatch(boolean.class, Post::featured);
+    assertKeysMatch(Status.class, Post::status);
+    assertKeysMatch(Instant.class, Post::time);
+    assertKeysMatch(LocalDateTime.class, Post::localTime);
+    assertKeysMatch(UUID.class, Post::id);
+    assertKeysMatch(Bytes.class, Post::digest);
+    assertKeysMatch(Ref.class, Post::parent);
+    assertKeysMatch(long.class, post -> post.parent().oid());
+    assertKeysMatch(LocalDate.class, post -> post.position().date());
+    assertKeysMatch(String.class, post -> post.status().name() + post.id().toString());
+  }
+
+  @Test
+  void recordKeys() {
+    assertKeysMatch(SectionDay.class, Post::position);
+    assertKeysMatch(Author.class, post -> post.editor().orElse(null));
+    assertKeysMatch(Author.class, post -> new Author(post.title().trim(), -post.number()));
+    assertKeysMatch(NestedKey.class, post -> new NestedKey(post.position(), -post.views()));
+    assertKeysMatch(
+        Author.class, post -> new Author(post.featured() ? "a" : post.text(), post.tags().size()));
+  }
+
+  @Test
+  void textTransforms() {
+    assertKeysMatch(String.class, post -> post.title().toLowerCase(Locale.ROOT));
+    assertKeysMatch(String.class, post -> post.title().strip().toUpperCase(Locale.US));
+    assertKeysMatch(String.class, post -> Words.createKey(post.title()));
+    assertKeysMatch(String.class, post -> post.subtitle() + SEPARATOR + post.views() + "\u0001");
+    assertKeysMatch(String.class, Post::createSlug);
+    assertKeysMatch(
+        String.class, post -> post.text().substring(0, Math.min(3, post.text().length())));
+    String capturedPrefix = TEXTS.get(2);
+    assertKeysMatch(String.class, post -> (capturedPrefix + post.title()).substring(2));
+  }
+
+  @Test
+  void conditions() {
+    assertKeysMatch(String.class, post -> post.featured() ? post.title() : null);
+    assertKeysMatch(String.class, post -> post.status() != Status.DRAFT ? post.title() : null);
+    assertKeysMatch(boolean.class, post -> post.status().isPublic() && !post.title().isBlank());
+    assertKeysMatch(boolean.class, post -> post.number() >= 1 || post.views() < -1);
+    assertKeysMatch(boolean.class, post -> post.number() <= 0 ? post.views() > 1 : post.featured());
+    assertKeysMatch(boolean.class, post -> post.number() > 1 || post.number() < -1);
+    assertKeysMatch(boolean.class, post -> post.title().equals("Tide") || post.tags().isEmpty());
+    assertKeysMatch(String.class, post -> post.subtitle() == null ? null : post.subtitle().trim());
+    assertKeysMatch(String.class, post -> Objects.requireNonNullElse(post.subtitle(), "none"));
+    assertKeysMatch(String.class, post -> post.editor().map(Author::name).orElse("none"));
+    assertKeysMatch(
+        boolean.class, post -> post.editor().filter(editor -> editor.rank() > 0).isPresent());
+    assertKeysMatch(
+        String.class,
+        post -> {
+          List<String> tags = post.tags();
+          if (tags.isEmpty()) {
+            return null;
+          }
+          return tags.getFirst();
+        });
+  }
+
+  @Test
+  @SuppressWarnings("StringSplitter")
+  void lists() {
+    assertListsMatch(String.class, Post::tags);
+    assertListsMatch(Author.class, Post::reviewers);
+    assertListsMatch(String.class, post -> Words.splitText(post.title() + " " + post.text()));
+    assertListsMatch(String.class, post -> List.of(post.text().split("\\s*,\\s*")));
+    assertListsMatch(String.class, post -> Arrays.asList(post.title(), post.subtitle()));
+    assertListsMatch(String.class, post -> post.featured() ? Set.of(post.title()) : Set.of());
+    assertListsMatch(String.class, post -> post.countByLanguage().keySet());
+    assertListsMatch(Integer.class, post -> post.countByLanguage().values());
+    assertListsMatch(String.class, post -> post.tags().stream().map(Words::createKey).toList());
+    assertListsMatch(
+        String.class,
+        post ->
+            Stream.concat(post.reviewers().stream(), post.editor().stream())
+                .filter(author -> author.rank() != post.number())
+                .map(Author::name)
+                .collect(Collectors.toSet()));
+    assertListsMatch(
+        Author.class,
+        post ->
+            post.reviewers().stream()
+                .flatMap(author -> post.tags().stream().map(tag -> new Author(tag, author.rank())))
+                .distinct()
+                .toList());
+  }
+
+  @Test
+  void methodsOfASealedInterface() {
+    var index = Index.declareUnique("byKey", Content.class, String.class, Content::createKey);
+    assertThat(computeKeys(index, new Story("a", "text"))).containsExactly("4100");
+    assertThat(computeKeys(index, new Video(1, "b"))).containsExactly("4200");
+    assertThatThrownBy(
+            () -> Index.declareUnique("bySummary", Content.class, String.class, Content::summary))
+        .hasMessageContaining("differs between the types");
+  }
+
+  @Test
+  void equivalentFunctionsHaveOneDefinition() {
+    assertThat(
+            Stream.<KeyFunction<Post, String>>of(
+                    Post::subtitle,
+                    post -> post.subtitle(),
+                    post -> post.subtitle() == null ? null : post.subtitle(),
+                    post -> Optional.ofNullable(post.subtitle()).orElse(null))
+                .map(function -> Index.declareUnique("a", Post.class, String.class, function))
+                .map(Index::toString))
+        .containsOnly("a UNIQUE(string: subtitle)");
+  }
+
+  @Test
+  void otherFunctionsAreRefusedWithTheRemedy() {
+    assertRefused(post -> post.title().replace('a', 'b'), "calls String.replace");
+    assertRefused(post -> post.title() + System.nanoTime(), "calls System.nanoTime");
+    assertRefused(post -> variablePrefix + post.title(), "variablePrefix, which is not final");
+    assertRefused(post -> post.title() + post.score(), "concatenates");
+    assertRefused(post -> post.title() + (post.number() + 1), "iadd");
+    assertRefused(post -> new NormalizedKey(post.title()).text(), "may change NormalizedKey.text");
+    assertRefused(
+        post -> new StringBuilder(post.title()).reverse().toString(), "creates a StringBuilder");
+    assertRefused(post -> repeatText(post.title()), "recursively");
+    assertRefused(post -> post.toString(), "calls toString");
+    Locale turkish = Locale.forLanguageTag("tr");
+    assertRefused(post -> post.title().toLowerCase(turkish), "instead of Locale.ROOT");
+    assertRefused(
+        post -> {
+          String text = post.title();
+          while (text.length() > 3) {
+            text = text.substring(1);
+          }
+          return text;
+        },
+        "has a loop");
+    assertRefused(
+        new KeyFunction<>() {
+          @Override
+          public String apply(Post post) {
+            return post.title();
+          }
+        },
+        "is no lambda");
+  }
+
+  @Test
+  void caseMappingIgnoresCharactersOfLaterUnicodeVersions() {
+    // Unicode 8 added the lower case of Cherokee, whose upper case is older.
+    assertThat(CaseMapping.toLowerCase("ÄᎠB", 7)).isEqualTo("äᎠb");
+    assertThat(CaseMapping.toUpperCase("äꭰb", 7)).isEqualTo("ÄꭰB");
+    assertThat(CaseMapping.toLowerCase("ÄᎠB", 8)).isEqualTo("äꭰb");
+  }
+
+  private static String normalizeText(String text) {
+    return text.strip().toLowerCase(Locale.ROOT);
+  }
+
+  private static String repeatText(String text) {
+    return text.isEmpty() ? repeatText(text + "a") : text;
+  }
+
+  private static void assertRefused(KeyFunction<Post, String> function, String reason) {
+    assertThatThrownBy(() -> Index.declareUnique("byKey", Post.class, String.class, function))
+        .isInstanceOf(SchemaException.class)
+        .hasMessageContainingAll("byKey", reason, "Store the value as a component of Post");
+  }
+
+  private static <K> void assertKeysMatch(Class<K> keyType, KeyFunction<Post, K> function) {
+    var index = Index.declareUnique("index", Post.class, keyType, function);
+    for (Post post : POSTS) {
+      assertThat(computeKeys(index, post))
+          .as("%s of %s", index, post)
+          .isEqualTo(encodeKeys(index, Stream.ofNullable(function.apply(post)), ""));
+    }
+  }
+
+  private static <K> void assertListsMatch(
+      Class<K> keyType, KeyFunction<Post, Iterable<K>> function) {
+    var index = Index.declareMultiValued("index", Post.class, keyType, function);
+    for (Post post : POSTS) {
+      Stream<K> keys = StreamSupport.stream(function.apply(post).spliterator(), false);
+      assertThat(computeKeys(index, post))
+          .as("%s of %s", index, post)
+          .containsExactlyInAnyOrderElementsOf(encodeKeys(index, keys, "2101"));
+    }
+  }
+
+  private static List<String> encodeKeys(Index<?, ?, ?> index, Stream<?> keys, String suffix) {
+    return keys.filter(Objects::nonNull)
+        .map(key -> HexFormat.of().formatHex(index.keyCodec.encode(key).data()) + suffix)
+        .distinct()
+        .toList();
+  }
+
+  /** Returns the entry keys of {@code member} as the object 1. */
+  private static List<String> computeKeys(Index<?, ?, ?> index, Object member) {
+    byte[] data = CODEC.encodeObject(member, null).data();
+    StoredFields fields = StoredFields.readObject(1, data, index.definition.collectFieldNames());
+    StoredIndex stored =
+        new StoredIndex(
+            index.name,
+            new Ref<>(2),
+            true,
+            State.COMPLETE,
+            Optional.empty(),
+            Optional.of(index.definition));
+    List<String> keys = new ArrayList<>();
+    MemberEntries.computeEntries(stored, 1, new KeyEvaluator(fields))
+        .visitEntries(entry -> keys.add(HexFormat.of().formatHex(entry.key())));
+    return keys;
+  }
+
+  private static Post createPost(Random random) {
+    Instant time = Instant.ofEpochSecond(random.nextInt(), random.nextInt(3) * 1000L);
+    LocalDate date = LocalDate.ofEpochDay(random.nextInt(1 << 23) - (1 << 22));
+    return new Post(
+        chooseText(random),
+        chooseText(random),
+        random.nextInt(5) - 2,
+        random.nextInt(7) - 3,
+        random.nextGaussian(),
+        random.nextBoolean(),
+        Status.values()[random.nextInt(2)],
+        time,
+        date.atTime(random.nextInt(24), 0, random.nextInt(2)),
+        new UUID(random.nextLong(), random.nextLong()),
+        Bytes.copyOf(new byte[] {0, (byte) random.nextInt()}),
+        new Ref<>(random.nextInt(1000)),
+        new SectionDay(chooseText(random), date),
+        createAuthor(random),
+        Optional.of(createAuthor(random)).filter(_ -> random.nextBoolean()),
+        random.nextBoolean() ? null : chooseText(random),
+        Stream.generate(() -> chooseText(random)).limit(random.nextInt(4)).toList(),
+        Stream.generate(() -> createAuthor(random)).limit(random.nextInt(4)).toList(),
+        Map.of("en", random.nextInt(), chooseText(random), 1));
+  }
+
+  private static Author createAuthor(Random random) {
+    return new Author(chooseText(random), random.nextInt(3));
+  }
+
+  private static String chooseText(Random random) {
+    return TEXTS.get(random.nextInt(TEXTS.size()));
+  }
+}
