@@ -1,9 +1,12 @@
 package dev.tidemark.protocol;
 
+import java.util.AbstractList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One object of a commit.
+ * One object of a vote: its {@link Mutation} in encoded form, and the condition on the current
+ * version.
  *
  * @param readTid the {@code startTid} of the version that the transaction read, {@link #BLIND},
  *     {@link #CREATE} or {@link #toExplicit an explicit TID}
@@ -22,6 +25,22 @@ public record Write(long oid, long readTid, byte @Nullable [] envelope) {
    */
   public static long toExplicit(long startTid) {
     return CREATE - startTid;
+  }
+
+  /** Returns the mutations of {@code writes} as a view, which takes no memory for each write. */
+  public static List<Mutation> viewMutations(List<Write> writes) {
+    return new AbstractList<>() {
+      @Override
+      public Mutation get(int index) {
+        Write write = writes.get(index);
+        return Mutation.fromEnvelope(write.oid, write.envelope);
+      }
+
+      @Override
+      public int size() {
+        return writes.size();
+      }
+    };
   }
 
   /** Returns whether the intact envelope holds operations on the map whose root is {@code oid}. */

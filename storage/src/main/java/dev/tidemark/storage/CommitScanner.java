@@ -1,6 +1,6 @@
 package dev.tidemark.storage;
 
-import dev.tidemark.protocol.Write;
+import dev.tidemark.protocol.Mutation.WholeVersion;
 import java.util.List;
 
 /**
@@ -14,5 +14,5 @@ public interface CommitScanner {
    *
    * @param writtenOid an object that the commit wrote, and that no earlier call returned
    */
-  List<Write> scanCommit(long tid, long writtenOid);
+  List<WholeVersion> scanCommit(long tid, long writtenOid);
 }

@@ -26,13 +26,13 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   }
 
   @Override
-  public void apply(long tid, List<Write> writes, List<Patch> patches) {
-    store.apply(tid, writes, patches);
+  public void apply(ChangeSet changes) {
+    store.apply(changes);
   }
 
   @Override
-  public void replayStoredCommit(long tid, List<Write> writes, List<Patch> patches) {
-    store.replayStoredCommit(tid, writes, patches);
+  public void replayStoredCommit(ChangeSet changes) {
+    store.replayStoredCommit(changes);
   }
 
   @Override

@@ -2,9 +2,10 @@ package dev.tidemark.storage;
 
 import dev.tidemark.base.Invariant;
 import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.Mutation.Put;
+import dev.tidemark.protocol.Mutation.WholeVersion;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;
-import dev.tidemark.protocol.Write;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,9 +20,9 @@ import java.util.TreeMap;
 
 /** A deterministic store on the heap, for tests and simulation. Its monitor guards all state. */
 public final class MemoryObjectStore implements ObjectStore {
-  private record Commit(long tid, List<Write> writes) {}
+  private record Commit(long tid, List<WholeVersion> writes) {}
 
-  private final Map<Long, NavigableMap<Long, Write>> versionsByOid = new HashMap<>();
+  private final Map<Long, NavigableMap<Long, WholeVersion>> versionsByOid = new HashMap<>();
 
   /** The commits whose predecessors have not been reclaimed, which includes all unsynced ones. */
   private final Deque<Commit> recentCommits = new ArrayDeque<>();
@@ -38,14 +39,15 @@ public final class MemoryObjectStore implements ObjectStore {
   }
 
   @Override
-  public synchronized void apply(long tid, List<Write> wholeWrites, List<Patch> patches) {
+  public synchronized void apply(ChangeSet changes) {
+    long tid = changes.tid();
     Invariant.check(tid > lastTid, "TIDs increase", lastTid, tid);
-    List<Write> writes = new ArrayList<>(wholeWrites);
-    for (Patch patch : patches) {
+    List<WholeVersion> writes = new ArrayList<>(changes.versions());
+    for (Patch patch : changes.patches()) {
       patch.checkBase(getCurrentTid(patch.oid()));
-      writes.add(new Write(patch.oid(), Write.BLIND, patch.createEnvelope(this)));
+      writes.add(new Put(patch.oid(), patch.createEnvelope(this)));
     }
-    for (Write write : writes) {
+    for (WholeVersion write : writes) {
       getVersions(write.oid()).put(tid, write);
       sizeBytes += getLength(write);
     }
@@ -56,8 +58,8 @@ public final class MemoryObjectStore implements ObjectStore {
 
   @Override
   public synchronized Version load(long oid, long snapshotTid) {
-    NavigableMap<Long, Write> versions = findVersions(oid);
-    Map.Entry<Long, Write> version = versions.floorEntry(snapshotTid);
+    NavigableMap<Long, WholeVersion> versions = findVersions(oid);
+    Map.Entry<Long, WholeVersion> version = versions.floorEntry(snapshotTid);
     long endTid = Objects.requireNonNullElse(versions.higherKey(snapshotTid), Version.OPEN);
     return version == null
         ? new Version(oid, 0, endTid, null)
@@ -71,7 +73,7 @@ public final class MemoryObjectStore implements ObjectStore {
 
   @Override
   public synchronized long getCurrentTid(long oid) {
-    Map.Entry<Long, Write> current = findVersions(oid).lastEntry();
+    Map.Entry<Long, WholeVersion> current = findVersions(oid).lastEntry();
     if (current == null) {
       return 0;
     }
@@ -80,7 +82,7 @@ public final class MemoryObjectStore implements ObjectStore {
 
   @Override
   public synchronized ObjectKind getCurrentKind(long oid) {
-    Map.Entry<Long, Write> current = findVersions(oid).lastEntry();
+    Map.Entry<Long, WholeVersion> current = findVersions(oid).lastEntry();
     byte[] envelope = current == null ? null : current.getValue().envelope();
     return envelope == null ? ObjectKind.PLAIN : Envelope.getKind(envelope);
   }
@@ -103,8 +105,8 @@ public final class MemoryObjectStore implements ObjectStore {
 
   @Override
   public synchronized void repair(Version version) {
-    Write write = new Write(version.oid(), Write.BLIND, version.envelope());
-    Write damaged = getVersions(version.oid()).replace(version.startTid(), write);
+    WholeVersion write = WholeVersion.fromEnvelope(version.oid(), version.envelope());
+    WholeVersion damaged = getVersions(version.oid()).replace(version.startTid(), write);
     if (damaged != null) {
       sizeBytes += getLength(write) - getLength(damaged);
     }
@@ -126,7 +128,7 @@ public final class MemoryObjectStore implements ObjectStore {
   public synchronized void simulateCrash(int survivorCount) {
     for (; unsyncedCommitCount > survivorCount; unsyncedCommitCount--) {
       Commit commit = recentCommits.removeLast();
-      for (Write write : commit.writes()) {
+      for (WholeVersion write : commit.writes()) {
         getVersions(write.oid()).remove(commit.tid());
         sizeBytes -= getLength(write);
       }
@@ -161,8 +163,8 @@ public final class MemoryObjectStore implements ObjectStore {
   public synchronized long getHistoryBytes() {
     long historyBytes = 0;
     for (Commit commit : recentCommits) {
-      for (Write write : commit.writes()) {
-        Map.Entry<Long, Write> previous = findVersions(write.oid()).lowerEntry(commit.tid());
+      for (WholeVersion write : commit.writes()) {
+        Map.Entry<Long, WholeVersion> previous = findVersions(write.oid()).lowerEntry(commit.tid());
         if (previous != null && commit.tid() > horizonTid) {
           historyBytes += getLength(previous.getValue());
         }
@@ -179,23 +181,23 @@ public final class MemoryObjectStore implements ObjectStore {
     long limitTid = Math.min(horizonTid, syncedTid);
     while (!recentCommits.isEmpty() && recentCommits.getFirst().tid() <= limitTid) {
       Commit commit = recentCommits.removeFirst();
-      for (Write write : commit.writes()) {
-        Map<Long, Write> superseded = getVersions(write.oid()).headMap(commit.tid());
+      for (WholeVersion write : commit.writes()) {
+        Map<Long, WholeVersion> superseded = getVersions(write.oid()).headMap(commit.tid());
         superseded.values().forEach(previous -> sizeBytes -= getLength(previous));
         superseded.clear();
       }
     }
   }
 
-  private NavigableMap<Long, Write> getVersions(long oid) {
+  private NavigableMap<Long, WholeVersion> getVersions(long oid) {
     return versionsByOid.computeIfAbsent(oid, _ -> new TreeMap<>());
   }
 
-  private NavigableMap<Long, Write> findVersions(long oid) {
+  private NavigableMap<Long, WholeVersion> findVersions(long oid) {
     return versionsByOid.getOrDefault(oid, Collections.emptyNavigableMap());
   }
 
-  private static int getLength(Write write) {
+  private static int getLength(WholeVersion write) {
     return write.envelope() == null ? 0 : write.envelope().length;
   }
 }

@@ -6,8 +6,10 @@ import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Limits;
+import dev.tidemark.protocol.Mutation.Delete;
+import dev.tidemark.protocol.Mutation.Put;
+import dev.tidemark.protocol.Mutation.WholeVersion;
 import dev.tidemark.protocol.Version;
-import dev.tidemark.protocol.Write;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -55,9 +57,9 @@ public abstract class ObjectStoreContract {
     store.close();
   }
 
-  protected static List<Write> createWrites(long oid, long value) {
+  protected static List<WholeVersion> createWrites(long oid, long value) {
     byte[] data = ByteBuffer.allocate(200).putLong(value).array();
-    return List.of(new Write(oid, Write.BLIND, Envelope.encode(data, new long[0])));
+    return List.of(new Put(oid, Envelope.encode(data, new long[0])));
   }
 
   @Test
@@ -66,7 +68,7 @@ public abstract class ObjectStoreContract {
     for (long oid : oids) {
       store.apply(store.getLastTid() + 1, createWrites(oid, 1));
     }
-    store.apply(store.getLastTid() + 1, List.of(new Write(131_072, Write.BLIND, null)));
+    store.apply(store.getLastTid() + 1, List.of(new Delete(131_072)));
 
     assertThat(store.listOids(1, Limits.MAX_OID, 9)).containsExactly(131_071, 131_072, 1L << 34);
     assertThat(store.listOids(131_072, Long.MAX_VALUE, 2)).containsExactly(131_072, 1L << 34);
@@ -107,7 +109,7 @@ public abstract class ObjectStoreContract {
   @Test
   void storesObjectOfMaximumSize() {
     byte[] envelope = Envelope.encode(new byte[Limits.MAX_OBJECT_BYTES], new long[] {1});
-    store.apply(1, List.of(new Write(7, Write.CREATE, envelope)));
+    store.apply(1, List.of(new Put(7, envelope)));
     assertThat(Arrays.equals(store.load(7, 1).envelope(), envelope)).isTrue();
     store.sync();
     assertThat(Arrays.equals(store.load(7, 1).envelope(), envelope)).isTrue();
@@ -193,7 +195,7 @@ public abstract class ObjectStoreContract {
   @Test
   void reclaimsHistoryButKeepsTombstones() {
     store.apply(1, createWrites(7, 1));
-    store.apply(2, List.of(new Write(7, 1, null)));
+    store.apply(2, List.of(new Delete(7)));
     for (long tid = 3; tid <= 3000; tid++) {
       store.apply(tid, createWrites(8, tid));
     }

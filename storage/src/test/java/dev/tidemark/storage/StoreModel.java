@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Limits;
+import dev.tidemark.protocol.Mutation.WholeVersion;
 import dev.tidemark.protocol.Version;
-import dev.tidemark.protocol.Write;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -22,8 +22,9 @@ public final class StoreModel {
   private final RandomGenerator random;
   private final long[] oids;
   private final int maxDataBytes;
-  private final NavigableMap<Long, List<Write>> commits = new TreeMap<>(Map.of(0L, List.of()));
-  private final Map<Long, NavigableMap<Long, Write>> versions = new HashMap<>();
+  private final NavigableMap<Long, List<WholeVersion>> commits =
+      new TreeMap<>(Map.of(0L, List.of()));
+  private final Map<Long, NavigableMap<Long, WholeVersion>> versions = new HashMap<>();
 
   /** Uses {@code objectCount} OIDs: mostly dense, some sparse, and the two extremes. */
   public StoreModel(long seed, int objectCount, int maxDataBytes) {
@@ -45,15 +46,15 @@ public final class StoreModel {
   public void applyCommits(ObjectStore store, int commitCount) {
     for (int index = 0; index < commitCount; index++) {
       long tid = getLastTid() + 1 + random.nextInt(3);
-      Map<Long, Write> writes = new TreeMap<>();
+      Map<Long, WholeVersion> writes = new TreeMap<>();
       for (int count = random.nextInt(1, 8); count > 0; count--) {
         long oid = oids[(int) (oids.length * Math.pow(random.nextDouble(), 2))];
         byte[] data = new byte[random.nextInt(maxDataBytes)];
         random.nextBytes(data);
-        long readTid = versions.get(oid).isEmpty() ? Write.CREATE : Write.BLIND;
-        boolean delete = readTid == Write.BLIND && random.nextInt(20) == 0;
+        boolean delete = !versions.get(oid).isEmpty() && random.nextInt(20) == 0;
         writes.put(
-            oid, new Write(oid, readTid, delete ? null : Envelope.encode(data, new long[0])));
+            oid,
+            WholeVersion.fromEnvelope(oid, delete ? null : Envelope.encode(data, new long[0])));
       }
       writes.forEach((oid, write) -> versions.get(oid).put(tid, write));
       commits.put(tid, List.copyOf(writes.values()));
@@ -72,10 +73,10 @@ public final class StoreModel {
     assertThat(commits).containsKey(lastTid);
     long oldestTid = Math.min(horizonTid, lastTid);
     for (long oid : oids) {
-      NavigableMap<Long, Write> history = versions.get(oid).headMap(lastTid, true);
+      NavigableMap<Long, WholeVersion> history = versions.get(oid).headMap(lastTid, true);
       for (long snapshotTid :
           new long[] {oldestTid, random.nextLong(oldestTid, lastTid + 1), lastTid}) {
-        Map.Entry<Long, Write> expected = history.floorEntry(snapshotTid);
+        Map.Entry<Long, WholeVersion> expected = history.floorEntry(snapshotTid);
         Version version = store.load(oid, snapshotTid);
         assertThat(version.startTid()).isEqualTo(expected == null ? 0 : expected.getKey());
         assertThat(version.endTid())
@@ -83,7 +84,7 @@ public final class StoreModel {
         byte[] envelope = expected == null ? null : expected.getValue().envelope();
         assertThat(Arrays.equals(version.envelope(), envelope)).as("bytes of OID %d", oid).isTrue();
       }
-      Map.Entry<Long, Write> current = history.lastEntry();
+      Map.Entry<Long, WholeVersion> current = history.lastEntry();
       long sign = current != null && current.getValue().envelope() == null ? -1 : 1;
       assertThat(store.getCurrentTid(oid)).isEqualTo(current == null ? 0 : sign * current.getKey());
     }

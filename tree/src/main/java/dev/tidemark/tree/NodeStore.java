@@ -1,30 +1,13 @@
 package dev.tidemark.tree;
 
 /** The nodes that one commit changes. Its reads see its writes. */
-public interface NodeStore extends NodeSource {
+public interface NodeStore extends LeafStore {
   /** Returns the new node's OID. */
   long createNode(TreeNode node);
 
   void setNode(long oid, TreeNode node);
 
-  /**
-   * Returns each operation's leaf, in a tree with an inner root that the commit has not changed.
-   */
-  default long[] findLeafOids(long rootOid, TreeNode root, KeyOperations operations) {
-    return LeafRouter.findLeafOids(this, rootOid, root, operations);
-  }
-
-  /**
-   * Applies the operations in {@code [start, end)} to a leaf below the root and returns true, or
-   * does nothing. It may apply them only if it can tell, without reading the leaf, that its size is
-   * then in {@code [minBytes, maxBytes]}. The commit has not changed that leaf before.
-   */
-  default boolean patchLeaf(
-      long oid, KeyOperations operations, int start, int end, int minBytes, int maxBytes) {
-    return false;
-  }
-
-  /** Stores the {@code leaf} that results from operations which {@link #patchLeaf} declined. */
+  @Override
   default void updateLeaf(long oid, TreeNode leaf, KeyOperations operations, int start, int end) {
     setNode(oid, leaf);
   }

@@ -1,10 +1,8 @@
 package dev.tidemark.tree;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * was written since.
  */
 public final class TreeUpdate {
-  private static final int PREFETCH_OPERATIONS = 64;
 
   private final NodeStore store;
   private final KeyOperations operations;
@@ -31,8 +28,18 @@ public final class TreeUpdate {
     this.maxNodeBytes = maxNodeBytes;
   }
 
+  /** Runs both stages. */
   public static void applyWrite(NodeStore store, long rootOid, MapWrite write) {
-    TreeUpdate update = new TreeUpdate(store, write.operations(), write.maxNodeBytes());
+    completeWrite(store, rootOid, write, LeafUpdate.updateLeaves(store, rootOid, write));
+  }
+
+  /**
+   * Applies the action of {@code write}, and the {@code remainder} that {@link LeafUpdate}
+   * returned. It splits and merges nodes, so the maps of a commit take turns in OID order.
+   */
+  public static void completeWrite(
+      NodeStore store, long rootOid, MapWrite write, KeyOperations remainder) {
+    TreeUpdate update = new TreeUpdate(store, remainder, write.maxNodeBytes());
     switch (write.action()) {
       case UPDATE -> {}
       case CREATE -> store.setNode(rootOid, TreeNode.EMPTY);
@@ -45,57 +52,17 @@ public final class TreeUpdate {
         store.deleteNode(rootOid);
       }
     }
-    if (write.operations().getCount() == 0) {
-      return;
-    }
-    TreeNode root = store.getNode(rootOid);
-    KeyOperations remainder =
-        root.isLeaf() ? write.operations() : update.updateLeavesInPlace(rootOid, root);
     if (remainder.getCount() > 0) {
-      new TreeUpdate(store, remainder, write.maxNodeBytes()).updateRoot(rootOid);
+      update.updateRoot(rootOid);
     }
-  }
-
-  /** Updates the leaves that neither split nor merge, and returns the operations of the others. */
-  private KeyOperations updateLeavesInPlace(long rootOid, TreeNode root) {
-    long[] leafOids = store.findLeafOids(rootOid, root, operations);
-    IntArrayList remainder = new IntArrayList();
-    int prefetchedCount = 0;
-    for (int start = 0, end = 0; start < leafOids.length; start = end) {
-      if (start >= prefetchedCount) {
-        prefetchedCount = Math.min(leafOids.length, start + PREFETCH_OPERATIONS);
-        store.prefetchNodes(Arrays.copyOfRange(leafOids, start, prefetchedCount));
-      }
-      while (end < leafOids.length && leafOids[end] == leafOids[start]) {
-        end++;
-      }
-      if (!updateLeafInPlace(leafOids[start], start, end)) {
-        IntStream.range(start, end).forEach(remainder::add);
-      }
-    }
-    return operations.selectOperations(remainder);
-  }
-
-  private boolean updateLeafInPlace(long oid, int start, int end) {
-    int minBytes = getMinBytes(start, end);
-    if (store.patchLeaf(oid, operations, start, end, minBytes, maxNodeBytes)) {
-      return true;
-    }
-    TreeNode leaf = store.getNode(oid);
-    TreeNode changed = leaf.applyOperations(operations, start, end);
-    if (changed.getSizeBytes() > maxNodeBytes || isUnderfull(leaf, changed, minBytes)) {
-      return false;
-    }
-    store.updateLeaf(oid, changed, operations, start, end);
-    return true;
   }
 
   /** Only a removal merges, so that a small leaf takes puts without being read. */
-  private int getMinBytes(int start, int end) {
+  static int getMinBytes(KeyOperations operations, int start, int end, int maxNodeBytes) {
     return operations.hasRemoval(start, end) ? maxNodeBytes / 4 : 0;
   }
 
-  private static boolean isUnderfull(TreeNode node, TreeNode changed, int minBytes) {
+  static boolean isUnderfull(TreeNode node, TreeNode changed, int minBytes) {
     return changed.getSizeBytes() < Math.min(minBytes, node.getSizeBytes());
   }
 
@@ -146,7 +113,8 @@ public final class TreeUpdate {
         continue;
       }
       int sizeBytes = changed.getSizeBytes();
-      boolean underfull = isUnderfull(child, changed, getMinBytes(childStart, next));
+      boolean underfull =
+          isUnderfull(child, changed, getMinBytes(operations, childStart, next, maxNodeBytes));
       if (underfull && parent.getEntryCount() > 1 && !store.isLost(getSiblingOid(parent, index))) {
         changedParent = mergeChild(parent, index, changed);
       } else if (sizeBytes > maxNodeBytes) {

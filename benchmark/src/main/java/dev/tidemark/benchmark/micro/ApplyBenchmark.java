@@ -5,8 +5,8 @@ import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.Mutation;
 import dev.tidemark.protocol.ObjectKind;
-import dev.tidemark.protocol.Write;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.server.ServerCounters;
 import dev.tidemark.server.state.Command;
@@ -158,7 +158,7 @@ public final class ApplyBenchmark {
         new MapWrite(action, NodeLimits.DEFAULT_NODE_BYTES, operations, List.of(), List.of())
             .encode();
     byte[] envelope = Envelope.encode(ObjectKind.UNCACHED_MAP_WRITE, data, new long[0], true);
-    Write write = new Write(ROOT_OID, Write.BLIND, Compression.compress(envelope));
+    Mutation write = new Mutation.MapOperations(ROOT_OID, Compression.compress(envelope));
     return encodeEntry(
         new Command.Commit(tid, new CommitId(1, 1, tid), List.of(write), CommitRecord.EMPTY));
   }

@@ -1,6 +1,5 @@
 package dev.tidemark.benchmark.micro;
 
-import dev.tidemark.protocol.Write;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.segment.SegmentObjectStore;
 import java.io.IOException;
@@ -54,7 +53,7 @@ public final class ObjectStoreBenchmark {
       store.apply(
           tid,
           LongStream.range(firstOid, Math.min(objectCount, firstOid + FILL_BATCH_OBJECTS))
-              .mapToObj(oid -> workload.createWrite(oid, tid, Write.CREATE))
+              .mapToObj(oid -> workload.createWrite(oid, tid))
               .toList());
     }
     store.sync();

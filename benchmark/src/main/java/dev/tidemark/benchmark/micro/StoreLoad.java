@@ -1,7 +1,7 @@
 package dev.tidemark.benchmark.micro;
 
 import dev.tidemark.base.io.DurableFiles;
-import dev.tidemark.protocol.Write;
+import dev.tidemark.protocol.Mutation.WholeVersion;
 import dev.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -119,9 +119,9 @@ final class StoreLoad {
     long tidOffset = store.getLastTid() - System.nanoTime() / 1000;
     return () -> {
       long tid = Math.max(store.getLastTid() + 1, tidOffset + System.nanoTime() / 1000);
-      List<Write> writes = new ArrayList<>();
+      List<WholeVersion> writes = new ArrayList<>();
       for (long oid : workload.sampleCommitOids()) {
-        writes.add(workload.createWrite(oid, tid, Write.BLIND));
+        writes.add(workload.createWrite(oid, tid));
         payloadBytes.add(Objects.requireNonNull(writes.getLast().envelope()).length);
       }
       store.setHorizon(tid - HISTORY_MICROS);

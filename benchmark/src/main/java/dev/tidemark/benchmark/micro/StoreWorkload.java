@@ -1,8 +1,9 @@
 package dev.tidemark.benchmark.micro;
 
 import dev.tidemark.base.Invariant;
+import dev.tidemark.protocol.Mutation.Put;
+import dev.tidemark.protocol.Mutation.WholeVersion;
 import dev.tidemark.protocol.Version;
-import dev.tidemark.protocol.Write;
 import dev.tidemark.storage.ObjectStore;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -77,7 +78,7 @@ final class StoreWorkload {
     return oid % 10 < 7;
   }
 
-  Write createWrite(long oid, long tid, long readTid) {
+  WholeVersion createWrite(long oid, long tid) {
     double meanBytes = isIndexNode(oid) ? 1500 : oid % 1000 == 999 ? 600_000 : 11_000;
     double variation =
         sizeFactor == 0 ? 0 : Math.exp(0.6 * new SplittableRandom(oid).nextGaussian() - 0.18);
@@ -86,7 +87,7 @@ final class StoreWorkload {
     int offset = random.nextInt(CONTENT.length - length);
     byte[] payload = Arrays.copyOfRange(CONTENT, offset, offset + length);
     ByteBuffer.wrap(payload).putLong(computeStamp(oid, tid));
-    return new Write(oid, readTid, payload);
+    return new Put(oid, payload);
   }
 
   /** Loads as a server does, and checks the result. Returns whether it was resident. */

@@ -7,7 +7,8 @@ import dev.tidemark.benchmark.workload.TransactionType;
 import dev.tidemark.benchmark.workload.VandelWorkload;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
-import dev.tidemark.protocol.Write;
+import dev.tidemark.protocol.Mutation.Put;
+import dev.tidemark.protocol.Mutation.WholeVersion;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.segment.SegmentObjectStore;
 import dev.tidemark.storage.segment.SegmentSettings;
@@ -112,7 +113,7 @@ public final class UpdateBenchmark {
 
   private void commitUpdates(long[] oids, boolean loadFirst) {
     long tid = createTid();
-    List<Write> writes = new ArrayList<>();
+    List<WholeVersion> writes = new ArrayList<>();
     for (long oid : oids) {
       if (loadFirst) {
         byte[] envelope = Objects.requireNonNull(store.load(oid, tid).envelope());
@@ -127,9 +128,8 @@ public final class UpdateBenchmark {
     updateCount += oids.length;
   }
 
-  private Write createWrite(int oid) {
-    return new Write(
-        oid, Write.BLIND, Compression.compress(Envelope.encode(payloads[oid], new long[0])));
+  private WholeVersion createWrite(int oid) {
+    return new Put(oid, Compression.compress(Envelope.encode(payloads[oid], new long[0])));
   }
 
   private long createTid() {

@@ -9,9 +9,9 @@ import dev.tidemark.operations.backup.BackupManifest.ArchivedCommit;
 import dev.tidemark.operations.backup.BackupManifest.Increment;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.Mutation.WholeVersion;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Tids;
-import dev.tidemark.protocol.Write;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.node.StateDirectory;
@@ -19,6 +19,7 @@ import dev.tidemark.server.state.DataEnd;
 import dev.tidemark.server.state.FormatLevelException;
 import dev.tidemark.server.state.FormatLevels;
 import dev.tidemark.server.state.ReplicatedState;
+import dev.tidemark.storage.ChangeSet;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.Patch;
 import dev.tidemark.storage.segment.SegmentObjectStore;
@@ -119,7 +120,7 @@ final class StateRestorer {
     if (commit.tid() <= store.getLastTid() || commit.tid() > targetTid) {
       return;
     }
-    List<Write> writes = new ArrayList<>();
+    List<WholeVersion> writes = new ArrayList<>();
     List<Patch> patches = new ArrayList<>();
     for (ArchivedObject object : commit.objects()) {
       byte[] data = object.data();
@@ -137,9 +138,9 @@ final class StateRestorer {
                       object.references().getCount(),
                       object.references().viewVarints(),
                       object.referencesComplete()));
-      writes.add(new Write(object.oid(), Write.BLIND, envelope));
+      writes.add(WholeVersion.fromEnvelope(object.oid(), envelope));
     }
-    store.apply(commit.tid(), writes, patches);
+    store.apply(ChangeSet.fromVersions(commit.tid(), writes, patches));
   }
 
   private static String formatRange(long firstTid, long lastTid) {

@@ -5,8 +5,8 @@ import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.InvalidationRecords;
 import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.Mutation.WholeVersion;
 import dev.tidemark.protocol.Version;
-import dev.tidemark.protocol.Write;
 import dev.tidemark.server.command.Json;
 import dev.tidemark.server.node.Replica;
 import dev.tidemark.storage.ChangeLog;
@@ -141,7 +141,7 @@ public final class CommitPages {
     private final Request request;
     private final CommitScanner scanner;
     private final List<Item> items = new ArrayList<>();
-    private Long2ObjectMap<Write> scannedWrites = new Long2ObjectOpenHashMap<>();
+    private Long2ObjectMap<WholeVersion> scannedWrites = new Long2ObjectOpenHashMap<>();
     private long scannedTid;
     private int scanCount;
     private int loadCount;
@@ -183,7 +183,7 @@ public final class CommitPages {
       if (currentTid < tid || (currentTid > tid && currentTid <= snapshotTid)) {
         return; // Only invalidated, or superseded within an inexact range.
       }
-      Write scanned = request.exact() || currentTid == tid ? scanWrite(tid, oid) : null;
+      WholeVersion scanned = request.exact() || currentTid == tid ? scanWrite(tid, oid) : null;
       if (scanned != null) {
         addItem(new Item(tid, oid, scanned.envelope()));
         return;
@@ -195,18 +195,18 @@ public final class CommitPages {
       }
     }
 
-    private @Nullable Write scanWrite(long tid, long oid) {
+    private @Nullable WholeVersion scanWrite(long tid, long oid) {
       if (scannedTid != tid) {
         scannedTid = tid;
         scannedWrites = new Long2ObjectOpenHashMap<>();
         scanCount = 0;
       }
       if (!scannedWrites.containsKey(oid) && scanCount++ < MAX_SCANS_PER_COMMIT) {
-        for (Write write : scanner.scanCommit(tid, oid)) {
+        for (WholeVersion write : scanner.scanCommit(tid, oid)) {
           scannedWrites.put(write.oid(), write);
         }
       }
-      Write write = scannedWrites.get(oid);
+      WholeVersion write = scannedWrites.get(oid);
       // An inexact range lacks the versions that a patch builds on.
       return write != null && Patch.isWrapped(write.envelope()) && !request.exact() ? null : write;
     }

@@ -22,7 +22,7 @@ import dev.tidemark.protocol.Message.RenewVote;
 import dev.tidemark.protocol.Message.Reserve;
 import dev.tidemark.protocol.Message.Saved;
 import dev.tidemark.protocol.Message.Vote;
-import dev.tidemark.protocol.Write;
+import dev.tidemark.protocol.Mutation;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.ServerEnvironment;
 import dev.tidemark.server.state.Command;
@@ -119,7 +119,7 @@ final class CommitCoordinator implements PrimaryEndpoint {
     }
   }
 
-  List<Write> takeProposedWrites() {
+  List<Mutation> takeProposedWrites() {
     return proposer.takeProposedWrites();
   }
 

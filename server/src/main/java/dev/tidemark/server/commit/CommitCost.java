@@ -2,6 +2,7 @@ package dev.tidemark.server.commit;
 
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.VoteCost;
+import dev.tidemark.protocol.Write;
 import dev.tidemark.server.state.EntryCodec;
 import dev.tidemark.tree.MapWrite;
 import dev.tidemark.tree.NodeLimits;
@@ -76,13 +77,14 @@ record CommitCost(long heapBytes, long diskBytes, long leafBytes) {
     return COMMIT_WORK
         + WRITE_WORK * writeCount
         + computeCopyWork(
-            COPY_COUNT * (long) EntryCodec.getSize(footprint.loggedWrites()) + leafBytes);
+            COPY_COUNT * (long) EntryCodec.getSize(Write.viewMutations(footprint.loggedWrites()))
+                + leafBytes);
   }
 
   /** Returns the cost of a vote without the nodes of its maps. */
   static CommitCost createFromVote(Vote vote, long voteCostBytes, List<MapFootprint> maps) {
     long loggedBytes =
-        EntryCodec.getSize(vote.writes())
+        EntryCodec.getSize(Write.viewMutations(vote.writes()))
             + (long) Long.BYTES * vote.addedReferences().length
             + vote.metadata().length;
     return new CommitCost(

@@ -9,7 +9,7 @@ import dev.tidemark.protocol.Message.PrimaryReply;
 import dev.tidemark.protocol.Message.PrimaryRequest;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.Vote;
-import dev.tidemark.protocol.Write;
+import dev.tidemark.protocol.Mutation;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.commit.admission.ApplyReporter;
 import dev.tidemark.server.state.Entry;
@@ -123,7 +123,7 @@ public final class PrimaryRouter {
   /**
    * See {@link Proposer#takeProposedWrites}. Empty unless this is the primary of {@code entryTerm}.
    */
-  public List<Write> takeProposedWrites(long entryTerm) {
+  public List<Mutation> takeProposedWrites(long entryTerm) {
     return endpoint instanceof CommitCoordinator primary && primary.getTerm() == entryTerm
         ? primary.takeProposedWrites()
         : List.of();

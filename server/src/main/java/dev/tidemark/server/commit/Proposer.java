@@ -7,6 +7,7 @@ import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.CommitTime;
 import dev.tidemark.protocol.Message.ApplyProgress;
 import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.Mutation;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.replication.ReplicatedLog;
 import dev.tidemark.server.commit.admission.FlowKey;
@@ -63,7 +64,7 @@ final class Proposer {
 
   private record QueuedCommit(
       CommitId commitId,
-      List<Write> writes,
+      List<Mutation> writes,
       CommitRecord record,
       long work,
       boolean isStaged,
@@ -96,7 +97,7 @@ final class Proposer {
   private final Queue<SentEntry> entriesInFlight = new ArrayDeque<>();
 
   /** The writes of the large commits whose first part is not applied yet, in log order. */
-  private final Queue<List<Write>> proposedWrites = new ConcurrentLinkedQueue<>();
+  private final Queue<List<Mutation>> proposedWrites = new ConcurrentLinkedQueue<>();
 
   private @Nullable StagedCommit staged;
   private long bytesInFlight;
@@ -146,9 +147,10 @@ final class Proposer {
       FlowKey flow,
       long work,
       CommitId commitId,
-      List<Write> writes,
+      List<Write> votedWrites,
       CommitRecord record,
       CommitCompletion completion) {
+    List<Mutation> writes = Write.viewMutations(votedWrites);
     boolean isStaged = EntryCodec.getSize(writes) + EntryCodec.getSize(record) > maxInlineBytes;
     commits.addCommit(
         flow,
@@ -170,8 +172,8 @@ final class Proposer {
   }
 
   /** Returns the writes of the next large commit that is applied. The apply thread calls it. */
-  List<Write> takeProposedWrites() {
-    List<Write> writes = proposedWrites.poll();
+  List<Mutation> takeProposedWrites() {
+    List<Mutation> writes = proposedWrites.poll();
     return writes == null ? List.of() : writes;
   }
 

@@ -5,7 +5,6 @@ import dev.tidemark.base.io.DurableFiles;
 import dev.tidemark.base.io.FileTrees;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Tids;
-import dev.tidemark.protocol.Write;
 import dev.tidemark.replication.microraft.OfflineLog;
 import dev.tidemark.server.ServerCounters;
 import dev.tidemark.server.ServerSettings;
@@ -22,11 +21,11 @@ import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.server.state.SalvagingEvaluator;
 import dev.tidemark.server.state.StateMachine;
 import dev.tidemark.storage.ChangeLog;
+import dev.tidemark.storage.ChangeSet;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ForwardingObjectStore;
 import dev.tidemark.storage.MemoryChangeLog;
 import dev.tidemark.storage.ObjectStore;
-import dev.tidemark.storage.Patch;
 import dev.tidemark.storage.StoreFiles;
 import dev.tidemark.storage.segment.NodeMirroringStore;
 import dev.tidemark.storage.segment.NodeMirrors;
@@ -174,7 +173,7 @@ public final class SuccessorState {
           }
 
           @Override
-          public void replayStoredCommit(long tid, List<Write> writes, List<Patch> patches) {}
+          public void replayStoredCommit(ChangeSet changes) {}
         };
     ReplicatedState stateWithoutNodes =
         applyEntries(checkpoint, log, storeAheadOfLog, new SalvagingEvaluator(storeAheadOfLog, 0));

@@ -1,6 +1,8 @@
 package dev.tidemark.server.state;
 
-import dev.tidemark.protocol.Write;
+import dev.tidemark.protocol.Mutation.Put;
+import dev.tidemark.protocol.Mutation.WholeVersion;
+import dev.tidemark.server.state.PreparedCommit.DecodedMap;
 import dev.tidemark.tree.NodeEnvelopes;
 import dev.tidemark.tree.TreeNode;
 import org.jspecify.annotations.Nullable;
@@ -8,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 /** A node's new content, from its evaluation until the store has the commit. */
 final class ChangedNode implements PendingVersions.PendingVersion {
   private final long oid;
-  private final Write mapWrite;
+  private final long rootOid;
+  private final boolean uncached;
   private final int level;
   private final byte[] lowKey;
   private final byte @Nullable [] highKey;
@@ -16,9 +19,10 @@ final class ChangedNode implements PendingVersions.PendingVersion {
   private final int @Nullable [] offsets;
 
   /** A node that is not {@code cacheable} drops its offsets, which may be a third of its memory. */
-  ChangedNode(long oid, Write mapWrite, TreeNode node, boolean cacheable) {
+  ChangedNode(long oid, DecodedMap map, TreeNode node, boolean cacheable) {
     this.oid = oid;
-    this.mapWrite = mapWrite;
+    rootOid = map.rootOid();
+    uncached = map.uncached();
     level = node.level();
     lowKey = node.lowKey();
     highKey = node.highKey();
@@ -42,10 +46,7 @@ final class ChangedNode implements PendingVersions.PendingVersion {
   }
 
   @Override
-  public Write createWrite() {
-    return new Write(
-        oid,
-        Write.BLIND,
-        NodeEnvelopes.encodeNode(oid, createNode(), mapWrite.oid(), mapWrite.isUncachedMapWrite()));
+  public WholeVersion createWrite() {
+    return new Put(oid, NodeEnvelopes.encodeNode(oid, createNode(), rootOid, uncached));
   }
 }

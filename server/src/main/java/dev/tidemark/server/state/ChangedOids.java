@@ -1,7 +1,6 @@
 package dev.tidemark.server.state;
 
 import dev.tidemark.protocol.CommitRecord;
-import dev.tidemark.protocol.Write;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 
@@ -24,9 +23,9 @@ final class ChangedOids {
     invalidatedOids.add(oid);
   }
 
-  /** Starts the nodes that {@code mapWrite} has changed. */
-  void startMap(Write mapWrite) {
-    uncachedRootOid = mapWrite.isUncachedMapWrite() ? mapWrite.oid() : NO_MAP;
+  /** Starts the changed nodes of one map. */
+  void startMap(long rootOid, boolean uncached) {
+    uncachedRootOid = uncached ? rootOid : NO_MAP;
     rootAdded = false;
   }
 

@@ -2,7 +2,7 @@ package dev.tidemark.server.state;
 
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.CommitRecord;
-import dev.tidemark.protocol.Write;
+import dev.tidemark.protocol.Mutation;
 import java.util.List;
 import java.util.UUID;
 
@@ -14,8 +14,8 @@ public sealed interface Command {
    */
   record StartEpoch(long minimumTid, UUID epochId, long restoredTid) implements Command {}
 
-  /** A commit; {@code writes} are in ascending OID order. */
-  record Commit(long tid, CommitId commitId, List<Write> writes, CommitRecord record)
+  /** A commit; {@code mutations} are in ascending OID order. */
+  record Commit(long tid, CommitId commitId, List<Mutation> mutations, CommitRecord record)
       implements Command {}
 
   /** The next part of the encoded writes and record of a commit that is too large for one entry. */

@@ -1,9 +1,6 @@
 package dev.tidemark.server.state;
 
-import dev.tidemark.protocol.CommitRecord;
-import dev.tidemark.protocol.Write;
-import dev.tidemark.storage.Patch;
-import java.util.List;
+import dev.tidemark.storage.ChangeSet;
 import java.util.function.LongSupplier;
 
 /**
@@ -16,19 +13,9 @@ import java.util.function.LongSupplier;
  */
 public interface CommitEvaluator {
 
-  /**
-   * The input of the store and the change log.
-   *
-   * @param versions the whole versions, in ascending OID order
-   * @param patches the other versions
-   * @param invalidatedOids one or more, in ascending order
-   */
-  record Result(
-      List<Write> versions, List<Patch> patches, long[] invalidatedOids, CommitRecord record) {}
-
   /** Announces the checkpoint after which the commits follow. */
   default void startAt(long lastCommitTid) {}
 
   /** {@code oidAllocator} issues the OIDs of the objects that the evaluation itself creates. */
-  Result evaluateCommit(Command.Commit commit, long previousTid, LongSupplier oidAllocator);
+  ChangeSet evaluateCommit(PreparedCommit prepared, long previousTid, LongSupplier oidAllocator);
 }

@@ -3,7 +3,7 @@ package dev.tidemark.server.state;
 import dev.tidemark.base.Invariant;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.CommitRecord;
-import dev.tidemark.protocol.Write;
+import dev.tidemark.protocol.Mutation;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,7 +82,7 @@ public final class EntryCodec {
           case Command.StartEpoch _ -> 4 * Long.BYTES;
           case Command.Tick _ -> 3 * Long.BYTES;
           case Command.Commit commit ->
-              Long.BYTES + COMMIT_ID_BYTES + getSize(commit.writes()) + getSize(commit.record());
+              Long.BYTES + COMMIT_ID_BYTES + getSize(commit.mutations()) + getSize(commit.record());
           case Command.Stage stage -> Integer.BYTES + stage.part().length;
           case Command.CommitStaged commit ->
               Long.BYTES + COMMIT_ID_BYTES + getSize(commit.record());
@@ -94,9 +94,9 @@ public final class EntryCodec {
         };
   }
 
-  public static int getSize(List<Write> writes) {
+  public static int getSize(List<Mutation> writes) {
     int size = Integer.BYTES;
-    for (Write write : writes) {
+    for (Mutation write : writes) {
       byte[] envelope = write.envelope();
       size += WRITE_HEADER_BYTES + (envelope == null ? 0 : envelope.length);
     }
@@ -113,7 +113,11 @@ public final class EntryCodec {
         putUuid(out.put(START_EPOCH).putLong(minimumTid), epochId);
         out.putLong(restoredTid);
       }
-      case Command.Commit(long tid, CommitId commitId, List<Write> writes, CommitRecord record) -> {
+      case Command.Commit(
+              long tid,
+              CommitId commitId,
+              List<Mutation> writes,
+              CommitRecord record) -> {
         putCommitId(out.put(COMMIT).putLong(tid), commitId);
         putWrites(out, writes);
         putRecord(out, record);
@@ -164,9 +168,9 @@ public final class EntryCodec {
     };
   }
 
-  private static void putWrites(ByteBuffer out, List<Write> writes) {
+  private static void putWrites(ByteBuffer out, List<Mutation> writes) {
     out.putInt(writes.size());
-    for (Write write : writes) {
+    for (Mutation write : writes) {
       byte[] envelope = write.envelope();
       out.putLong(write.oid());
       if (envelope == null) {
@@ -177,13 +181,13 @@ public final class EntryCodec {
     }
   }
 
-  private static List<Write> getWrites(ByteBuffer in) {
+  private static List<Mutation> getWrites(ByteBuffer in) {
     int count = in.getInt();
-    List<Write> writes = new ArrayList<>(count);
+    List<Mutation> writes = new ArrayList<>(count);
     for (int index = 0; index < count; index++) {
       long oid = in.getLong();
       int length = in.getInt();
-      writes.add(new Write(oid, Write.BLIND, length < 0 ? null : getBytes(in, length)));
+      writes.add(Mutation.fromEnvelope(oid, length < 0 ? null : getBytes(in, length)));
     }
     return writes;
   }

@@ -1,6 +1,6 @@
 package dev.tidemark.server.state;
 
-import dev.tidemark.protocol.Write;
+import dev.tidemark.protocol.Mutation.WholeVersion;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,21 +12,21 @@ import java.util.function.IntConsumer;
  * The whole versions of one commit. Each node is encoded when the store reads it, so the envelopes
  * of a commit's nodes are never in memory together.
  */
-final class PendingVersions extends AbstractList<Write> {
+final class PendingVersions extends AbstractList<WholeVersion> {
   interface PendingVersion {
     long getOid();
 
-    Write createWrite();
+    WholeVersion createWrite();
   }
 
-  private record EncodedVersion(Write write) implements PendingVersion {
+  private record EncodedVersion(WholeVersion write) implements PendingVersion {
     @Override
     public long getOid() {
       return write.oid();
     }
 
     @Override
-    public Write createWrite() {
+    public WholeVersion createWrite() {
       return write;
     }
   }
@@ -40,7 +40,7 @@ final class PendingVersions extends AbstractList<Write> {
     versions = new ArrayList<>(expectedCount);
   }
 
-  void addWrite(Write write) {
+  void addWrite(WholeVersion write) {
     versions.add(new EncodedVersion(write));
   }
 
@@ -53,9 +53,9 @@ final class PendingVersions extends AbstractList<Write> {
   }
 
   @Override
-  public Write get(int index) {
+  public WholeVersion get(int index) {
     PendingVersion version = versions.get(index);
-    Write write = version.createWrite();
+    WholeVersion write = version.createWrite();
     if (version instanceof ChangedNode) {
       nodeBytesListener.accept(Objects.requireNonNull(write.envelope()).length);
     }

@@ -1,7 +1,7 @@
 package dev.tidemark.server.state;
 
 import dev.tidemark.protocol.Limits;
-import dev.tidemark.server.admin.RangeVerifier.Result;
+import dev.tidemark.storage.ChangeSet;
 import dev.tidemark.storage.ObjectStore;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -25,7 +25,7 @@ public final class SalvagingEvaluator implements CommitEvaluator {
   public SalvagingEvaluator(ObjectStore store, long firstNodeOid) {
     storedTid = store.getLastTid();
     nextNodeOid = firstNodeOid;
-    evaluator = new MapEvaluator(new NodeCachingStore(store), SalvagingNodeStore::applyWrite);
+    evaluator = new MapEvaluator(new NodeCachingStore(store), SalvagingNodeStore.UPDATER);
     evaluator.startAt(storedTid);
   }
 
@@ -40,14 +40,17 @@ public final class SalvagingEvaluator implements CommitEvaluator {
   }
 
   @Override
-  public Result evaluateCommit(Command.Commit commit, long previousTid, LongSupplier oidAllocator) {
+  public ChangeSet evaluateCommit(
+      PreparedCommit prepared, long previousTid, LongSupplier oidAllocator) {
+    Command.Commit commit = prepared.commit();
 
     // The new cluster keeps no invalidations, but each must name an object.
-    long[] invalidatedOids = {commit.writes().getFirst().oid()};
+    long[] invalidatedOids = {commit.mutations().getFirst().oid()};
     if (commit.tid() <= storedTid) {
-      return new Result(List.of(), List.of(), invalidatedOids, commit.record());
+      return new ChangeSet(commit.tid(), List.of(), List.of(), invalidatedOids, commit.record());
     }
-    Result result = evaluator.evaluateCommit(commit, previousTid, () -> nextNodeOid++);
-    return new Result(result.versions(), result.patches(), invalidatedOids, commit.record());
+    ChangeSet result = evaluator.evaluateCommit(prepared, previousTid, () -> nextNodeOid++);
+    return new ChangeSet(
+        commit.tid(), result.versions(), result.patches(), invalidatedOids, commit.record());
   }
 }

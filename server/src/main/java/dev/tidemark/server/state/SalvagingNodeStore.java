@@ -2,6 +2,7 @@ package dev.tidemark.server.state;
 
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.tree.KeyOperations;
+import dev.tidemark.tree.LeafStore;
 import dev.tidemark.tree.MapWrite;
 import dev.tidemark.tree.NodeStore;
 import dev.tidemark.tree.TreeNode;
@@ -18,7 +19,22 @@ import org.slf4j.LoggerFactory;
 record SalvagingNodeStore(NodeStore nodes) implements NodeStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(SalvagingNodeStore.class);
 
-  static void applyWrite(NodeStore nodes, long rootOid, MapWrite write) {
+  /** Leaves every operation to the second stage, which first drops the unreadable ones. */
+  static final MapEvaluator.TreeUpdater UPDATER =
+      new MapEvaluator.TreeUpdater() {
+        @Override
+        public KeyOperations updateLeaves(LeafStore leaves, long rootOid, MapWrite write) {
+          return write.operations();
+        }
+
+        @Override
+        public void completeWrite(
+            NodeStore nodes, long rootOid, MapWrite write, KeyOperations remainder) {
+          applyWrite(nodes, rootOid, write);
+        }
+      };
+
+  private static void applyWrite(NodeStore nodes, long rootOid, MapWrite write) {
     SalvagingNodeStore store = new SalvagingNodeStore(nodes);
     MapWrite.Action action = write.action();
     KeyOperations operations = write.operations();

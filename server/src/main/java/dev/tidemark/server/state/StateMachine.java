@@ -5,12 +5,13 @@ import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.InvalidationRecords;
 import dev.tidemark.protocol.Limits;
-import dev.tidemark.protocol.Write;
+import dev.tidemark.protocol.Mutation;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.server.ServerCounters;
 import dev.tidemark.storage.ChangeLog;
+import dev.tidemark.storage.ChangeSet;
 import dev.tidemark.storage.DamagedRecordException;
-import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.StoreWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -42,7 +43,7 @@ public final class StateMachine {
 
   private record Change(long tid, byte[] invalidation) {}
 
-  private final ObjectStore store;
+  private final StoreWriter store;
   private final ChangeLog changeLog;
   private final CommitEvaluator evaluator;
   private final FormatGate formatGate;
@@ -51,7 +52,7 @@ public final class StateMachine {
   private final Listener listener;
 
   private final List<Change> unpublishedChanges = new ArrayList<>();
-  private LongFunction<List<Write>> proposedWritesSource = _ -> List.of();
+  private LongFunction<List<Mutation>> proposedWritesSource = _ -> List.of();
   private @Nullable WritesDecoder stagedWrites;
   private int entryWriteCount;
   private volatile ReplicatedState state;
@@ -59,7 +60,7 @@ public final class StateMachine {
 
   public StateMachine(
       ReplicatedState checkpoint,
-      ObjectStore store,
+      StoreWriter store,
       ChangeLog changeLog,
       CommitEvaluator evaluator,
       FormatGate formatGate,
@@ -93,7 +94,7 @@ public final class StateMachine {
    * Call it before the first entry. At the first part of each staged commit, {@code source} gets
    * the term, and returns the commit's writes if this server holds them, or else an empty list.
    */
-  public void setProposedWritesSource(LongFunction<List<Write>> source) {
+  public void setProposedWritesSource(LongFunction<List<Mutation>> source) {
     proposedWritesSource = source;
   }
 
@@ -230,17 +231,17 @@ public final class StateMachine {
 
   private void applyCommit(ReplicatedState next, Command.Commit commit) {
     long tid = commit.tid();
-    CommitEvaluator.Result result =
-        evaluator.evaluateCommit(commit, next.lastTid, () -> next.nextOid++);
+    ChangeSet changes =
+        evaluator.evaluateCommit(
+            PreparedCommit.prepareCommit(commit), next.lastTid, () -> next.nextOid++);
     if (isMissing(tid, store.getLastTid(), next.lastCommitTid)) {
-      store.apply(tid, result.versions(), result.patches());
+      store.apply(changes);
     } else {
-      store.replayStoredCommit(tid, result.versions(), result.patches());
+      store.replayStoredCommit(changes);
     }
     next.lastCommitTid = tid;
-    byte[] invalidation = InvalidationRecords.encodeCommit(tid, result.invalidatedOids());
-    appendChange(next, tid, commit.commitId(), invalidation, result.record());
-    int writeCount = result.versions().size() + result.patches().size();
+    appendChange(next, tid, commit.commitId(), changes.encodeInvalidation(), changes.record());
+    int writeCount = changes.getVersionCount();
     entryWriteCount += writeCount;
     counters.appliedCommits.increment();
     counters.appliedWrites.add(writeCount);

@@ -2,61 +2,70 @@ package dev.tidemark.server.state;
 
 import dev.tidemark.base.Invariant;
 import dev.tidemark.protocol.CommitRecord;
-import dev.tidemark.protocol.Write;
+import dev.tidemark.protocol.Mutation;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The inverse of {@link WritesEncoder}. It decodes each part on arrival and keeps none. */
 final class WritesDecoder {
-  private final List<Write> writes = new ArrayList<>();
+  private final List<Mutation> writes = new ArrayList<>();
   private final ByteBuffer count = ByteBuffer.allocate(Integer.BYTES);
   private final ByteBuffer header = ByteBuffer.allocate(EntryCodec.WRITE_HEADER_BYTES);
   private final ByteArrayOutputStream record = new ByteArrayOutputStream();
 
-  /** The field that the next bytes belong to, unless it is full and a header follows. */
-  private ByteBuffer field = count;
+  /** Receives the bytes after a full {@link #header}. */
+  private ByteBuffer envelope = ByteBuffer.allocate(0);
 
   /** The same commit's writes if this server proposed it, or else empty. */
-  private final List<Write> proposedWrites;
+  private final List<Mutation> proposedWrites;
 
-  WritesDecoder(List<Write> proposedWrites) {
+  WritesDecoder(List<Mutation> proposedWrites) {
     this.proposedWrites = proposedWrites;
   }
 
   void addPart(byte[] bytes) {
     ByteBuffer part = ByteBuffer.wrap(bytes);
     while (part.hasRemaining() && !hasAllWrites()) {
-      EntryCodec.transferBytes(part, field.hasRemaining() ? field : header);
-      if (!header.hasRemaining()) {
-        long oid = header.flip().getLong();
-        int length = header.getInt();
-        header.clear();
-        field = ByteBuffer.allocate(Math.max(length, 0));
-        writes.add(new Write(oid, Write.BLIND, length < 0 ? null : field.array()));
-      } else if (!field.hasRemaining()) {
-        shareLastEnvelope();
+      if (count.hasRemaining()) {
+        EntryCodec.transferBytes(part, count);
+      } else if (header.hasRemaining()) {
+        EntryCodec.transferBytes(part, header);
+        if (!header.hasRemaining()) {
+          startEnvelope(header.getInt(Long.BYTES));
+        }
+      } else {
+        EntryCodec.transferBytes(part, envelope);
+        if (!envelope.hasRemaining()) {
+          addMutation(envelope.array());
+        }
       }
     }
     record.write(bytes, part.position(), part.remaining());
   }
 
+  private void startEnvelope(int length) {
+    if (length < 0) {
+      addMutation(null);
+    } else {
+      envelope = ByteBuffer.allocate(length);
+    }
+  }
+
   /**
-   * Replaces the last decoded envelope with the proposed one if they are equal, so that the primary
-   * retains one copy of a commit.
+   * Uses the proposed envelope if it is equal, so that the primary retains one copy of a commit.
    */
-  private void shareLastEnvelope() {
-    int index = writes.size() - 1;
-    if (index < 0 || index >= proposedWrites.size()) {
-      return;
-    }
-    Write decoded = writes.get(index);
-    byte[] proposedEnvelope = proposedWrites.get(index).envelope();
-    if (Arrays.equals(decoded.envelope(), proposedEnvelope)) {
-      writes.set(index, new Write(decoded.oid(), Write.BLIND, proposedEnvelope));
-    }
+  private void addMutation(byte @Nullable [] decoded) {
+    byte[] proposed =
+        writes.size() < proposedWrites.size() ? proposedWrites.get(writes.size()).envelope() : null;
+    writes.add(
+        Mutation.fromEnvelope(
+            header.getLong(0), Arrays.equals(decoded, proposed) ? proposed : decoded));
+    header.clear();
+    envelope = ByteBuffer.allocate(0);
   }
 
   CommitRecord getRecord() {
@@ -64,10 +73,10 @@ final class WritesDecoder {
   }
 
   private boolean hasAllWrites() {
-    return !field.hasRemaining() && writes.size() == count.getInt(0);
+    return !count.hasRemaining() && writes.size() == count.getInt(0);
   }
 
-  List<Write> getWrites() {
+  List<Mutation> getWrites() {
     Invariant.check(hasAllWrites(), "a staged commit is complete", writes.size(), count.getInt(0));
     return writes;
   }

@@ -1,7 +1,7 @@
 package dev.tidemark.server.state;
 
 import dev.tidemark.protocol.CommitRecord;
-import dev.tidemark.protocol.Write;
+import dev.tidemark.protocol.Mutation;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.List;
@@ -14,13 +14,13 @@ import java.util.List;
 public final class WritesEncoder {
   private static final ByteBuffer NO_BYTES = ByteBuffer.allocate(0);
 
-  private final Iterator<Write> writes;
+  private final Iterator<Mutation> writes;
   private final ByteBuffer header = ByteBuffer.allocate(EntryCodec.WRITE_HEADER_BYTES);
   private final ByteBuffer record;
   private ByteBuffer envelope = NO_BYTES;
   private int remainingBytes;
 
-  public WritesEncoder(List<Write> writes, CommitRecord record) {
+  public WritesEncoder(List<Mutation> writes, CommitRecord record) {
     this.writes = writes.iterator();
     this.record = ByteBuffer.wrap(record.getBytes());
     remainingBytes = EntryCodec.getSize(writes) + this.record.remaining();
@@ -36,7 +36,7 @@ public final class WritesEncoder {
     remainingBytes -= part.capacity();
     while (part.hasRemaining()) {
       if (!header.hasRemaining() && !envelope.hasRemaining() && writes.hasNext()) {
-        Write write = writes.next();
+        Mutation write = writes.next();
         byte[] bytes = write.envelope();
         header.clear().putLong(write.oid()).putInt(bytes == null ? -1 : bytes.length).flip();
         envelope = bytes == null ? NO_BYTES : ByteBuffer.wrap(bytes);

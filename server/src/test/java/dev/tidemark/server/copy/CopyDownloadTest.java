@@ -8,7 +8,7 @@ import dev.tidemark.base.io.Disk;
 import dev.tidemark.base.io.FileTrees;
 import dev.tidemark.base.io.MemoryDisk;
 import dev.tidemark.protocol.Envelope;
-import dev.tidemark.protocol.Write;
+import dev.tidemark.protocol.Mutation.Put;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.server.copy.CopySource.ChunkRequest;
 import dev.tidemark.server.copy.CopySource.Export;
@@ -165,7 +165,7 @@ class CopyDownloadTest {
       try (ObjectStore store = SegmentObjectStore.open(root.resolve("store"))) {
         for (int tid = 1; tid <= objectCount; tid++) {
           byte[] envelope = Envelope.encode(createBytes(CHUNK_BYTES + tid), new long[0]);
-          store.apply(tid, List.of(new Write(tid, Write.CREATE, envelope)));
+          store.apply(tid, List.of(new Put(tid, envelope)));
           if (backedUp && tid == 1) {
             store.exportTo(root.resolve("backup"));
           }

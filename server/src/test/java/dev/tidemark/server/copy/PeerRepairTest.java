@@ -9,8 +9,10 @@ import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.AdminReply;
 import dev.tidemark.protocol.Message.AdminRequest;
+import dev.tidemark.protocol.Mutation.Delete;
+import dev.tidemark.protocol.Mutation.Put;
+import dev.tidemark.protocol.Mutation.WholeVersion;
 import dev.tidemark.protocol.Version;
-import dev.tidemark.protocol.Write;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.state.DataEnd;
 import dev.tidemark.server.state.ReplicatedState;
@@ -54,7 +56,7 @@ class PeerRepairTest {
 
   @BeforeEach
   void createDamagedStore() throws IOException {
-    List<Write> writes = List.of(new Write(OID, Write.CREATE, ENVELOPE));
+    List<WholeVersion> writes = List.of(new Put(OID, ENVELOPE));
     peerStore.apply(10, writes);
     try (ObjectStore intactStore = SegmentObjectStore.open(directory)) {
       intactStore.apply(10, writes);
@@ -72,7 +74,7 @@ class PeerRepairTest {
   @ParameterizedTest
   @ValueSource(longs = {20, Version.OPEN - 1})
   void peerNeedsOnlyTheCommitOfTheDamagedVersion(long snapshotTid) {
-    store.apply(20, List.of(new Write(8, Write.CREATE, ENVELOPE)));
+    store.apply(20, List.of(new Put(8, ENVELOPE)));
 
     assertThat(loadVersion(this::answerRequest, snapshotTid).envelope()).isEqualTo(ENVELOPE);
     assertThat(requestCount).hasValue(1);
@@ -87,7 +89,7 @@ class PeerRepairTest {
 
   @Test
   void peerRefusesVersionThatEndedBelowItsHorizon() {
-    peerStore.apply(20, List.of(new Write(OID, Write.BLIND, null)));
+    peerStore.apply(20, List.of(new Delete(OID)));
     advancePeerHorizon();
 
     assertThatThrownBy(() -> loadVersion(this::answerRequest, 10))
@@ -98,7 +100,7 @@ class PeerRepairTest {
 
   @Test
   void waitsUntilPeerKnowsTheEndOfSupersededVersion() {
-    List<Write> delete = List.of(new Write(OID, Write.BLIND, null));
+    List<WholeVersion> delete = List.of(new Delete(OID));
     store.apply(20, delete);
     RepairSource source =
         (peer, request, expectedBytes) -> {

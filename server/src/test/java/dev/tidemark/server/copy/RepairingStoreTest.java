@@ -2,8 +2,8 @@ package dev.tidemark.server.copy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.protocol.Mutation.Put;
 import dev.tidemark.protocol.Version;
-import dev.tidemark.protocol.Write;
 import dev.tidemark.storage.ForwardingObjectStore;
 import dev.tidemark.storage.MemoryObjectStore;
 import dev.tidemark.storage.ObjectStore;
@@ -30,8 +30,8 @@ class RepairingStoreTest {
             repairs.add(version);
           }
         };
-    store.apply(1, List.of(new Write(DAMAGED_OID, Write.CREATE, new byte[] {1})));
-    store.apply(2, List.of(new Write(8, Write.CREATE, new byte[] {2})));
+    store.apply(1, List.of(new Put(DAMAGED_OID, new byte[] {1})));
+    store.apply(2, List.of(new Put(8, new byte[] {2})));
     AtomicInteger repairCount = new AtomicInteger();
     RepairSource noSource =
         (peer, _, _) -> {

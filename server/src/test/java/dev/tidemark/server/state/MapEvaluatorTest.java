@@ -7,9 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.Mutation;
+import dev.tidemark.protocol.Mutation.Delete;
+import dev.tidemark.protocol.Mutation.Put;
+import dev.tidemark.protocol.Mutation.WholeVersion;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;
-import dev.tidemark.protocol.Write;
+import dev.tidemark.storage.ChangeSet;
 import dev.tidemark.storage.ForwardingObjectStore;
 import dev.tidemark.storage.MemoryObjectStore;
 import dev.tidemark.storage.ObjectStore;
@@ -34,6 +38,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares evaluation with a cache and patches against the plain algorithm on whole nodes. */
 class MapEvaluatorTest {
@@ -63,6 +68,38 @@ class MapEvaluatorTest {
       }
     }
     assertThat(server.patchCount).isGreaterThan(1000);
+  }
+
+  /** The commits have more maps than a {@link PreparedCommit} decodes. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 100_000_000})
+  void commitOfManyMapsGivesTheNodesOfOneCommitForEach(long capacityBytes) {
+    int mapCount = 300;
+    Server combined = new Server(new MemoryObjectStore(), capacityBytes, 0, mapCount + 1);
+    Server separate = new Server(new MemoryObjectStore(), capacityBytes, 0, mapCount + 1);
+    for (int round = 0; round < 6; round++) {
+      List<Mutation> mutations = new ArrayList<>();
+      for (long rootOid = 1; rootOid <= mapCount; rootOid++) {
+        MapChanges changes = new MapChanges(256);
+        if (round == 0) {
+          changes.reset(MapWrite.Action.CREATE);
+        }
+        for (int count = 0; count < 12; count++) {
+          changes.put(
+              new TreeEntry(
+                  ("" + random.nextInt(1000)).getBytes(UTF_8), new byte[20], new long[0]));
+        }
+        mutations.add(createMutation(rootOid, changes.createWrite(false)));
+        separate.applyCommit(List.of(mutations.getLast()));
+      }
+      combined.applyCommit(mutations);
+    }
+
+    assertThat(combined.nextOid).isEqualTo(separate.nextOid).isGreaterThan(5L * mapCount);
+    for (long oid = 1; oid < combined.nextOid; oid++) {
+      assertThat(combined.store.load(oid, combined.lastTid).envelope())
+          .isEqualTo(separate.store.load(oid, separate.lastTid).envelope());
+    }
   }
 
   @Test
@@ -171,6 +208,11 @@ class MapEvaluatorTest {
     return reference.applyWrite(log.size(), log.getLast());
   }
 
+  private static Mutation createMutation(long rootOid, MapWrite write) {
+    return new Mutation.MapOperations(
+        rootOid, Envelope.encode(ObjectKind.MAP_WRITE, write.encode(), new long[0], true));
+  }
+
   private void assertVersionMatches(Server server, long oid, long tid) {
     Version expected = reference.store.load(oid, tid);
     assertThat(server.store.load(oid, tid))
@@ -205,20 +247,19 @@ class MapEvaluatorTest {
       nextOid = checkpointOid;
     }
 
+    ChangeSet applyNext() {
+      return applyCommit(List.of(createMutation(ROOT_OID, log.get((int) lastTid))));
+    }
+
     @SuppressWarnings("NonAtomicVolatileUpdate") // One thread applies.
-    CommitEvaluator.Result applyNext() {
+    ChangeSet applyCommit(List<Mutation> mutations) {
       long tid = lastTid + 1;
-      byte[] envelope =
-          Envelope.encode(ObjectKind.MAP_WRITE, log.get((int) lastTid).encode(), new long[0], true);
       Command.Commit commit =
-          new Command.Commit(
-              tid,
-              new CommitId(0, 1, tid),
-              List.of(new Write(ROOT_OID, Write.BLIND, envelope)),
-              CommitRecord.EMPTY);
-      CommitEvaluator.Result result = evaluator.evaluateCommit(commit, lastTid, () -> nextOid++);
+          new Command.Commit(tid, new CommitId(0, 1, tid), mutations, CommitRecord.EMPTY);
+      ChangeSet result =
+          evaluator.evaluateCommit(PreparedCommit.prepareCommit(commit), lastTid, () -> nextOid++);
       if (tid > store.getLastTid()) {
-        store.apply(tid, result.versions(), result.patches());
+        store.apply(result);
       }
       patchCount += result.patches().size();
       lastTid = tid;
@@ -230,7 +271,7 @@ class MapEvaluatorTest {
   private static final class Reference implements NodeStore {
     final MemoryObjectStore store = new MemoryObjectStore();
     private final Map<Long, TreeNode> nodes = new HashMap<>();
-    private final Map<Long, Write> writes = new TreeMap<>();
+    private final Map<Long, WholeVersion> writes = new TreeMap<>();
     private long nextOid = ROOT_OID + 1;
 
     long[] applyWrite(long tid, MapWrite write) {
@@ -255,14 +296,13 @@ class MapEvaluatorTest {
     @Override
     public void setNode(long oid, TreeNode node) {
       nodes.put(oid, node);
-      writes.put(
-          oid, new Write(oid, Write.BLIND, NodeEnvelopes.encodeNode(oid, node, ROOT_OID, false)));
+      writes.put(oid, new Put(oid, NodeEnvelopes.encodeNode(oid, node, ROOT_OID, false)));
     }
 
     @Override
     public void deleteNode(long oid) {
       nodes.remove(oid);
-      writes.put(oid, new Write(oid, Write.BLIND, null));
+      writes.put(oid, new Delete(oid));
     }
   }
 }

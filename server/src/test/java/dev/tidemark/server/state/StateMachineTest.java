@@ -9,10 +9,12 @@ import dev.tidemark.protocol.CommitTime;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.Message.Verdict;
-import dev.tidemark.protocol.Write;
+import dev.tidemark.protocol.Mutation.Delete;
+import dev.tidemark.protocol.Mutation.Put;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.server.ServerCounters;
 import dev.tidemark.storage.ChangeLog;
+import dev.tidemark.storage.ChangeSet;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.MemoryChangeLog;
 import dev.tidemark.storage.MemoryObjectStore;
@@ -111,8 +113,7 @@ class StateMachineTest {
   void storesTheRecordsOfInlineAndStagedCommits() {
     CommitRecord staged = CommitRecord.EMPTY.withAddedReferences(new long[] {0, 5, 1L << 39});
     CommitTime time = new CommitTime(1234, 5678);
-    byte[] part =
-        new WritesEncoder(List.of(new Write(0, Write.BLIND, null)), staged).encodePart(1000);
+    byte[] part = new WritesEncoder(List.of(new Delete(0)), staged).encodePart(1000);
     apply(
         1,
         0,
@@ -152,10 +153,12 @@ class StateMachineTest {
   void storesTheEvaluatorsResultAndEvaluatesNoFencedCommit() {
     List<Long> previousTids = new ArrayList<>();
     evaluator =
-        (commit, previousTid, _) -> {
+        (prepared, previousTid, _) -> {
+          Command.Commit commit = prepared.commit();
           previousTids.add(previousTid);
-          return new CommitEvaluator.Result(
-              List.of(new Write(9, Write.BLIND, null)),
+          return new ChangeSet(
+              commit.tid(),
+              List.of(new Delete(9)),
               List.of(),
               new long[] {9},
               commit.record().withClientName("evaluated"));
@@ -204,7 +207,7 @@ class StateMachineTest {
     return new Command.Commit(
         tid,
         new CommitId(10, 1, tid),
-        List.of(new Write(0, Write.BLIND, envelope)),
+        List.of(new Put(0, envelope)),
         CommitRecord.EMPTY.withLabel("commit " + tid));
   }
 }

@@ -3,22 +3,24 @@ package dev.tidemark.server.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.protocol.CommitRecord;
-import dev.tidemark.protocol.Write;
+import dev.tidemark.protocol.Mutation;
+import dev.tidemark.protocol.Mutation.Delete;
+import dev.tidemark.protocol.Mutation.Put;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class WritesEncoderTest {
-  private static final List<Write> WRITES =
+  private static final List<Mutation> WRITES =
       List.of(
-          new Write(1, Write.BLIND, new byte[] {1, 2, 3, 4, 5, 6, 7}),
-          new Write(2, Write.BLIND, null),
-          new Write(3, Write.BLIND, new byte[] {8}),
-          new Write(1L << 39, Write.BLIND, null));
+          new Put(1, new byte[] {1, 2, 3, 4, 5, 6, 7}),
+          new Delete(2),
+          new Put(3, new byte[] {8}),
+          new Delete(1L << 39));
 
   @Test
   void decoderSharesOnlyEqualProposedEnvelopes() {
-    List<Write> proposedWrites =
-        List.of(WRITES.getFirst(), WRITES.get(2), new Write(3, Write.BLIND, new byte[] {9}));
+    List<Mutation> proposedWrites =
+        List.of(WRITES.getFirst(), WRITES.get(2), new Put(3, new byte[] {9}));
     for (int partBytes = 1; partBytes <= 100; partBytes++) {
       WritesEncoder encoder = new WritesEncoder(WRITES, CommitRecord.EMPTY);
       WritesDecoder decoder = new WritesDecoder(proposedWrites);
@@ -39,7 +41,7 @@ class WritesEncoderTest {
             CommitRecord.EMPTY.withLabel("a label longer than a write header"))) {
       for (int writeCount = 0; writeCount <= WRITES.size(); writeCount++) {
         for (int partBytes = 1; partBytes <= 100; partBytes++) {
-          List<Write> writes = WRITES.subList(0, writeCount);
+          List<Mutation> writes = WRITES.subList(0, writeCount);
           WritesEncoder encoder = new WritesEncoder(writes, record);
           WritesDecoder decoder = new WritesDecoder(List.of());
           while (encoder.hasRemaining()) {

@@ -1,12 +1,15 @@
 package dev.tidemark.storage.segment;
 
 import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.Mutation.Delete;
+import dev.tidemark.protocol.Mutation.WholeVersion;
 import dev.tidemark.protocol.Version;
-import dev.tidemark.protocol.Write;
+import dev.tidemark.storage.ChangeSet;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ForwardingObjectStore;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.Patch;
+import dev.tidemark.storage.StoreReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -93,23 +96,25 @@ public final class NodeMirroringStore extends ForwardingObjectStore {
 
   /** The mirror goes first, so that it has every version that a concurrent load can find. */
   @Override
-  public void apply(long tid, List<Write> writes, List<Patch> patches) {
-    replayStoredCommit(tid, writes, patches);
-    store.apply(tid, writes, patches);
+  public void apply(ChangeSet changes) {
+    replayStoredCommit(changes);
+    store.apply(changes);
   }
 
   @Override
-  public void replayStoredCommit(long tid, List<Write> writes, List<Patch> patches) {
+  public void replayStoredCommit(ChangeSet changes) {
+    long tid = changes.tid();
     mirrorLock.readLock().lock();
     try {
       updateMirror(
           mirror -> {
             if (tid > mirror.getLastTid()) {
-              applyToMirror(mirror, tid, writes, patches);
+              applyToMirror(mirror, changes);
             }
           });
       if (lacksNodeMirror()
-          && (!patches.isEmpty() || writes.stream().anyMatch(this::changesNode))) {
+          && (!changes.patches().isEmpty()
+              || changes.versions().stream().anyMatch(this::changesNode))) {
         lastUnmirroredNodeTid = tid;
       }
       previousCommitTid = tid;
@@ -118,7 +123,7 @@ public final class NodeMirroringStore extends ForwardingObjectStore {
     }
   }
 
-  private boolean changesNode(Write write) {
+  private boolean changesNode(WholeVersion write) {
     return isNode(write.envelope()) || !store.getCurrentKind(write.oid()).isObject();
   }
 
@@ -148,26 +153,22 @@ public final class NodeMirroringStore extends ForwardingObjectStore {
     }
   }
 
-  private void applyToMirror(
-      SegmentObjectStore mirror, long tid, List<Write> writes, List<Patch> patches) {
+  private void applyToMirror(SegmentObjectStore mirror, ChangeSet changes) {
+    long tid = changes.tid();
     if (mirror.getLastTid() != previousCommitTid) {
       throw new IllegalStateException(
           "The mirror ends at TID %s, but commit %s follows TID %s"
               .formatted(mirror.getLastTid(), tid, previousCommitTid));
     }
-    List<Patch> mirrorPatches = new ArrayList<>(patches);
+    List<Patch> mirrorPatches = new ArrayList<>(changes.patches());
     // The mirror lacks a node that was unreadable when the mirror was built.
     mirrorPatches.removeIf(patch -> mirror.getCurrentTid(patch.oid()) != patch.baseTid());
     // The iteration is lazy, because the list encodes each node on demand to bound its memory.
-    Iterable<Write> mirrorWrites =
+    Iterable<WholeVersion> mirrorWrites =
         () ->
-            writes.stream()
+            changes.versions().stream()
                 .filter(write -> isNode(write.envelope()) || mirror.getCurrentTid(write.oid()) > 0)
-                .map(
-                    write ->
-                        isNode(write.envelope())
-                            ? write
-                            : new Write(write.oid(), Write.BLIND, null))
+                .map(write -> isNode(write.envelope()) ? write : new Delete(write.oid()))
                 .iterator();
     mirror.applyVersions(tid, mirrorWrites, mirrorPatches);
   }
@@ -219,7 +220,7 @@ public final class NodeMirroringStore extends ForwardingObjectStore {
   }
 
   /** Returns null if {@code oid} is absent or damaged at {@code snapshotTid}. */
-  static @Nullable Version findIntactVersion(ObjectStore source, long oid, long snapshotTid) {
+  static @Nullable Version findIntactVersion(StoreReader source, long oid, long snapshotTid) {
     try {
       Version version = source.load(oid, snapshotTid);
       return version.envelope() == null ? null : version;

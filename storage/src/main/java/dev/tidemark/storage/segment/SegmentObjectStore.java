@@ -3,9 +3,11 @@ package dev.tidemark.storage.segment;
 import dev.tidemark.base.Invariant;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Limits;
+import dev.tidemark.protocol.Mutation.WholeVersion;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
+import dev.tidemark.storage.ChangeSet;
 import dev.tidemark.storage.CommitScanner;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ObjectStore;
@@ -85,17 +87,17 @@ public final class SegmentObjectStore implements ObjectStore {
   }
 
   @Override
-  public void apply(long tid, List<Write> writes, List<Patch> patches) {
-    applyVersions(tid, writes, patches);
+  public void apply(ChangeSet changes) {
+    applyVersions(changes.tid(), changes.versions(), changes.patches());
   }
 
-  void applyVersions(long tid, Iterable<Write> writes, List<Patch> patches) {
+  void applyVersions(long tid, Iterable<WholeVersion> writes, List<Patch> patches) {
     Invariant.check(tid > store.lastTid, "TIDs increase", store.lastTid, tid);
     store.writeLock.lock();
     try {
       store.checkFailure();
       long supersededBytes = 0;
-      for (Write write : writes) {
+      for (WholeVersion write : writes) {
         byte[] envelope = write.envelope();
         byte[] delta = envelope == null ? null : deltas.encodePayload(tid, write.oid(), envelope);
         supersededBytes +=

@@ -1,6 +1,8 @@
 package dev.tidemark.storage.segment;
 
-import dev.tidemark.protocol.Write;
+import dev.tidemark.protocol.Mutation.Delete;
+import dev.tidemark.protocol.Mutation.Put;
+import dev.tidemark.protocol.Mutation.WholeVersion;
 import dev.tidemark.storage.CommitScanner;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.Patch;
@@ -35,8 +37,8 @@ final class SegmentScanner implements CommitScanner {
   }
 
   @Override
-  public List<Write> scanCommit(long tid, long writtenOid) {
-    List<Write> writes = new ArrayList<>();
+  public List<WholeVersion> scanCommit(long tid, long writtenOid) {
+    List<WholeVersion> writes = new ArrayList<>();
     patchCursor.readCommit(tid, writes);
     wholeCursor.readCommit(tid, writes);
     if (writes.stream().noneMatch(write -> write.oid() == writtenOid)) {
@@ -64,7 +66,7 @@ final class SegmentScanner implements CommitScanner {
       buffer = MemorySegment.NULL;
     }
 
-    void readCommit(long tid, List<Write> writes) {
+    void readCommit(long tid, List<WholeVersion> writes) {
       RecordHeader header = peekHeader();
       while (header != null && header.tid() < tid) {
         skipRecord(header);
@@ -74,7 +76,7 @@ final class SegmentScanner implements CommitScanner {
       for (;
           header != null && header.tid() == tid && byteCount < MAX_COMMIT_BYTES;
           header = peekHeader()) {
-        Write write = readWrite(header);
+        WholeVersion write = readWrite(header);
         if (write != null) {
           writes.add(write);
         }
@@ -98,9 +100,9 @@ final class SegmentScanner implements CommitScanner {
     }
 
     /** Returns null if the record is damaged or larger than the buffer. */
-    private @Nullable Write readWrite(RecordHeader header) {
+    private @Nullable WholeVersion readWrite(RecordHeader header) {
       if (header.isDelete()) {
-        return new Write(header.oid(), Write.BLIND, null);
+        return new Delete(header.oid());
       }
       fillBuffer(header.getRecordBytes());
       byte[] payload = header.readPayload(buffer, 0);
@@ -116,7 +118,7 @@ final class SegmentScanner implements CommitScanner {
                     RecordAddress.encodePatchAddress(segment.id, offset, header), header)
                 : Patch.wrapInEnvelope(payload);
       }
-      return envelope == null ? null : new Write(header.oid(), Write.BLIND, envelope);
+      return envelope == null ? null : new Put(header.oid(), envelope);
     }
 
     private void fillBuffer(int neededBytes) {

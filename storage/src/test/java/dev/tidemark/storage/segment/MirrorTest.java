@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.protocol.Envelope;
-import dev.tidemark.protocol.Write;
+import dev.tidemark.protocol.Mutation.Put;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.MirroredFiles;
 import dev.tidemark.storage.ObjectStore;
@@ -143,7 +143,7 @@ class MirrorTest {
 
   private void commitObject(long oid) {
     try (ObjectStore store = SegmentObjectStore.open(directory)) {
-      store.apply(store.getLastTid() + 1, List.of(new Write(oid, Write.CREATE, ENVELOPE)));
+      store.apply(store.getLastTid() + 1, List.of(new Put(oid, ENVELOPE)));
       store.sync();
     }
   }

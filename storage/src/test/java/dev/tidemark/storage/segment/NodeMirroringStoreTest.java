@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.Mutation.Delete;
+import dev.tidemark.protocol.Mutation.Put;
 import dev.tidemark.protocol.Version;
-import dev.tidemark.protocol.Write;
+import dev.tidemark.storage.ChangeSet;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.MirroredFiles;
 import dev.tidemark.storage.Patch;
@@ -46,7 +48,7 @@ final class NodeMirroringStoreTest {
     mirrorDirectory = directory.resolve("node-mirror");
     store = SegmentObjectStore.open(storeDirectory);
     mirroringStore = NodeMirrors.openMirror(store, mirrorDirectory, 0);
-    mirroringStore.apply(1, List.of(new Write(LEAF_OID, Write.BLIND, encodeLeaf(1))));
+    mirroringStore.apply(1, List.of(new Put(LEAF_OID, encodeLeaf(1))));
     mirroringStore.sync();
   }
 
@@ -59,7 +61,7 @@ final class NodeMirroringStoreTest {
   @Test
   void loadRepairsTheStoreFromTheMirror() throws IOException {
     reopenStores(1);
-    mirroringStore.apply(2, List.of(), createPatches(1, 2));
+    mirroringStore.apply(ChangeSet.fromVersions(2, List.of(), createPatches(1, 2)));
     mirroringStore.sync();
     reopenStores(2);
     damageLeaf(storeDirectory);
@@ -77,9 +79,9 @@ final class NodeMirroringStoreTest {
     damageLeaf(storeDirectory);
 
     if (isPatch) {
-      mirroringStore.apply(2, List.of(), createPatches(1, 2));
+      mirroringStore.apply(ChangeSet.fromVersions(2, List.of(), createPatches(1, 2)));
     } else {
-      mirroringStore.apply(2, List.of(new Write(LEAF_OID, Write.BLIND, encodeLeaf(2))));
+      mirroringStore.apply(2, List.of(new Put(LEAF_OID, encodeLeaf(2))));
     }
     mirroringStore.sync();
     reopenStores(2);
@@ -93,7 +95,7 @@ final class NodeMirroringStoreTest {
   @Test
   void mirrorSuppliesAVersionThatIsDamagedAfterItsSuccessorsCheckpoint() throws IOException {
     reopenStores(1);
-    mirroringStore.apply(3, List.of(new Write(LEAF_OID, Write.BLIND, encodeLeaf(3))));
+    mirroringStore.apply(3, List.of(new Put(LEAF_OID, encodeLeaf(3))));
     mirroringStore.sync();
     reopenStores(3);
     mirroringStore.setHorizon(1);
@@ -110,7 +112,7 @@ final class NodeMirroringStoreTest {
   void mirrorRetainsHistoryUntilTheHorizonAndTheCheckpointPassIt(
       long horizonTid, long checkpointTid, boolean isRetained) {
     reopenStores(1);
-    mirroringStore.apply(2, List.of(new Write(LEAF_OID, Write.BLIND, encodeLeaf(2))));
+    mirroringStore.apply(2, List.of(new Put(LEAF_OID, encodeLeaf(2))));
     mirroringStore.setCheckpointTid(checkpointTid);
     mirroringStore.setHorizon(horizonTid);
 
@@ -119,7 +121,7 @@ final class NodeMirroringStoreTest {
 
   @Test
   void versionThatPrecedesTheMirrorIsReportedAsDamaged() throws IOException {
-    store.apply(2, List.of(new Write(LEAF_OID, Write.BLIND, encodeLeaf(2))));
+    store.apply(2, List.of(new Put(LEAF_OID, encodeLeaf(2))));
     store.sync();
     reopenStores(2);
     damageLeaf(storeDirectory);
@@ -132,7 +134,7 @@ final class NodeMirroringStoreTest {
   @ValueSource(ints = {1, 2})
   void mirrorWithAMissingSegmentIsRebuilt(int segmentId) throws IOException {
     reopenStores(1);
-    mirroringStore.apply(2, List.of(), createPatches(1, 2));
+    mirroringStore.apply(ChangeSet.fromVersions(2, List.of(), createPatches(1, 2)));
     mirroringStore.sync();
     closeStores();
     Files.delete(mirrorDirectory.resolve(Segment.formatName(segmentId)));
@@ -146,7 +148,7 @@ final class NodeMirroringStoreTest {
     reopenStores(1);
     damageLeaf(storeDirectory);
 
-    mirroringStore.apply(2, List.of(new Write(LEAF_OID, Write.BLIND, null)));
+    mirroringStore.apply(2, List.of(new Delete(LEAF_OID)));
     mirroringStore.sync();
     reopenStores(2);
 
@@ -175,7 +177,7 @@ final class NodeMirroringStoreTest {
 
   private void replaceLeafAndDamageSuccessor(byte[] envelope) throws IOException {
     reopenStores(1);
-    mirroringStore.apply(2, List.of(new Write(LEAF_OID, Write.BLIND, envelope)));
+    mirroringStore.apply(2, List.of(new Put(LEAF_OID, envelope)));
     mirroringStore.sync();
     reopenStores(2);
     TestFiles.flipByte(storeDirectory.resolve(Segment.formatName(2)), 1);
@@ -195,7 +197,7 @@ final class NodeMirroringStoreTest {
   @Test
   void replayUpdatesAMirrorThatEndsBeforeTheStore() throws IOException {
     reopenStores(1);
-    mirroringStore.apply(2, List.of(), createPatches(1, 2));
+    mirroringStore.apply(ChangeSet.fromVersions(2, List.of(), createPatches(1, 2)));
     store.sync();
     damageLeaf(storeDirectory);
     reopenStores(1);
@@ -206,14 +208,14 @@ final class NodeMirroringStoreTest {
     assertThatThrownBy(() -> mirroringStore.load(LEAF_OID, 2))
         .isInstanceOf(DamagedRecordException.class);
 
-    mirroringStore.replayStoredCommit(2, List.of(), createPatches(1, 2));
+    mirroringStore.replayStoredCommit(ChangeSet.fromVersions(2, List.of(), createPatches(1, 2)));
     mirroringStore.repairNodes();
     assertThat(store.load(LEAF_OID, 2).envelope()).isEqualTo(encodeLeaf(2));
   }
 
   @Test
   void buildIncludesANodeThatWasDeletedAfterTheCheckpoint() throws IOException {
-    store.apply(2, List.of(new Write(LEAF_OID, Write.BLIND, null)));
+    store.apply(2, List.of(new Delete(LEAF_OID)));
     store.sync();
     reopenStores(1);
 
@@ -224,7 +226,7 @@ final class NodeMirroringStoreTest {
   void buildSkipsADamagedNodeAndItsPatches() throws IOException {
     damageLeaf(storeDirectory);
     reopenStores(1);
-    mirroringStore.apply(2, List.of(), createPatches(1, 2));
+    mirroringStore.apply(ChangeSet.fromVersions(2, List.of(), createPatches(1, 2)));
 
     assertThat(readMirroredTid(2)).isZero();
   }
@@ -232,8 +234,7 @@ final class NodeMirroringStoreTest {
   @Test
   void plainObjectThatReplacesANodeIsNotMirrored() {
     reopenStores(1);
-    mirroringStore.apply(
-        2, List.of(new Write(LEAF_OID, Write.BLIND, Envelope.encode(new byte[1], new long[0]))));
+    mirroringStore.apply(2, List.of(new Put(LEAF_OID, Envelope.encode(new byte[1], new long[0]))));
 
     assertThat(readMirroredTid(2)).isEqualTo(-2);
   }
@@ -243,11 +244,11 @@ final class NodeMirroringStoreTest {
     reopenStores(1);
     closeStores();
     try (SegmentObjectStore mirror = SegmentObjectStore.open(mirrorDirectory)) {
-      mirror.apply(2, List.of(), createPatches(1, 2));
+      mirror.apply(ChangeSet.fromVersions(2, List.of(), createPatches(1, 2)));
       mirror.sync();
     }
     reopenStores(1);
-    mirroringStore.apply(3, List.of(), createPatches(1, 3));
+    mirroringStore.apply(ChangeSet.fromVersions(3, List.of(), createPatches(1, 3)));
     mirroringStore.sync();
     reopenStores(3);
 
@@ -271,7 +272,7 @@ final class NodeMirroringStoreTest {
     AtomicInteger checkCount = new AtomicInteger();
     hasFreeSpace = () -> checkCount.incrementAndGet() == 1;
     reopenStores(1);
-    mirroringStore.apply(2, List.of(), createPatches(1, 2));
+    mirroringStore.apply(ChangeSet.fromVersions(2, List.of(), createPatches(1, 2)));
 
     assertThat(mirrorDirectory).doesNotExist();
     assertThat(mirroringStore.load(LEAF_OID, 2).envelope()).isEqualTo(encodeLeaf(2));
@@ -281,14 +282,14 @@ final class NodeMirroringStoreTest {
   void missingMirrorIsRebuiltOnceThereIsSpace() throws IOException {
     hasFreeSpace = () -> false;
     reopenStores(1);
-    mirroringStore.apply(2, List.of(), createPatches(1, 2));
+    mirroringStore.apply(ChangeSet.fromVersions(2, List.of(), createPatches(1, 2)));
     runRebuilder(() -> false);
     assertThat(mirroringStore.lacksNodeMirror()).isTrue();
 
     runRebuilder(() -> true);
 
     assertThat(mirroringStore.lacksNodeMirror()).isFalse();
-    mirroringStore.apply(3, List.of(), createPatches(2, 3));
+    mirroringStore.apply(ChangeSet.fromVersions(3, List.of(), createPatches(2, 3)));
     mirroringStore.sync();
     reopenStores(3);
     checkMirrorSuppliesLeaf(3);
@@ -302,7 +303,7 @@ final class NodeMirroringStoreTest {
           SegmentObjectStore mirror =
               NodeMirrors.buildMirror(store, mirrorDirectory, tid, hasFreeSpace);
           long oid = changesNode ? LEAF_OID : LEAF_OID + 1;
-          mirroringStore.apply(2, List.of(new Write(oid, Write.BLIND, null)));
+          mirroringStore.apply(2, List.of(new Delete(oid)));
           return mirror;
         });
     assertThat(mirroringStore.lacksNodeMirror()).isEqualTo(changesNode);
@@ -321,7 +322,7 @@ final class NodeMirroringStoreTest {
     assertThat(mirroringStore.lacksNodeMirror()).isTrue();
 
     mirroringStore.replayStoredCommit(
-        1, List.of(new Write(LEAF_OID, Write.BLIND, encodeLeaf(1))), List.of());
+        ChangeSet.fromVersions(1, List.of(new Put(LEAF_OID, encodeLeaf(1))), List.of()));
     runRebuilder(() -> true);
 
     assertThat(readMirroredTid(1)).isEqualTo(1);

@@ -6,9 +6,12 @@ import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.Mutation.Delete;
+import dev.tidemark.protocol.Mutation.Put;
+import dev.tidemark.protocol.Mutation.WholeVersion;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;
-import dev.tidemark.protocol.Write;
+import dev.tidemark.storage.ChangeSet;
 import dev.tidemark.storage.ChecksummedFiles;
 import dev.tidemark.storage.CommitScanner;
 import dev.tidemark.storage.DamagedRecordException;
@@ -174,8 +177,7 @@ final class PatchChainTest {
     random.nextBytes(data);
     for (int count = 0; count < 2; count++) {
       data[0]++;
-      applyCommit(
-          List.of(new Write(3, Write.BLIND, Envelope.encode(data, new long[0]))), List.of());
+      applyCommit(List.of(new Put(3, Envelope.encode(data, new long[0]))), List.of());
     }
 
     await().atMost(Duration.ofSeconds(60)).until(() -> store.getHistoryBytes() >= data.length);
@@ -214,11 +216,11 @@ final class PatchChainTest {
       byte[] envelope = Envelope.encode(data, new long[0]);
       store.apply(
           tid,
-          LongStream.range(0, 500).mapToObj(oid -> new Write(oid, Write.BLIND, envelope)).toList());
+          LongStream.range(0, 500).<WholeVersion>mapToObj(oid -> new Put(oid, envelope)).toList());
     }
     store.sync();
 
-    List<Write> writes = store.createScanner().scanCommit(2, 0);
+    List<WholeVersion> writes = store.createScanner().scanCommit(2, 0);
 
     assertThat(listPatchFiles()).isNotEmpty();
     assertThat(writes.stream().mapToInt(write -> write.envelope().length).sum())
@@ -288,7 +290,7 @@ final class PatchChainTest {
     applyCommit(List.of(createLeaf(0)), List.of());
     Patch stale = createPatch(0);
     applyCommit(List.of(), List.of(createPatch(0)));
-    assertThatThrownBy(() -> store.apply(3, List.of(), List.of(stale)))
+    assertThatThrownBy(() -> store.apply(ChangeSet.fromVersions(3, List.of(), List.of(stale))))
         .hasMessageContaining("a patch builds on the current version");
   }
 
@@ -359,7 +361,7 @@ final class PatchChainTest {
   /** Low OIDs are written far more often, so some chains fill and others stay open for long. */
   private void applyRandomCommits(int commitCount) {
     for (int count = 0; count < commitCount; count++) {
-      List<Write> writes = new ArrayList<>();
+      List<WholeVersion> writes = new ArrayList<>();
       List<Patch> patches = new ArrayList<>();
       for (int oid = 0; oid < LEAF_COUNT; oid++) {
         if (random.nextInt(1 + oid * oid / 4) > 0) {
@@ -371,7 +373,7 @@ final class PatchChainTest {
         } else if (model.getCurrentTid(oid) <= 0 || choice < 2) {
           writes.add(createLeaf(oid));
         } else if (choice == 2) {
-          writes.add(new Write(oid, Write.BLIND, null));
+          writes.add(new Delete(oid));
         } else {
           patches.add(createPatch(oid));
         }
@@ -380,21 +382,21 @@ final class PatchChainTest {
     }
   }
 
-  private void applyCommit(List<Write> writes, List<Patch> patches) {
+  private void applyCommit(List<WholeVersion> writes, List<Patch> patches) {
     long tid = model.getLastTid() + 1;
-    model.apply(tid, writes, patches);
-    store.apply(tid, writes, patches);
+    model.apply(ChangeSet.fromVersions(tid, writes, patches));
+    store.apply(ChangeSet.fromVersions(tid, writes, patches));
   }
 
-  private Write createLeaf(long oid) {
+  private WholeVersion createLeaf(long oid) {
     TreeNode leaf = TreeNode.EMPTY.applyOperations(createOperation(), 0, 1);
-    return new Write(oid, Write.BLIND, NodeEnvelopes.encodeNode(oid, leaf, ROOT_OID, false));
+    return new Put(oid, NodeEnvelopes.encodeNode(oid, leaf, ROOT_OID, false));
   }
 
   /**
    * Rewrites an object, or replaces a part of it with one of another length. Half is compressible.
    */
-  private Write createPlainWrite(long oid, boolean rewrite) {
+  private WholeVersion createPlainWrite(long oid, boolean rewrite) {
     byte[] previous = rewrite ? null : expand(model.load(oid, model.getLastTid()));
     byte[] kept = previous == null ? new byte[0] : Envelope.getData(previous);
     byte[] inserted = new byte[previous == null ? random.nextInt(4000, 9000) : random.nextInt(600)];
@@ -405,8 +407,7 @@ final class PatchChainTest {
     int end = Math.min(kept.length, start + random.nextInt(600));
     ByteBuffer data = ByteBuffer.allocate(kept.length - (end - start) + inserted.length);
     data.put(kept, 0, start).put(inserted).put(kept, end, kept.length - end);
-    return new Write(
-        oid, Write.BLIND, Compression.compress(Envelope.encode(data.array(), new long[0])));
+    return new Put(oid, Compression.compress(Envelope.encode(data.array(), new long[0])));
   }
 
   private static byte[] expand(Version version) {

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.base.io.FileWatch;
+import dev.tidemark.protocol.Mutation.Delete;
+import dev.tidemark.protocol.Mutation.Put;
+import dev.tidemark.protocol.Mutation.WholeVersion;
 import dev.tidemark.protocol.Version;
-import dev.tidemark.protocol.Write;
 import dev.tidemark.storage.CommitScanner;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ObjectStore;
@@ -69,9 +71,9 @@ final class SegmentObjectStoreTest extends ObjectStoreContract {
     store.apply(1, createWrites(1, 10));
     store.apply(2, createWrites(2, 20));
     store.apply(3, createWrites(3, 30));
-    store.apply(4, List.of(new Write(3, Write.BLIND, null)));
+    store.apply(4, List.of(new Delete(3)));
     store.apply(5, createWrites(1, 11));
-    store.apply(6, List.of(new Write(2, Write.BLIND, null)));
+    store.apply(6, List.of(new Delete(2)));
     store.apply(7, createWrites(laterOid, 40));
     store.sync();
 
@@ -92,13 +94,13 @@ final class SegmentObjectStoreTest extends ObjectStoreContract {
   @Test
   void scannerReturnsSupersededVersionsAndMissesOnlyThoseBeyondSegmentEnds() {
     RandomGenerator random = new SplittableRandom(5);
-    List<List<Write>> commits = new ArrayList<>();
+    List<List<WholeVersion>> commits = new ArrayList<>();
     for (int index = 0; index < 500; index++) {
-      List<Write> writes = new ArrayList<>();
+      List<WholeVersion> writes = new ArrayList<>();
       for (long oid = 1; oid <= 3; oid++) {
         byte[] payload = new byte[random.nextInt(1, 200)];
         random.nextBytes(payload);
-        writes.add(new Write(oid, Write.BLIND, index % 7 == oid ? null : payload));
+        writes.add(WholeVersion.fromEnvelope(oid, index % 7 == oid ? null : payload));
       }
       commits.add(writes);
       store.apply(commits.size(), writes);
@@ -107,8 +109,8 @@ final class SegmentObjectStoreTest extends ObjectStoreContract {
     CommitScanner scanner = store.createScanner();
     int completeCount = 0;
     for (int tid = 1; tid <= commits.size(); tid++) {
-      List<Write> expected = commits.get(tid - 1);
-      List<Write> scanned = scanner.scanCommit(tid, 1);
+      List<WholeVersion> expected = commits.get(tid - 1);
+      List<WholeVersion> scanned = scanner.scanCommit(tid, 1);
       assertThat(scanned)
           .isNotEmpty()
           .usingRecursiveFieldByFieldElementComparator()
@@ -222,7 +224,7 @@ final class SegmentObjectStoreTest extends ObjectStoreContract {
   @Test
   void compactedDeleteKeepsItsTidAndCanBeSuperseded() {
     store.apply(1, createWrites(7, 1));
-    store.apply(2, List.of(new Write(7, 1, null)));
+    store.apply(2, List.of(new Delete(7)));
     for (long tid = 3; tid <= 20_000; tid++) {
       store.apply(tid, createWrites(tid % 50 == 0 ? tid : 8, tid));
       store.setHorizon(tid);
@@ -245,8 +247,8 @@ final class SegmentObjectStoreTest extends ObjectStoreContract {
   void anyFlippedByteIsDetectedAndRepairable() throws IOException {
     byte[] first = {1, 2, 3};
     byte[] second = {4, 5, 6};
-    store.apply(1, List.of(new Write(7, Write.CREATE, first)));
-    store.apply(2, List.of(new Write(7, 1, second)));
+    store.apply(1, List.of(new Put(7, first)));
+    store.apply(2, List.of(new Put(7, second)));
     store.sync();
     store.close();
     Path segment = listFiles(Segment.SUFFIX).getFirst();

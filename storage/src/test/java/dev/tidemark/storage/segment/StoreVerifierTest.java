@@ -3,8 +3,9 @@ package dev.tidemark.storage.segment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.Mutation.Delete;
+import dev.tidemark.protocol.Mutation.Put;
 import dev.tidemark.protocol.Version;
-import dev.tidemark.protocol.Write;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.TestFiles;
 import java.io.IOException;
@@ -24,7 +25,7 @@ class StoreVerifierTest {
     try (ObjectStore store = SegmentObjectStore.open(directory)) {
       for (long tid = 1; tid <= 2; tid++) {
         byte[] envelope = Envelope.encode(new byte[100], new long[] {tid});
-        store.apply(tid, List.of(new Write(7, Write.BLIND, envelope)));
+        store.apply(tid, List.of(new Put(7, envelope)));
       }
       store.sync();
     }
@@ -76,7 +77,7 @@ class StoreVerifierTest {
     for (long tid = 1; tid <= versionCount; tid++) {
       try (ObjectStore store = SegmentObjectStore.open(directory)) {
         byte[] envelope = Envelope.encode(new byte[100], new long[] {tid});
-        store.apply(tid, List.of(new Write(7, Write.BLIND, envelope)));
+        store.apply(tid, List.of(new Put(7, envelope)));
         store.sync();
       }
     }
@@ -91,11 +92,7 @@ class StoreVerifierTest {
     byte[] envelope = Envelope.encode(new byte[100], new long[0]);
     for (long tid = 1; tid <= 3; tid++) {
       try (ObjectStore store = SegmentObjectStore.open(directory)) {
-        store.apply(
-            tid,
-            List.of(
-                new Write(tid * 10, Write.BLIND, null),
-                new Write(tid * 10 + 1, Write.BLIND, envelope)));
+        store.apply(tid, List.of(new Delete(tid * 10), new Put(tid * 10 + 1, envelope)));
         store.sync();
       }
     }

@@ -1,10 +1,11 @@
 package dev.tidemark.testkit.simulation;
 
+import dev.tidemark.protocol.Mutation.Put;
+import dev.tidemark.protocol.Mutation.WholeVersion;
 import dev.tidemark.protocol.Version;
-import dev.tidemark.protocol.Write;
+import dev.tidemark.storage.ChangeSet;
 import dev.tidemark.storage.ForwardingObjectStore;
 import dev.tidemark.storage.ObjectStore;
-import dev.tidemark.storage.Patch;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -24,13 +25,15 @@ final class ObservedStore extends ForwardingObjectStore {
   }
 
   @Override
-  public void apply(long tid, List<Write> wholeWrites, List<Patch> patches) {
-    List<Write> writes = new ArrayList<>(wholeWrites);
-    patches.forEach(
-        patch -> writes.add(new Write(patch.oid(), Write.BLIND, patch.createEnvelope(store))));
-    writes.sort(Comparator.comparingLong(Write::oid));
+  public void apply(ChangeSet changes) {
+    long tid = changes.tid();
+    List<WholeVersion> writes = new ArrayList<>(changes.versions());
+    changes
+        .patches()
+        .forEach(patch -> writes.add(new Put(patch.oid(), patch.createEnvelope(store))));
+    writes.sort(Comparator.comparingLong(WholeVersion::oid));
     List<Long> nodeOids = history.recordCommit(tid, writes);
-    store.apply(tid, wholeWrites, patches);
+    store.apply(changes);
     history.maps.checkNodes(tid, nodeOids.stream().map(oid -> store.load(oid, tid)).toList());
   }
 

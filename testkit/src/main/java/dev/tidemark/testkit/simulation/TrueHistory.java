@@ -2,8 +2,8 @@ package dev.tidemark.testkit.simulation;
 
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.Mutation.WholeVersion;
 import dev.tidemark.protocol.Version;
-import dev.tidemark.protocol.Write;
 import dev.tidemark.tree.NodeCodec;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -211,22 +211,22 @@ final class TrueHistory {
    *
    * @return the OIDs of the nodes of maps among {@code versions}
    */
-  List<Long> recordCommit(long tid, List<Write> versions) {
+  List<Long> recordCommit(long tid, List<WholeVersion> versions) {
     byte[] envelope =
         versions.stream()
-            .map(Write::envelope)
+            .map(WholeVersion::envelope)
             .filter(TrueHistory::isAttemptEnvelope)
             .findFirst()
             .orElse(null);
     if (envelope == null) {
       simulator.count(Coverage.MAP_HANDOVER);
       maps.handoverTids.add(tid);
-      return versions.stream().map(Write::oid).toList();
+      return versions.stream().map(WholeVersion::oid).toList();
     }
     Attempt attempt = attempts.get(Attempt.getAttemptId(envelope));
     List<Long> nodeOids =
         versions.stream()
-            .map(Write::oid)
+            .map(WholeVersion::oid)
             .filter(oid -> !attempt.maps.isEmpty() && !attempt.writes.containsKey(oid))
             .toList();
     recordAttempt(
@@ -240,7 +240,7 @@ final class TrueHistory {
         && !NodeCodec.isNode(Envelope.viewData(ByteBuffer.wrap(Compression.expand(envelope))));
   }
 
-  private void recordAttempt(long tid, Attempt attempt, List<Write> writes) {
+  private void recordAttempt(long tid, Attempt attempt, List<WholeVersion> writes) {
     simulator.check(
         writes.size() == attempt.writes.size()
             && writes.stream()

@@ -2,8 +2,8 @@ package dev.tidemark.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.protocol.Mutation.WholeVersion;
 import dev.tidemark.protocol.Version;
-import dev.tidemark.protocol.Write;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -26,7 +26,7 @@ class TrueHistoryTest {
     target.recordCommit(
         tid,
         attempt.writes.entrySet().stream()
-            .map(write -> new Write(write.getKey(), Write.BLIND, write.getValue()))
+            .map(write -> WholeVersion.fromEnvelope(write.getKey(), write.getValue()))
             .toList());
     return attempt;
   }

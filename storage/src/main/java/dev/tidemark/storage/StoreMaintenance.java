@@ -1,0 +1,33 @@
+package dev.tidemark.storage;
+
+import dev.tidemark.protocol.Version;
+import java.nio.file.Path;
+
+/** Verification, repair, export and sizes of an {@link ObjectStore}, for any thread. */
+public interface StoreMaintenance {
+  /**
+   * Reads the current record of {@code oid} past the page cache, and returns false if it is damaged
+   * there. A record that is not synced yet counts as intact.
+   */
+  default boolean verifyOnDevice(long oid) {
+    return true;
+  }
+
+  /** Has a background thread verify and repair the mirrored files: the index and the manifest. */
+  default void requestMetadataScrub() {}
+
+  /** Replaces a damaged record with an intact copy of the same version from another server. */
+  void repair(Version version);
+
+  /**
+   * Fills the new {@code directory} with files, hard links where possible, that open as a store
+   * with every commit applied before the call. The files do not change afterwards.
+   */
+  void exportTo(Path directory);
+
+  /** Returns the disk space in use. */
+  long getSizeBytes();
+
+  /** Estimates the part of {@link #getSizeBytes} held by superseded versions above the horizon. */
+  long getHistoryBytes();
+}

@@ -1,0 +1,24 @@
+package dev.tidemark.tree;
+
+/** The leaves that one commit changes in place, which needs no new OID. */
+public interface LeafStore extends NodeSource {
+  /**
+   * Returns each operation's leaf, in a tree with an inner root that the commit has not changed.
+   */
+  default long[] findLeafOids(long rootOid, TreeNode root, KeyOperations operations) {
+    return LeafRouter.findLeafOids(this, rootOid, root, operations);
+  }
+
+  /**
+   * Applies the operations in {@code [start, end)} to a leaf below the root and returns true, or
+   * does nothing. It may apply them only if it can tell, without reading the leaf, that its size is
+   * then in {@code [minBytes, maxBytes]}. The commit has not changed that leaf before.
+   */
+  default boolean patchLeaf(
+      long oid, KeyOperations operations, int start, int end, int minBytes, int maxBytes) {
+    return false;
+  }
+
+  /** Stores the {@code leaf} that results from operations which {@link #patchLeaf} declined. */
+  void updateLeaf(long oid, TreeNode leaf, KeyOperations operations, int start, int end);
+}
