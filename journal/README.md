@@ -60,6 +60,7 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 
 - [The replicated log](replicated-log.md)
 - [Rejoining with an empty, old or damaged disk](rejoin.md)
+- [Reboots beside a dead voter](reboots-beside-dead-voter.md)
 - [Cluster kinds and membership changes](membership.md)
 - [Members that are alive but sick](sick-members.md)
 - [Store copy, repair and member changes](store-copy.md)

@@ -74,6 +74,6 @@ timeouts. A test of a marker's expiry would have added minutes.
 
 A simulated task cannot block. A slow write on the Raft thread therefore completes at once, and that thread's frames and later tasks are held back instead.
 
-The three classes now take 1.8 s. `RejoinTest`, `DiskFenceTest`, `DivergedHistoryTest` and `LeadershipTransferTest` moved too, and the module takes about 40 s with 25 more
+The three classes now take 1.8 s. `RejoinTest`, `DiskFenceTest`, `DivergedHistoryTest` and `LeadershipTransferTest` moved too, and the module takes about 40 s with its new
 tests. Waits for "no leader" became longer, since they are free; at 30 s each, two of them expired the markers of a scenario's stopped servers, so they take 10 s.
 `RandomFaultTest`, `ResourceLimitTest` and `MicroRaftLogTest` stay on real threads, files and sockets, whose races and limits are their subject.

@@ -40,7 +40,7 @@ class DivergedHistoryTest {
   }
 
   @Test
-  void standaloneServerStopsWhenItsGrownClusterContactsIt() {
+  void standaloneServerStopsWhenItsGrownClusterContactsIt() throws IOException {
     cluster = new SimulatedLogCluster(runtime, 3);
     cluster.commit();
     List<Member> members = new ArrayList<>(cluster.waitForLeader().getLog().getMembers());
@@ -48,6 +48,7 @@ class DivergedHistoryTest {
     members.add(node.getMember());
     cluster.changeMembers(members);
     node.stop();
+    cluster.clearMarker(node);
 
     LogSettings settings =
         new LogSettings(

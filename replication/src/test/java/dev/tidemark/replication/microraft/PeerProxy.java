@@ -10,7 +10,6 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 
 /** Forwards the connections to one server, and holds back those of a partitioned sender. */
@@ -20,7 +19,6 @@ final class PeerProxy implements AutoCloseable {
   private final ServerSocket server = new ServerSocket();
   private final InetSocketAddress target;
   private final IntPredicate isSenderCutOff;
-  private volatile long nanosPerByte;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
 
   PeerProxy(InetSocketAddress address, IntPredicate isSenderCutOff) throws IOException {
@@ -36,11 +34,6 @@ final class PeerProxy implements AutoCloseable {
 
   InetSocketAddress getTarget() {
     return target;
-  }
-
-  /** Limits each connection in each direction. */
-  void limitBandwidth(long bytesPerSecond) {
-    nanosPerByte = TimeUnit.SECONDS.toNanos(1) / bytesPerSecond;
   }
 
   private void acceptConnections() {
@@ -81,8 +74,7 @@ final class PeerProxy implements AutoCloseable {
       byte[] buffer = new byte[64 << 10];
       int count;
       do {
-        count = input.read(buffer, 0, nanosPerByte == 0 ? buffer.length : 4096);
-        TimeUnit.NANOSECONDS.sleep(count * nanosPerByte);
+        count = input.read(buffer);
         while (isSenderCutOff.test(senderId) && !server.isClosed()) {
           Thread.sleep(5);
         }
@@ -99,11 +91,6 @@ final class PeerProxy implements AutoCloseable {
   @Override
   public void close() throws IOException {
     server.close();
-    closeConnections();
-  }
-
-  /** Discards the bytes that a partition holds back. */
-  void closeConnections() throws IOException {
     for (Socket socket : sockets) {
       socket.close();
     }
