@@ -1,6 +1,6 @@
 # Bug 57: `restore --to TIME` gave a later state after a slow clock
 
-- **Found by** an independent model-written test of the documented limits. Partly fixed.
+- **Found by** an independent model-written test of the documented limits. Fixed in 0.4 by [the last section](#each-commit-carries-its-clients-time); the others describe 0.3.
 - **Symptom.** A standalone server started with a clock 10 s slow, and the restore included a commit from 4 s after its target.
 - **Cause.** Nothing compared that server's clock with another.
 - **Fix.** It asks each client for its wall clock before a pong, at most every second. The round trip bounds the reading, so a delay
@@ -63,3 +63,21 @@
   pause before the client's first baseline. Before its first vote, nothing identifies the client of a connection: names and addresses may be shared.
 - **Cost.** The bound is up to two ping intervals, 1 s, below the true time. The server keeps 1,024 baselines.
 - **Test.** `PingClockTest.pausesAreRecordedUntilTheWallClockIsCorrected` fails without the fix; the others cover delay and drift.
+
+## Each commit carries its client's time
+
+The design above extrapolated old readings with the very clock that was in doubt, and chose one of up to 1,024 clients for a record with
+two times. Bugs 178, 180, 201, 218 and 219 came from that.
+
+- **Rule.** Each vote and finish carries its client's wall clock. A standalone server adds the wait for locks, and stores the result in
+  a field of its own. It judges nothing. `restore` refuses a target between the server's and the client's time of any commit, if they
+  differ by over 1 s. That deleted `ClientClocks`, `PingClocks`, `PingClockReader` and `ClientNotices`, 430 lines.
+- **Rejected: reuse the record's alternative time.** After a step of the wall clock there are three times, which is what caused bug 218.
+- **Rejected: let a later undisputed commit settle the dispute,** as for a stepped clock. Its client may share the server's wrong clock;
+  the case `later client shares a slow clock` then selects a later state.
+- **Cost.** 13 bytes a request, and 10 a commit on a standalone server. One commit by a client that is a day off makes every time within
+  that day need a TID; the refusal names the one that the server's clock gives. A request that takes over 1 s to arrive does the same
+  for that interval.
+- **Tests.** `TimeTargetTest.oneCorrectClockForEachCommitGivesTheRightStateOrARefusal` tries 20,000 random histories, and
+  `RestoreTest.firstCommitsOfASlowServerAreDatedByTheirClient` replaces the expected failure. The tests of the deleted classes went with them.
+- **What remains.** Clocks that are all an hour slow give the inputs of correct clocks an hour earlier. The failure model says so.
