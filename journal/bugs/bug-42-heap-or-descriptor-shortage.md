@@ -10,6 +10,9 @@
   - The first `connect()` makes sure of 16 free descriptors before the lookup.
   - The JVM never repeats a class initialization that ran out of heap, so `connect()` runs the static initializers of the client, protocol and tree classes that a client uses.
 - **Failed first.** The caller's timeout used a `CountDownLatch`. After an `OutOfMemoryError` the JDK's timed `await` waits without a limit, and one of four runs under load hung there. The descriptor check opened sockets, whose JDK classes need descriptors to initialize. An independent model-written test found that in a JVM without an earlier socket; the check now opens a file.
+- **The exception of a sent commit** first waited up to 30 s for heap, and then let the `OutOfMemoryError` through, which reads as not saved. Each commit now allocates it
+  beforehand, without a stack trace or a message, which are added when it is thrown or printed. `FullHeapCommitTest` fills a real heap. Its first version used a real session, whose
+  restart freed enough memory for the test to pass without the fix.
 - **Measured.** Six threads incremented counters while their JVM exhausted its 64 MiB heap 12 times. In four runs every thread resumed, and no count was wrong. Two calls waited for their 40 s timeout, and twice a thread waited for 58 s, probably behind a vote that it had failed to close.
 - **Limits.** Classes of the JDK, of libraries and of typed objects are still initialized at their first use. Two small commits after `connect()` initialized six of the JDK and one of fastutil. Most of those are internal, so a list of them would hold for one JDK build only. Other threads can take the 16 descriptors before the lookup.
 - **Cost.** The cache is discarded, also when the error left it intact. One more timer a second for each client.

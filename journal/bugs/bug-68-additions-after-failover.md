@@ -22,3 +22,11 @@ of the sum, so the store cannot decide it.
 - The published state, which is otherwise immutable, refers to the live table. A checkpoint can then hold overwrites after its position,
   and every replay, restore and recovery must keep or reset the table correctly. A mistake there would miss a conflict, whereas the bug costs one retry.
 - Each checkpoint and its mirror grow by up to 256 KiB, and the limit of 16,384 maps remains.
+
+**Three sound rules, none built.** The bug costs one retry after a restart, and each of them costs more:
+
+- Let an addition follow any earlier write, as FoundationDB's atomic operations do. That is serializable, and deletes `RecentOverwrites`. But it weakens M1: an
+  addition would no longer conflict with a concurrent `clear` or put.
+- A flag in the root that the map has had only additions. It misses every existing counter, so the table would stay beside it.
+- Search the change log between the snapshot and the floor, as a delete does for references. That is exact for every kind of write, and replaces both the table
+  and the comparison of leaves. It needs each commit's written keys in the change log, and is the one to build once those are there.
