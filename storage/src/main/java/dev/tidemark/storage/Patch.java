@@ -55,7 +55,7 @@ public record Patch(long oid, long baseTid, byte[] data, int startOffset, int en
   }
 
   /** Returns the whole envelope, from the previous version in {@code store}. */
-  public byte[] createEnvelope(ObjectStore store) {
+  public byte[] createEnvelope(StoreReader store) {
     Version base = store.load(oid, baseTid);
     checkBase(base.startTid());
     return applyPatches(Objects.requireNonNull(base.envelope()), List.of(this));

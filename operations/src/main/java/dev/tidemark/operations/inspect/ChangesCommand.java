@@ -98,7 +98,7 @@ public final class ChangesCommand implements Callable<Integer> {
       long middleTid = lowTid + (highTid - lowTid) / 2;
       List<CommitListing.Commit> next =
           CommitListing.fetchPage(server, middleTid, highTid, 1).commits();
-      if (!next.isEmpty() && isAtOrBeforeSince(next.getFirst().time())) {
+      if (!next.isEmpty() && isAtOrBeforeSince(next.getFirst())) {
         lowTid = next.getFirst().tid();
       } else {
         highTid = middleTid;
@@ -120,8 +120,10 @@ public final class ChangesCommand implements Callable<Integer> {
     return start.isAfter(Tids.toInstant(lastTid)) ? lastTid : Tids.fromInstant(start);
   }
 
-  private boolean isAtOrBeforeSince(CommitTime time) {
-    long latestMicros = Math.max(time.micros(), time.alternativeMicros());
+  private boolean isAtOrBeforeSince(CommitListing.Commit commit) {
+    CommitTime time = commit.time();
+    long latestMicros =
+        Math.max(Math.max(time.micros(), time.alternativeMicros()), commit.clientMicros());
     return time.isKnown() && !Tids.toInstant(latestMicros).isAfter(since.toInstant());
   }
 

@@ -100,7 +100,7 @@ public final class ArchiveFuzzer {
       for (byte[] seed : List.copyOf(seeds)) {
         seeds.add(
             new String(seed, StandardCharsets.UTF_8)
-                .replace("/2\"", "/1\"")
+                .replaceFirst("/\\d+\"", "/1\"")
                 .replaceFirst(",\\s*\"crc32c\" : \\d+\\s*}$", "}")
                 .getBytes(StandardCharsets.UTF_8));
       }

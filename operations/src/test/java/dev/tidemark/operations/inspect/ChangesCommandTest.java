@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
+import dev.tidemark.operations.CommandOutcome;
 import dev.tidemark.server.command.Commands;
 import dev.tidemark.server.command.Json;
 import dev.tidemark.testkit.EmbeddedServer;
@@ -43,6 +44,28 @@ class ChangesCommandTest {
         assertThat(listed.clientName()).isEqualTo("editor");
         assertThat(listed.label()).isEqualTo("publish");
         assertThat(listed.metadata()).containsExactly(1, 2, 3);
+      }
+    }
+  }
+
+  @Test
+  void listsACommitThatOnlyItsClientDatesAfterTheTime() {
+    try (EmbeddedServer server = EmbeddedServer.start()) {
+      server.setClockOffset(Duration.ofHours(-1));
+      server.restart();
+      try (TidemarkClient client = server.createClientBuilder().connect()) {
+        commitWithLabel(client, "draft");
+        Instant since = Instant.now();
+        commitWithLabel(client, "publish");
+
+        assertThat(
+                CommandOutcome.runCommand(
+                        new ChangesCommand(),
+                        "--servers=" + server.getAddress(),
+                        "--since=" + since)
+                    .output())
+            .contains("publish")
+            .doesNotContain("draft");
       }
     }
   }

@@ -26,11 +26,13 @@ public final class CommitListing {
    * One commit.
    *
    * @param time its TID if it is from before version 0.2
+   * @param clientMicros the time by its client's clock, or 0
    * @param uncachedNodeOids the changed nodes of uncached maps, which {@code oids} omits (M8)
    */
   public record Commit(
       long tid,
       CommitTime time,
+      long clientMicros,
       String clientName,
       String label,
       byte[] metadata,
@@ -42,7 +44,7 @@ public final class CommitListing {
    * Some commits; none if the range has none.
    *
    * @param floorTid the commits up to it are not retained
-   * @param expiredTid no server must retain the commits up to it. It is 0 from version 0.2
+   * @param expiredTid no server must retain the commits up to it
    */
   public record Page(long floorTid, long expiredTid, List<Commit> commits) {}
 
@@ -97,6 +99,7 @@ public final class CommitListing {
     return new Commit(
         commit.tid(),
         Objects.requireNonNullElse(record.getTime(), CommitTime.createExact(commit.tid())),
+        record.getClientMicros(),
         record.getClientName(),
         record.getLabel(),
         record.getMetadata(),

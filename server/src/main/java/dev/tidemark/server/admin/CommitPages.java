@@ -11,8 +11,8 @@ import dev.tidemark.server.command.Json;
 import dev.tidemark.server.node.Replica;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.CommitScanner;
-import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.Patch;
+import dev.tidemark.storage.StoreReader;
 import dev.tidemark.transport.control.ControlClient;
 import dev.tidemark.transport.control.ControlException;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -137,7 +137,7 @@ public final class CommitPages {
   }
 
   private static final class PageBuilder {
-    private final ObjectStore store;
+    private final StoreReader store;
     private final Request request;
     private final CommitScanner scanner;
     private final List<Item> items = new ArrayList<>();
@@ -152,7 +152,7 @@ public final class CommitPages {
     /** The record of the commit that is being visited, until its first item is added. */
     private @Nullable Item pendingRecord;
 
-    PageBuilder(ObjectStore store, Request request) {
+    PageBuilder(StoreReader store, Request request) {
       this.store = store;
       this.request = request;
       this.scanner = store.createScanner();

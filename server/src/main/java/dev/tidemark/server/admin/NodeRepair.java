@@ -2,7 +2,7 @@ package dev.tidemark.server.admin;
 
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.server.command.Json;
-import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.StoreReader;
 import dev.tidemark.transport.control.ControlClient;
 import dev.tidemark.transport.control.ControlException;
 import java.util.Arrays;
@@ -32,7 +32,7 @@ public final class NodeRepair {
   }
 
   /** A load from {@code mirroredStore} repairs a node, and bypasses the node cache. */
-  static void repairNodes(ObjectStore mirroredStore, long[] oids) {
+  static void repairNodes(StoreReader mirroredStore, long[] oids) {
     for (long oid : oids) {
       var _ = mirroredStore.load(oid, mirroredStore.getLastTid());
     }

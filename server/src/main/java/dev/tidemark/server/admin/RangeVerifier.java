@@ -7,7 +7,7 @@ import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.server.node.Replica;
 import dev.tidemark.storage.DamagedRecordException;
-import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.StoreReader;
 import dev.tidemark.transport.control.ControlException;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,7 +50,7 @@ public final class RangeVerifier {
           ErrorCode.INVALID_REQUEST,
           "[%s, %s) is not a range of OIDs".formatted(request.firstOid(), request.endOid()));
     }
-    ObjectStore store = replica.getStore();
+    StoreReader store = replica.getStore();
     long snapshotTid = request.snapshotTid();
     long[] oids = store.listOids(request.firstOid(), request.endOid(), MAX_OID_COUNT);
     List<Entry> entries = new ArrayList<>();
@@ -89,7 +89,7 @@ public final class RangeVerifier {
     return new Result(endOid, entries, dangling);
   }
 
-  private static boolean isAbsent(ObjectStore store, long oid, long snapshotTid) {
+  private static boolean isAbsent(StoreReader store, long oid, long snapshotTid) {
     long currentTid = store.getCurrentTid(oid);
     if (Math.abs(currentTid) <= snapshotTid) {
       return currentTid <= 0;
@@ -98,7 +98,7 @@ public final class RangeVerifier {
     return version != null && version.envelope() == null;
   }
 
-  private static @Nullable Version loadIfIntact(ObjectStore store, long oid, long snapshotTid) {
+  private static @Nullable Version loadIfIntact(StoreReader store, long oid, long snapshotTid) {
     try {
       Version version = store.load(oid, snapshotTid);
       byte[] envelope = version.envelope();

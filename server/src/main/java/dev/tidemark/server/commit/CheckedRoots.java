@@ -7,7 +7,7 @@ import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.server.state.NodeCachingStore;
-import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.StoreReader;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,14 +19,14 @@ final class CheckedRoots {
   private CheckedRoots() {}
 
   /** Returns the TID of a recorded write that conflicts with the check at {@code index}, or 0. */
-  static long findConflictTid(Vote vote, int index, ObjectStore store, RecentKeys recentKeys) {
+  static long findConflictTid(Vote vote, int index, StoreReader store, RecentKeys recentKeys) {
     return isRoot(vote, index, store) && !namesTid(vote, index)
         ? recentKeys.findConflictTid(createCheck(vote, index), vote.snapshotTid())
         : 0;
   }
 
   /** Returns whether {@link #findRejection} has anything to read. */
-  static boolean needsNodes(Vote vote, ObjectStore store, long keyFloorTid) {
+  static boolean needsNodes(Vote vote, StoreReader store, long keyFloorTid) {
     for (int index = 0; index < vote.checkedOids().length; index++) {
       if ((vote.snapshotTid() < keyFloorTid || namesTid(vote, index))
           && isRoot(vote, index, store)) {
@@ -66,7 +66,7 @@ final class CheckedRoots {
     return null;
   }
 
-  private static boolean isRoot(Vote vote, int index, ObjectStore store) {
+  private static boolean isRoot(Vote vote, int index, StoreReader store) {
     return store.getCurrentKind(vote.checkedOids()[index]).isRoot();
   }
 

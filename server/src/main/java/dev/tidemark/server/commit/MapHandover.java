@@ -5,7 +5,7 @@ import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
-import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.StoreReader;
 import dev.tidemark.tree.ExportedRoots;
 import dev.tidemark.tree.MalformedTreeException;
 import dev.tidemark.tree.NodeEnvelopes;
@@ -34,7 +34,7 @@ final class MapHandover {
   /** A higher tree with two children in each inner node would need more OIDs than there are. */
   private static final int MAX_LEVEL = 40;
 
-  private final ObjectStore store;
+  private final StoreReader store;
   private final long rootOid;
 
   /** That of the first vote, unless the root states the kind with which it was exported. */
@@ -46,7 +46,7 @@ final class MapHandover {
   private int nextIndex;
   private long newestTid;
 
-  MapHandover(ObjectStore store, long rootOid, boolean uncached) {
+  MapHandover(StoreReader store, long rootOid, boolean uncached) {
     this.uncached = uncached;
     this.store = store;
     this.rootOid = rootOid;

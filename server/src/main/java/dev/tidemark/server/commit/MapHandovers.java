@@ -10,7 +10,7 @@ import dev.tidemark.protocol.Message.Saved;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.storage.DamagedRecordException;
-import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.StoreReader;
 import dev.tidemark.tree.MalformedTreeException;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -28,7 +28,7 @@ final class MapHandovers {
   private static final String LABEL = "map handover";
 
   private final CommitContext context;
-  private final ObjectStore store;
+  private final StoreReader store;
   private final ConflictIndex conflictIndex;
   private final BiConsumer<Footprint, Consumer<PrimaryReply>> voter;
   private final Long2ObjectOpenHashMap<List<Consumer<Optional<Refused>>>> waitersByRoot =

@@ -3,14 +3,14 @@ package dev.tidemark.server.commit;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.storage.DamagedRecordException;
-import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.StoreReader;
 import java.io.UncheckedIOException;
 
 /**
  * Reads the stored objects that a vote replaces. The vote's cost does not include them, so
  * concurrent validations read only versions that take up to {@code maxBytes} of heap.
  */
-record ReplacedVersions(ObjectStore store, long maxBytes) {
+record ReplacedVersions(StoreReader store, long maxBytes) {
   static final long UNLIMITED = Long.MAX_VALUE;
 
   /** Ends a validation that must be repeated with {@link #UNLIMITED}. */

@@ -5,7 +5,7 @@ import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.server.state.ReplicatedState;
-import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.StoreReader;
 import dev.tidemark.transport.control.ControlException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -27,7 +27,7 @@ public record RepairRequest(long oid, long firstTid, long lastTid) {
   private static final int REPLY_HEADER_BYTES = 2 * Long.BYTES;
 
   /** Describes the version at {@code snapshotTid}, from the index of the damaged {@code store}. */
-  public static RepairRequest createFromIndex(ObjectStore store, long oid, long snapshotTid) {
+  public static RepairRequest createFromIndex(StoreReader store, long oid, long snapshotTid) {
     // In this order, the object has no write between its current TID and storeTid.
     long storeTid = store.getLastTid();
     long firstTid = Math.min(snapshotTid, Math.abs(store.getCurrentTid(oid)));
@@ -59,7 +59,7 @@ public record RepairRequest(long oid, long firstTid, long lastTid) {
    * @throws ControlException with {@code OVERLOADED} if a repetition may succeed. {@code
    *     UNAVAILABLE} would make the requester close the connection that its other repairs share
    */
-  public Version readVersion(ObjectStore store, Supplier<ReplicatedState> state) {
+  public Version readVersion(StoreReader store, Supplier<ReplicatedState> state) {
     // The store is ahead of the published state within an entry of several commits.
     long appliedTid = Math.max(state.get().getLastTid(), store.getLastTid());
     if (firstTid > appliedTid) {

@@ -8,7 +8,7 @@ import dev.tidemark.protocol.Version;
 import dev.tidemark.server.state.ImportGuard;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.DamagedRecordException;
-import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.StoreReader;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +37,7 @@ final class ContendedVersions {
   }
 
   private static @Nullable Fetched readVersions(long[] oids, SessionContext context) {
-    ObjectStore store = context.environment().store();
+    StoreReader store = context.environment().store();
     long publishedTid = context.tail().getLastTid();
     List<Version> versions = new ArrayList<>();
     int remainingBytes = MAX_BYTES;

@@ -2,7 +2,7 @@ package dev.tidemark.server.session;
 
 import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.protocol.Version;
-import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.StoreReader;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -20,12 +20,12 @@ final class VersionSource {
   /** A repeated run wastes this much, and a longer one delays the loop's other clients. */
   private static final long MAX_EVENT_LOOP_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
-  private final ObjectStore store;
+  private final StoreReader store;
   private final @Nullable Scheduler eventLoop;
   private final long startNanos;
 
   /** {@code eventLoop} is null on a load thread. */
-  VersionSource(ObjectStore store, @Nullable Scheduler eventLoop) {
+  VersionSource(StoreReader store, @Nullable Scheduler eventLoop) {
     this.store = store;
     this.eventLoop = eventLoop;
     this.startNanos = eventLoop == null ? 0 : eventLoop.getNanos();
@@ -45,12 +45,12 @@ final class VersionSource {
 
   /**
    * Returns the version of {@code oid} at {@code tid}, or null if it is larger than {@link
-   * ObjectStore#MAX_RESIDENT_BYTES}. Moves the task to a load thread if that needs the disk.
+   * StoreReader#MAX_RESIDENT_BYTES}. Moves the task to a load thread if that needs the disk.
    */
   @Nullable Version load(long oid, long tid) {
     checkDeadline();
     if (isBlocking()) {
-      boolean large = store.estimateLoadBytes(oid, tid) > ObjectStore.MAX_RESIDENT_BYTES;
+      boolean large = store.estimateLoadBytes(oid, tid) > StoreReader.MAX_RESIDENT_BYTES;
       return large ? null : store.load(oid, tid);
     }
     Version version = store.loadIfResident(oid, tid);

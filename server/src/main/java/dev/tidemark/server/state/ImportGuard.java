@@ -7,7 +7,7 @@ import dev.tidemark.protocol.Message.AllocateOids;
 import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.Vote;
-import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.StoreReader;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -32,19 +32,19 @@ public final class ImportGuard {
     return oid == ImportMarker.OID && oid >= state.getNextOid();
   }
 
-  public static boolean isImportUnfinished(ObjectStore store, ReplicatedState state) {
+  public static boolean isImportUnfinished(StoreReader store, ReplicatedState state) {
     return store.getCurrentTid(ImportMarker.OID) > 0 && isMarker(ImportMarker.OID, state);
   }
 
   /** Returns the refusal of {@code load}, or null. */
-  public static @Nullable Refused findRefusal(Load load, ObjectStore store, ReplicatedState state) {
+  public static @Nullable Refused findRefusal(Load load, StoreReader store, ReplicatedState state) {
     return load.oids().length == 1 && load.oids()[0] == ImportMarker.OID
         ? null
         : findSnapshotRefusal(load.snapshotTid(), store, state);
   }
 
   /** Returns the refusal of {@code vote}, whose OIDs ascend, or null. */
-  public static @Nullable Refused findRefusal(Vote vote, ObjectStore store, ReplicatedState state) {
+  public static @Nullable Refused findRefusal(Vote vote, StoreReader store, ReplicatedState state) {
     boolean writesMarker =
         !vote.writes().isEmpty() && vote.writes().getLast().oid() == ImportMarker.OID;
     // The tombstone of an absent marker would count as the end of an import.
@@ -65,7 +65,7 @@ public final class ImportGuard {
    * Limits#MAX_CLAIMED_OID}, and no application gets an OID that the import is about to claim.
    */
   public static @Nullable Refused findRefusal(
-      AllocateOids allocation, ObjectStore store, ReplicatedState state) {
+      AllocateOids allocation, StoreReader store, ReplicatedState state) {
     if (isImportUnfinished(store, state)) {
       return allocation.count() > 0 && allocation.minimumOid() == 0 ? UNFINISHED : null;
     }
@@ -79,7 +79,7 @@ public final class ImportGuard {
 
   /** Returns the refusal of any other read at {@code snapshotTid}, or null. */
   public static @Nullable Refused findSnapshotRefusal(
-      long snapshotTid, ObjectStore store, ReplicatedState state) {
+      long snapshotTid, StoreReader store, ReplicatedState state) {
     long markerTid = store.getCurrentTid(ImportMarker.OID);
     if (markerTid == 0 || !isMarker(ImportMarker.OID, state)) {
       return null;

@@ -3,8 +3,8 @@ package dev.tidemark.storage.segment;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Version;
-import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.Patch;
+import dev.tidemark.storage.StoreReader;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
@@ -83,7 +83,7 @@ final class ObjectDeltas {
 
   private static boolean isSmallWhenExpanded(byte[] envelope) {
     return envelope.length > Integer.BYTES
-        && Compression.getExpandedBytes(envelope) <= ObjectStore.MAX_RESIDENT_BYTES;
+        && Compression.getExpandedBytes(envelope) <= StoreReader.MAX_RESIDENT_BYTES;
   }
 
   /** Returns whether the record of a patch is a delta, and not operations on a node. */
