@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class TypeMigration {
   private static final int MAX_REPORTED_FAILURES = 100;
   private static final int MAX_BATCH_BYTES = 1 << 20;
-  private static final int MAX_BATCH_ENTRIES = 1000;
+  private static final int MAX_BATCH_COUNT = 1000;
 
   /** The results of one attempt of a transaction, which count once it has committed. */
   private static final class Batch {
@@ -77,14 +77,12 @@ final class TypeMigration {
               .listOids(snapshot.getSnapshotTid(), firstOid, endOidExclusive)
               .limit(Limits.MAX_REQUEST_OIDS)
               .toArray();
-      BatchLoader<?> loader =
-          new BatchLoader<>(
-              snapshot,
-              ObjectSnapshot.Roots.class,
-              database.codec.createFilter(ObjectSnapshot.Roots.class));
+      snapshot.unwrap().setCacheAdmission(false);
       for (int index = 0; index < oids.length; ) {
-        int endIndex = Math.min(index + loader.getBatchSize(), oids.length);
-        List<ObjectVersion> versions = loader.loadPrefix(Arrays.copyOfRange(oids, index, endIndex));
+        long[] batchOids =
+            Arrays.copyOfRange(oids, index, Math.min(index + MAX_BATCH_COUNT, oids.length));
+        List<ObjectVersion> versions =
+            BatchLoader.loadPrefix(snapshot.unwrap(), MAX_BATCH_BYTES, batchOids);
         long[] untypedOids = findUntypedObjects(versions);
         if (untypedOids.length > 0) {
           addBatch(database.run(transaction -> rewriteObjects(transaction, untypedOids)));
@@ -161,7 +159,7 @@ final class TypeMigration {
     transaction.unwrap().setCacheAdmission(false);
     Batch batch = new Batch();
     // An entry has at most a quarter of a node.
-    int maxCount = Math.min(MAX_BATCH_ENTRIES, 4 * MAX_BATCH_BYTES / map.handle.maxNodeBytes());
+    int maxCount = Math.min(MAX_BATCH_COUNT, 4 * MAX_BATCH_BYTES / map.handle.maxNodeBytes());
     List<TreeEntry> entries = readEntries(transaction, map, interval, maxCount);
     if (entries.size() == maxCount) {
       batch.nextKey = KeyInterval.createSuccessor(entries.getLast().key());

@@ -72,6 +72,8 @@ class TypeMigrationTest {
   @StoredType(name = "Site")
   record Names(PersistentSortedSet<String> keys) {}
 
+  record Edition(String name, PersistentSortedSet<Section> sections) {}
+
   private static final User USER = new User(new Active("ann"), null);
   private static final Edge EDGE = new Edge(1, 2);
 
@@ -279,6 +281,26 @@ class TypeMigrationTest {
     assertRewrites(database.migrateTypes(), 1);
 
     assertEnumIsNamed(oid);
+  }
+
+  @Test
+  void memberKeepsItsIndexEntries() {
+    Index<Edition, String, Void> byName =
+        Index.declareUnique("byName", Edition.class, String.class, Edition::name);
+    ObjectDatabase editionCode = ObjectDatabase.open(client, Edition.class);
+    IndexedCollection<Edition> editions =
+        editionCode.openCollection("editions", Edition.class, byName);
+    Edition edition = new Edition("late", readAs(Sections.class, createSetWithoutEnumName()).keys());
+    Ref<Edition> member = editionCode.run(tx -> editions.insert(tx, edition));
+
+    assertRewrites(editionCode.migrateTypes(), 1);
+
+    editionCode.execute(
+        tx -> {
+          assertThat(editions.select(tx, byName).equalTo("late").listValues())
+              .containsExactly(edition);
+          assertThat(tx.get(member).sections().add(tx, Section.NEWS)).isFalse();
+        });
   }
 
   @Test
