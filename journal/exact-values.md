@@ -85,5 +85,6 @@ A read-only snapshot takes no checksum.
 
 ## Package layout
 
-The codecs stay in `dev.tidemark.objects`. They need `Ref`, the array inside `Bytes` and the collections'
-constructors, so a package below would form a cycle and make those public.
+`dev.tidemark.objects.codec` has the byte-level encodings. The record, scalar and key codecs stay above it. They need `Ref`, `SchemaException`, the
+annotations, the array inside `Bytes` and the collections' constructors, whose documented package must also call them. So moving them would form a cycle,
+or need a public interface to each of those internals.

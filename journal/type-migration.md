@@ -21,4 +21,7 @@ earlier release. So the view that the migration reads through is public: `assume
 **Checks.** A handle is completed only if the declared types read its lowest or highest entry, so a set's declaration cannot claim a map. Nothing can check that `Edge(source, target)`
 was not declared the other way round; the manual says to use the types that wrote the data.
 
+**Speed.** 500,000 small objects of 0.1 took 14.3, 13.6 and 14.9 s, with an embedded server and a concurrent writer on four cores of a busy machine; none of that writer's 4,300 to 4,500
+updates was lost. A repeat, which only reads, took 2.6 to 2.9 s. One process would so need about two and a half hours for 300 million, which is why it takes parts of a scan.
+
 **Tests.** `TypeMigrationTest`, and `FormatFixturesTest` on the directories, backups and exports of each release.

@@ -1,5 +1,6 @@
 package dev.tidemark.objects;
 
+import dev.tidemark.objects.codec.Cbor;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,5 +1,6 @@
 package dev.tidemark.objects;
 
+import dev.tidemark.objects.codec.Cbor;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,5 +1,7 @@
 package dev.tidemark.objects;
 
+import dev.tidemark.objects.codec.Cbor;
+import dev.tidemark.objects.codec.Encoded;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.ByteArrayOutputStream;
 import java.util.function.Consumer;

@@ -1,6 +1,8 @@
 package dev.tidemark.objects;
 
 import dev.tidemark.client.MapHandle;
+import dev.tidemark.objects.codec.Cbor;
+import dev.tidemark.objects.codec.Encoded;
 import dev.tidemark.tree.TreeEntry;
 import java.lang.reflect.Type;
 import java.util.Arrays;

@@ -2,6 +2,7 @@ package dev.tidemark.objects;
 
 import dev.tidemark.client.Transaction;
 import dev.tidemark.objects.RecordChanges.PlainRecord;
+import dev.tidemark.objects.codec.Encoded;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,5 +1,8 @@
 package dev.tidemark.objects;
 
+import dev.tidemark.objects.codec.Encoded;
+import dev.tidemark.objects.codec.KeyReader;
+import dev.tidemark.objects.codec.KeyWriter;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.LocalDate;

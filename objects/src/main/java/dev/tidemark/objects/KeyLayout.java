@@ -1,5 +1,8 @@
 package dev.tidemark.objects;
 
+import dev.tidemark.objects.codec.InstantText;
+import dev.tidemark.objects.codec.KeyReader;
+import dev.tidemark.objects.codec.KeyWriter;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;

@@ -6,6 +6,7 @@ import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.References;
 import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.Transaction;
+import dev.tidemark.objects.codec.Encoded;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.ObjectKind;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;

@@ -3,6 +3,7 @@ package dev.tidemark.objects;
 import dev.tidemark.client.MapHandle;
 import dev.tidemark.client.MapReader;
 import dev.tidemark.client.MapWriter;
+import dev.tidemark.objects.codec.Encoded;
 import dev.tidemark.tree.EntryCursor;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.NodeLimits;

@@ -1,5 +1,6 @@
 package dev.tidemark.objects;
 
+import dev.tidemark.objects.codec.Cbor;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.HashMap;

@@ -1,5 +1,7 @@
 package dev.tidemark.objects;
 
+import dev.tidemark.objects.codec.Cbor;
+import dev.tidemark.objects.codec.InstantText;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.net.URI;

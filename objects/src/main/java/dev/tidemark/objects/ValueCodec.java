@@ -1,5 +1,6 @@
 package dev.tidemark.objects;
 
+import dev.tidemark.objects.codec.Cbor;
 import org.jspecify.annotations.Nullable;
 
 /**

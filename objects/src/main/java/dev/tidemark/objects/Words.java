@@ -1,6 +1,7 @@
 package dev.tidemark.objects;
 
 import com.ibm.icu.util.VersionInfo;
+import dev.tidemark.objects.codec.KeyWriter;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;

@@ -3,6 +3,7 @@ package dev.tidemark.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.objects.codec.InstantText;
 import java.net.URI;
 import java.time.Instant;
 import java.time.LocalDateTime;

@@ -11,6 +11,7 @@ import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.objects.StoredCollection.StoredIndex;
+import dev.tidemark.objects.codec.KeyWriter;
 import dev.tidemark.tree.TreeEntry;
 import java.util.ArrayList;
 import java.util.HexFormat;

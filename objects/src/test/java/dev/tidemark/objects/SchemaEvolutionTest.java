@@ -3,6 +3,7 @@ package dev.tidemark.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.objects.codec.Encoded;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;

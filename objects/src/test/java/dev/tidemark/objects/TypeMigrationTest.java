@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.client.References;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.objects.ObjectDatabase.Action;
+import dev.tidemark.objects.codec.Cbor;
 import dev.tidemark.testkit.EmbeddedServer;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.TreeEntry;
@@ -290,7 +291,8 @@ class TypeMigrationTest {
     ObjectDatabase editionCode = ObjectDatabase.open(client, Edition.class);
     IndexedCollection<Edition> editions =
         editionCode.openCollection("editions", Edition.class, byName);
-    Edition edition = new Edition("late", readAs(Sections.class, createSetWithoutEnumName()).keys());
+    Edition edition =
+        new Edition("late", readAs(Sections.class, createSetWithoutEnumName()).keys());
     Ref<Edition> member = editionCode.run(tx -> editions.insert(tx, edition));
 
     assertRewrites(editionCode.migrateTypes(), 1);

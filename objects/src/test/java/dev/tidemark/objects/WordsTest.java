@@ -6,6 +6,7 @@ import com.ibm.icu.lang.UCharacter;
 import com.ibm.icu.text.Normalizer2;
 import com.ibm.icu.text.UnicodeSet;
 import com.ibm.icu.util.ULocale;
+import dev.tidemark.objects.codec.KeyWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;

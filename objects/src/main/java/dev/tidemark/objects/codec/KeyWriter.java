@@ -1,4 +1,4 @@
-package dev.tidemark.objects;
+package dev.tidemark.objects.codec;
 
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -12,7 +12,7 @@ import java.util.Arrays;
  * string  each UTF-16 unit in UTF-8's bit layout, with 0 and 1 as 01 01 and 01 02; then 00
  * </pre>
  */
-final class KeyWriter {
+public final class KeyWriter {
   static final int ZERO_MARKER = 0x20;
   static final int ESCAPE = 1;
 
@@ -21,37 +21,37 @@ final class KeyWriter {
   private long[] referencedOids = Encoded.NO_OIDS;
   private int referenceCount;
 
-  KeyWriter() {
+  public KeyWriter() {
     this(32);
   }
 
-  KeyWriter(int expectedBytes) {
+  public KeyWriter(int expectedBytes) {
     bytes = new byte[Math.max(expectedBytes, 1)];
   }
 
   /** Returns the buffer, which a later write may replace. */
-  byte[] getArray() {
+  public byte[] getArray() {
     return bytes;
   }
 
-  int getSize() {
+  public int getSize() {
     return size;
   }
 
   /** Discards bytes but not their references, or keeps bytes that were written into the buffer. */
-  void setSize(int newSize) {
+  public void setSize(int newSize) {
     size = newSize;
   }
 
   /** Returns the buffer, with room for {@code count} more bytes. */
-  byte[] reserveBytes(int count) {
+  public byte[] reserveBytes(int count) {
     if (bytes.length - size < count) {
       bytes = ByteArrays.grow(bytes, size + count);
     }
     return bytes;
   }
 
-  void writeLong(long value) {
+  public void writeLong(long value) {
     int length =
         Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(value < 0 ? ~value : value), Byte.SIZE);
     writeByte(value < 0 ? ZERO_MARKER - 1 - length : ZERO_MARKER + length);
@@ -61,7 +61,7 @@ final class KeyWriter {
   }
 
   /** Encodes UTF-16 units instead of code points, for the order of {@link String#compareTo}. */
-  void writeString(String value) {
+  public void writeString(String value) {
     for (int index = 0; index < value.length(); index++) {
       char unit = value.charAt(index);
       if (unit <= ESCAPE) {
@@ -82,13 +82,13 @@ final class KeyWriter {
     writeByte(0);
   }
 
-  void writeReference(long oid) {
+  public void writeReference(long oid) {
     writeLong(oid);
     referencedOids = LongArrays.grow(referencedOids, referenceCount + 1);
     referencedOids[referenceCount++] = oid;
   }
 
-  Encoded toEncoded() {
+  public Encoded toEncoded() {
     return new Encoded(Arrays.copyOf(bytes, size), LongArrays.trim(referencedOids, referenceCount));
   }
 

@@ -1,4 +1,4 @@
-package dev.tidemark.objects;
+package dev.tidemark.objects.codec;
 
 import java.time.DateTimeException;
 import java.time.Instant;
@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * Parses the usual result of {@link Instant#toString}. {@link Instant#parse} took 40% of the time
  * to decode an article (journal/declared-indexes.md).
  */
-final class InstantText {
+public final class InstantText {
   private static final String PATTERN = "0000-00-00T00:00:00.000000000";
   private static final int FRACTION_START = PATTERN.indexOf('.') + 1;
 
@@ -20,7 +20,7 @@ final class InstantText {
    * Returns the instant whose {@code toString} is exactly {@code text}, or null if there is none
    * with a year of four digits.
    */
-  static @Nullable Instant parseCanonical(String text) {
+  public static @Nullable Instant parseCanonical(String text) {
     int end = text.length() - 1;
     int fractionDigits = end - FRACTION_START;
     boolean hasFraction = fractionDigits == 3 || fractionDigits == 6 || fractionDigits == 9;

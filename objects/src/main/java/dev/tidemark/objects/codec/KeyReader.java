@@ -1,17 +1,17 @@
-package dev.tidemark.objects;
+package dev.tidemark.objects.codec;
 
 import java.nio.charset.StandardCharsets;
 
 /** Reads what {@link KeyWriter} wrote. It belongs to the calling thread. */
-final class KeyReader {
+public final class KeyReader {
   private final byte[] bytes;
   private int offset;
 
-  KeyReader(byte[] bytes) {
+  public KeyReader(byte[] bytes) {
     this.bytes = bytes;
   }
 
-  long readLong() {
+  public long readLong() {
     int marker = readByte() - KeyWriter.ZERO_MARKER;
     long value = marker < 0 ? -1 : 0;
     for (int remaining = marker < 0 ? ~marker : marker; remaining > 0; remaining--) {
@@ -20,7 +20,7 @@ final class KeyReader {
     return value;
   }
 
-  String readString() {
+  public String readString() {
     int start = offset;
     while (bytes[offset] > KeyWriter.ESCAPE) {
       offset++;

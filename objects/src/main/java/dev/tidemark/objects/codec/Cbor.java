@@ -1,4 +1,4 @@
-package dev.tidemark.objects;
+package dev.tidemark.objects.codec;
 
 import java.io.ByteArrayOutputStream;
 import java.util.function.LongConsumer;
@@ -12,15 +12,15 @@ import tools.jackson.dataformat.cbor.CBORGenerator;
 import tools.jackson.dataformat.cbor.CBORParser;
 
 /** The CBOR settings that all codecs share. */
-final class Cbor {
+public final class Cbor {
   /** IANA's "identifier" tag. It marks every OID, so code finds references in unknown fields. */
-  static final int REFERENCE_TAG = 39;
+  public static final int REFERENCE_TAG = 39;
 
   /** IANA's "absent value" tag. Version 0.1 wrote null without it, also for an empty collection. */
-  static final int ABSENT_TAG = 31;
+  public static final int ABSENT_TAG = 31;
 
   /** The classes of stored values that no codec confuses. */
-  enum Kind {
+  public enum Kind {
     NULL,
     BOOLEAN,
     INTEGER,
@@ -43,15 +43,15 @@ final class Cbor {
 
   private Cbor() {}
 
-  static CBORParser createParser(byte[] data) {
+  public static CBORParser createParser(byte[] data) {
     return (CBORParser) FACTORY.createParser(ObjectReadContext.empty(), data);
   }
 
-  static CBORGenerator createGenerator(ByteArrayOutputStream output) {
+  public static CBORGenerator createGenerator(ByteArrayOutputStream output) {
     return (CBORGenerator) FACTORY.createGenerator(ObjectWriteContext.empty(), output);
   }
 
-  static Kind getKind(byte[] cbor) {
+  public static Kind getKind(byte[] cbor) {
     try (CBORParser parser = createParser(cbor)) {
       return switch (parser.nextToken()) {
         case VALUE_TRUE, VALUE_FALSE -> Kind.BOOLEAN;
@@ -68,7 +68,8 @@ final class Cbor {
   }
 
   /** Copies the value at the parser's current token and reports each reference in it. */
-  static void copyValue(CBORParser parser, CBORGenerator generator, LongConsumer references) {
+  public static void copyValue(
+      CBORParser parser, CBORGenerator generator, LongConsumer references) {
     int depth = 0;
     do {
       JsonToken token = parser.currentToken();

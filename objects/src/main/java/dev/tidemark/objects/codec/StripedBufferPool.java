@@ -1,4 +1,4 @@
-package dev.tidemark.objects;
+package dev.tidemark.objects.codec;
 
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
