@@ -50,6 +50,7 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 
 ## Storage
 
+- [Apply in stages](apply-stages.md)
 - [Object store](object-store.md)
 - [Patches and the node cache](patches.md)
 - [Deleted files, and a page cache that lies](lost-files.md)
@@ -58,6 +59,7 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 
 ## Replication
 
+- [Protocol versions and format levels](versions.md)
 - [The replicated log](replicated-log.md)
 - [Rejoining with an empty, old or damaged disk](rejoin.md)
 - [Reboots beside a dead voter](reboots-beside-dead-voter.md)
