@@ -13,5 +13,7 @@
 - **Rejected.** Zeroing the headers of purged files would damage their hard links in `damaged/`. Purging at the start by the usual policy would ignore the holds of
   store copies, which their owners renew within 3 s. Saving the point only with other writes of `state` misses a follower, which may make none.
 - **Cost.** One write of 4 KiB for each purge, on no commit's thread.
-- **Limit.** Processes that each end before their first checkpoint still add a segment each.
-- **Tests.** `SegmentReuseTest.reusesPurgedFilesAcrossRestarts`, in which 20 restarts left 22 files and now leave at most 6, and `startKeepsPurgedSegmentsThatAnOlderCheckpointNeeds`.
+- **Crash loops.** On real servers, 12 restarts after SIGTERM then left 7 files instead of 13. After SIGKILL they still left 13, since no process lived until a checkpoint.
+  So a spare file is now allocated only while the space for another remains. Beyond that a start takes an empty file, which grows by its records, and the first checkpoint
+  frees the rest. Shrinking the previous segment at a start was rejected: a short file is a sign of damage ([bug 123](bug-123-truncated-segment.md)).
+- **Tests.** `SegmentReuseTest.reusesPurgedFilesAcrossRestarts`, in which 20 restarts left 22 files and now leave at most 6, `restartsWithoutAPurgeDoNotFillTheDisk` and `startKeepsPurgedSegmentsThatAnOlderCheckpointNeeds`.

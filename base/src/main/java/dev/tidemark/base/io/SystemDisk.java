@@ -59,11 +59,11 @@ final class SystemDisk implements Disk {
         openDirect(file, Set.of(StandardOpenOption.READ)).close();
       }
     } catch (IOException | UnsupportedOperationException e) {
+      // Commands print only the innermost IOException, so this one has no cause.
       throw new IOException(
           ("%s is on a file system (%s) without O_DIRECT in blocks of 4 KiB, on which a failed sync"
                   + " could lose commits undetected. Move it to another, such as ext4 or XFS. Cause: %s")
-              .formatted(file, fileSystem.type(), e.getMessage()),
-          e);
+              .formatted(file, fileSystem.type(), e.getMessage()));
     }
   }
 

@@ -320,9 +320,7 @@ public final class DurableLog implements AutoCloseable {
     if (stateFile.getTerm() < lastTerm) {
       stateFile.saveVote(lastTerm, StateFile.NO_VOTE);
     }
-    if (files.countSpareFiles() == 0) {
-      files.prepareSpareFile();
-    }
+    files.prepareSpareFiles(1);
     writer.continueAfter(tail, startsLog);
   }
 

@@ -130,7 +130,7 @@ final class SegmentFiles {
     return segmentBytes;
   }
 
-  /** Returns a spare file or, if writes have outrun {@link #prepareSpareFile}, an empty one. */
+  /** Returns a spare file or, if {@link #prepareSpareFiles} has left none, an empty one. */
   Path takeFile() throws IOException {
     for (Path spare = pollSpareFile(); spare != null; spare = pollSpareFile()) {
       FileStatus status = disk.findStatus(spare);
@@ -187,20 +187,24 @@ final class SegmentFiles {
 
   /** Creates the missing spare files and deletes a surplus one. Blocks; one caller at a time. */
   void maintainSpareFiles() throws IOException {
-    while (countSpareFiles() < SPARE_COUNT) {
-      prepareSpareFile();
-    }
+    prepareSpareFiles(SPARE_COUNT);
     Path surplus = takeSurplusFile();
     if (surplus != null) {
       disk.deleteFile(surplus);
     }
   }
 
-  void prepareSpareFile() throws IOException {
-    addSpareFile(createFile(segmentBytes));
+  /**
+   * Creates spare files until there are {@code count}, as long as the space for one more remains.
+   * Each start takes a file, so a crash loop would otherwise fill the disk.
+   */
+  void prepareSpareFiles(int count) throws IOException {
+    while (countSpareFiles() < count && disk.getUsableBytes(directory) >= 2L * segmentBytes) {
+      addSpareFile(createFile(segmentBytes));
+    }
   }
 
-  synchronized int countSpareFiles() {
+  private synchronized int countSpareFiles() {
     return spareFiles.size();
   }
 

@@ -39,6 +39,21 @@ class SegmentReuseTest {
         .isLessThanOrEqualTo(MAX_FILE_COUNT);
   }
 
+  /** As in a crash loop, in which no process lives until its first checkpoint. */
+  @Test
+  void restartsWithoutAPurgeDoNotFillTheDisk() throws IOException {
+    int segmentBytes = 1 << 20;
+    member = new SimulatedLog(1, 1, segmentBytes);
+    member.disk.setCapacityBytes(8L * segmentBytes);
+    for (int i = 0; i < SEGMENT_COUNT; i++) {
+      member.commitCommand(100);
+      member.recoverLog(LogPosition.START);
+      member.log.maintainSpareFiles();
+    }
+    member.checkCommands(CommitPoint.FOUNDING_INDEX + 1);
+    assertThat(member.log.getUsableBytes()).isGreaterThan(segmentBytes / 2);
+  }
+
   @Test
   void startKeepsPurgedSegmentsThatAnOlderCheckpointNeeds() throws IOException {
     for (int i = 0; i < 3; i++) {
