@@ -39,7 +39,9 @@ final class IndexBatches {
    * protected objects. It skips those that a byte-level write has deleted or replaced.
    */
   boolean protectBatch(ObjectTransaction transaction) {
-    StoredCollection stored = readCollection(transaction).stored;
+    CollectionVersion collection = readCollection(transaction);
+    collection.checkWritable();
+    StoredCollection stored = collection.stored;
     if (stored.previousMembers().isEmpty()) {
       return true;
     }
