@@ -1,5 +1,6 @@
 package dev.tidemark.storage;
 
+import dev.tidemark.base.io.Disk;
 import dev.tidemark.storage.ChangeBlock.Header;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,11 +17,11 @@ public final class ChangeLogFiles {
   private final long lastTid;
 
   public ChangeLogFiles(Path directory) throws IOException {
-    for (String name : StoreFiles.listNames(directory, ChangeSegment.SUFFIX)) {
+    for (String name : StoreFiles.listNames(Disk.SYSTEM, directory, ChangeSegment.SUFFIX)) {
       long afterTid = ChangeSegment.parseAfterTid(name);
-      segments.put(afterTid, new ChangeSegment(directory, afterTid));
+      segments.put(afterTid, new ChangeSegment(Disk.SYSTEM, directory, afterTid));
     }
-    lastTid = ChangeSegments.readSyncedTid(directory);
+    lastTid = ChangeSegments.readSyncedTid(Disk.SYSTEM, directory);
   }
 
   /** Returns the TID that the first record follows. */

@@ -3,13 +3,10 @@ package dev.tidemark.storage;
 import dev.tidemark.base.io.Disk;
 import dev.tidemark.base.io.Disk.OpenFlag;
 import dev.tidemark.base.io.DiskFile;
-import dev.tidemark.base.io.FileWatch;
 import dev.tidemark.storage.ChangeBlock.Header;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -23,11 +20,13 @@ import org.jspecify.annotations.Nullable;
 final class ChangeSegment {
   static final String SUFFIX = ".changes";
 
+  private final Disk disk;
   private final Path path;
   private final long afterTid;
   private @Nullable List<Header> headers;
 
-  ChangeSegment(Path directory, long afterTid) {
+  ChangeSegment(Disk disk, Path directory, long afterTid) {
+    this.disk = disk;
     path = directory.resolve(String.format(Locale.ROOT, "%016x%s", afterTid, SUFFIX));
     this.afterTid = afterTid;
   }
@@ -45,12 +44,15 @@ final class ChangeSegment {
   }
 
   /** Creates the file, which must not exist. */
-  synchronized FileChannel createFile() throws IOException {
+  synchronized DiskFile createFile() throws IOException {
     headers = new ArrayList<>();
-    FileChannel channel =
-        FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
-    FileWatch.recordCreation(path);
-    return channel;
+    return StoreFiles.createFile(disk, path);
+  }
+
+  void syncFile() throws IOException {
+    try (DiskFile file = disk.openFile(path)) {
+      file.syncFile();
+    }
   }
 
   synchronized void addHeader(Header header) {
@@ -77,7 +79,7 @@ final class ChangeSegment {
   /** Visits {@code (startTid, endTid]}. Returns false if the visitor stopped. */
   boolean visitRecords(long startTid, long endTid, long maxBaseTid, ChangeRecords.Visitor visitor)
       throws IOException {
-    try (DiskFile file = Disk.SYSTEM.openFile(path)) {
+    try (DiskFile file = disk.openFile(path)) {
       for (Header header : getHeaders()) {
         if (header.lastTid() > startTid && header.minBaseTid() <= maxBaseTid) {
           ByteBuffer block = ChangeBlock.readBlock(file, header);
@@ -98,8 +100,8 @@ final class ChangeSegment {
 
   private List<Header> scanFile(long syncedTid) throws IOException {
     List<Header> intactHeaders = new ArrayList<>();
-    try (DiskFile file = Disk.SYSTEM.openFile(path);
-        DiskFile directFile = Disk.SYSTEM.openFile(path, OpenFlag.DIRECT)) {
+    try (DiskFile file = disk.openFile(path);
+        DiskFile directFile = disk.openFile(path, OpenFlag.DIRECT)) {
       long fileBytes = file.getSizeBytes();
       ByteBuffer buffer = ByteBuffer.allocate(ChangeBlock.HEADER_BYTES);
       long offset = 0;

@@ -2,7 +2,7 @@ package dev.tidemark.storage;
 
 import dev.tidemark.base.Invariant;
 import dev.tidemark.base.io.Disk;
-import dev.tidemark.base.io.DurableFiles;
+import dev.tidemark.base.io.DiskFile;
 import dev.tidemark.base.io.FullDisks;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.CommitRecord;
@@ -10,8 +10,6 @@ import dev.tidemark.storage.ChangeBlock.Header;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
@@ -40,13 +38,14 @@ final class ChangeSegments implements ChangeRecords {
   /** Its blocks are valid in the current format. */
   private static final int OLDEST_FORMAT = 1;
 
+  private final Disk disk;
   private final Path directory;
   private final long segmentBytes;
   private final NavigableMap<Long, ChangeSegment> segments = new ConcurrentSkipListMap<>();
   private final AtomicLong floorTid = new AtomicLong();
   private volatile long lastTid;
   private ChangeBlock pendingBlock;
-  private @Nullable FileChannel activeChannel;
+  private @Nullable DiskFile activeFile;
   private long activeBytes;
 
   /** Guarded by the caller, which serializes syncs, discards and exports. */
@@ -54,21 +53,22 @@ final class ChangeSegments implements ChangeRecords {
 
   private @Nullable IOException syncFailure;
 
-  ChangeSegments(Path directory, long initialTid, long segmentBytes) throws IOException {
+  ChangeSegments(Disk disk, Path directory, long initialTid, long segmentBytes) throws IOException {
+    this.disk = disk;
     this.directory = directory;
     this.segmentBytes = segmentBytes;
     Path stateFile = directory.resolve(STATE_FILE);
-    if (Files.notExists(stateFile)) {
+    if (!disk.fileExists(stateFile)) {
       // Recovery from initialTid would take the segments for a torn tail, and delete them.
-      if (!StoreFiles.listNames(directory, ChangeSegment.SUFFIX).isEmpty()) {
+      if (!StoreFiles.listNames(disk, directory, ChangeSegment.SUFFIX).isEmpty()) {
         throw new DamagedRecordException("File " + stateFile + " is missing");
       }
       writeState(directory, initialTid);
     }
-    syncedTid = readSyncedTid(directory);
-    for (String name : StoreFiles.listNames(directory, ChangeSegment.SUFFIX)) {
+    syncedTid = readSyncedTid(disk, directory);
+    for (String name : StoreFiles.listNames(disk, directory, ChangeSegment.SUFFIX)) {
       long afterTid = ChangeSegment.parseAfterTid(name);
-      segments.put(afterTid, new ChangeSegment(directory, afterTid));
+      segments.put(afterTid, new ChangeSegment(disk, directory, afterTid));
     }
     lastTid = recoverTail();
     pendingBlock = new ChangeBlock(lastTid);
@@ -88,7 +88,7 @@ final class ChangeSegments implements ChangeRecords {
         tid = Math.max(tid, headers.getLast().lastTid());
       }
     }
-    DurableFiles.syncDirectory(directory);
+    disk.syncDirectory(directory);
     return tid;
   }
 
@@ -117,16 +117,16 @@ final class ChangeSegments implements ChangeRecords {
     }
     ByteBuffer block = pendingBlock.encodeBlock();
     Header header = Header.parse(activeBytes, block);
-    if (activeChannel == null) {
-      ChangeSegment segment = new ChangeSegment(directory, header.afterTid());
-      activeChannel = FullDisks.writeWhenSpace(directory, segment::createFile);
+    if (activeFile == null) {
+      ChangeSegment segment = new ChangeSegment(disk, directory, header.afterTid());
+      activeFile = FullDisks.writeWhenSpace(directory, segment::createFile);
       segments.put(header.afterTid(), segment);
     }
-    FileChannel channel = activeChannel;
+    DiskFile file = activeFile;
     FullDisks.writeWhenSpace(
         directory,
         () -> {
-          DurableFiles.writeFully(channel, block.duplicate(), header.offset());
+          file.writeFully(block.duplicate(), header.offset());
           return header;
         });
     segments.lastEntry().getValue().addHeader(header);
@@ -140,9 +140,9 @@ final class ChangeSegments implements ChangeRecords {
   /** Writes the pending records and continues in a new file. */
   synchronized void sealSegment() throws IOException {
     writePendingBlock();
-    if (activeChannel != null) {
-      activeChannel.close();
-      activeChannel = null;
+    if (activeFile != null) {
+      activeFile.close();
+      activeFile = null;
       activeBytes = 0;
     }
   }
@@ -213,10 +213,10 @@ final class ChangeSegments implements ChangeRecords {
     if (tid > syncedTid) {
       long firstTid = Objects.requireNonNullElse(segments.floorKey(syncedTid), syncedTid);
       for (ChangeSegment segment : segments.subMap(firstTid, tid).values()) {
-        DurableFiles.syncFile(segment.getPath());
+        segment.syncFile();
       }
       if (segments.ceilingKey(syncedTid) != null) {
-        DurableFiles.syncDirectory(directory);
+        disk.syncDirectory(directory);
       }
       StoreFiles.checkNoFileIsLost(directory);
       writeState(directory, tid);
@@ -247,25 +247,26 @@ final class ChangeSegments implements ChangeRecords {
     }
     syncRecords();
     for (ChangeSegment segment : segments.headMap(tid).values()) {
-      StoreFiles.linkFile(segment.getPath(), targetDirectory);
+      StoreFiles.linkFile(disk, segment.getPath(), targetDirectory);
     }
     writeState(targetDirectory, tid);
   }
 
   private void deleteSegment(ChangeSegment segment) throws IOException {
     segments.remove(segment.getAfterTid());
-    Disk.SYSTEM.deleteFile(segment.getPath());
+    disk.deleteFile(segment.getPath());
   }
 
-  static long readSyncedTid(Path directory) throws IOException {
-    return ChecksummedFiles.readFile(directory.resolve(STATE_FILE), OLDEST_FORMAT, FORMAT)
+  static long readSyncedTid(Disk disk, Path directory) throws IOException {
+    return ChecksummedFiles.readFile(disk, directory.resolve(STATE_FILE), OLDEST_FORMAT, FORMAT)
         .getLong();
   }
 
-  private static void writeState(Path directory, long syncedTid) throws IOException {
+  private void writeState(Path targetDirectory, long tid) throws IOException {
     ChecksummedFiles.writeFile(
-        directory.resolve(STATE_FILE),
+        disk,
+        targetDirectory.resolve(STATE_FILE),
         FORMAT,
-        ByteBuffer.allocate(Long.BYTES).putLong(0, syncedTid));
+        ByteBuffer.allocate(Long.BYTES).putLong(0, tid));
   }
 }

@@ -1,7 +1,6 @@
 package dev.tidemark.storage;
 
 import dev.tidemark.base.io.Disk;
-import dev.tidemark.base.io.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -20,8 +19,9 @@ public final class ChecksummedFiles {
   private ChecksummedFiles() {}
 
   /** Durably replaces {@code file} with the remaining bytes of {@code content}. */
-  public static void writeFile(Path file, int format, ByteBuffer content) throws IOException {
-    DurableFiles.replaceFile(file, encodeFile(format, content));
+  public static void writeFile(Disk disk, Path file, int format, ByteBuffer content)
+      throws IOException {
+    disk.replaceFile(file, encodeFile(format, content));
   }
 
   public static byte[] encodeFile(int format, ByteBuffer content) {
@@ -35,16 +35,20 @@ public final class ChecksummedFiles {
    *
    * @throws DamagedRecordException if it is unreadable or fails its checksum
    */
-  public static ByteBuffer readFile(Path file, int format) throws IOException {
-    return readFile(file, format, format);
+  public static ByteBuffer readFile(Disk disk, Path file, int format) throws IOException {
+    return readFile(disk, file, format, format);
   }
 
   /** Reads a file whose content has the same layout from {@code oldestFormat} to {@code format}. */
-  public static ByteBuffer readFile(Path file, int oldestFormat, int format) throws IOException {
-    return decodeFile(file, StoreFiles.readFile(Disk.SYSTEM, file), oldestFormat, format);
+  public static ByteBuffer readFile(Disk disk, Path file, int oldestFormat, int format)
+      throws IOException {
+    return decodeFile(file, StoreFiles.readFile(disk, file), oldestFormat, format);
   }
 
-  /** Like {@link #readFile(Path, int, int)}, for {@code bytes} that were read from {@code file}. */
+  /**
+   * Like {@link #readFile(Disk, Path, int, int)}, for {@code bytes} that were read from {@code
+   * file}.
+   */
   public static ByteBuffer decodeFile(Path file, byte[] bytes, int oldestFormat, int format)
       throws IOException {
     if (!isIntact(bytes)) {

@@ -1,6 +1,6 @@
 package dev.tidemark.storage;
 
-import dev.tidemark.base.io.DurableFiles;
+import dev.tidemark.base.io.Disk;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.Message.Invalidations;
@@ -15,13 +15,18 @@ import org.jspecify.annotations.Nullable;
  * is never served; it raises the floors, so that clients behind it reset their caches.
  */
 public final class FileChangeLog implements ChangeLog {
-  private static final long SEGMENT_BYTES = 16 << 20;
+  /**
+   * The sizes of the log's files.
+   *
+   * @param bucketShift the finest summaries span 2 to this power microseconds
+   * @param summarizedBytes the records that a summary covers at least
+   */
+  public record Sizes(long segmentBytes, int bucketShift, long summarizedBytes) {
+    /** The finest summaries span 4.2 s. */
+    static final Sizes DEFAULT = new Sizes(16 << 20, 22, 1 << 20);
+  }
 
-  /** The finest summaries span 4.2 s. */
-  private static final int BUCKET_SHIFT = 22;
-
-  private static final long MINIMUM_SUMMARIZED_BYTES = 1 << 20;
-
+  private final Disk disk;
   private final ChangeSegments segments;
   private final SummaryFiles summaryFiles;
   private final ChangeSummaries summaries;
@@ -32,21 +37,25 @@ public final class FileChangeLog implements ChangeLog {
   /** Serializes the operations that sync or delete segments. */
   private final Object syncLock = new Object();
 
-  FileChangeLog(
-      Path directory, long initialTid, long segmentBytes, int bucketShift, long summarizedBytes)
+  private FileChangeLog(Disk disk, Path directory, long initialTid, Sizes sizes)
       throws IOException {
-    StoreFiles.prepareDirectory(directory);
-    segments = new ChangeSegments(directory, initialTid, segmentBytes);
-    summaryFiles = new SummaryFiles(directory);
-    summaries = new ChangeSummaries(this, summaryFiles, bucketShift, summarizedBytes);
+    this.disk = disk;
+    StoreFiles.prepareDirectory(disk, directory);
+    segments = new ChangeSegments(disk, directory, initialTid, sizes.segmentBytes());
+    summaryFiles = new SummaryFiles(disk, directory);
+    summaries =
+        new ChangeSummaries(this, summaryFiles, sizes.bucketShift(), sizes.summarizedBytes());
     summaries.discardAfter(segments.getLastTid());
   }
 
   /** Opens the log in {@code directory}, or creates one that continues after {@code initialTid}. */
   public static FileChangeLog open(Path directory, long initialTid) {
+    return open(Disk.SYSTEM, directory, initialTid, Sizes.DEFAULT);
+  }
+
+  public static FileChangeLog open(Disk disk, Path directory, long initialTid, Sizes sizes) {
     try {
-      return new FileChangeLog(
-          directory, initialTid, SEGMENT_BYTES, BUCKET_SHIFT, MINIMUM_SUMMARIZED_BYTES);
+      return new FileChangeLog(disk, directory, initialTid, sizes);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -132,7 +141,7 @@ public final class FileChangeLog implements ChangeLog {
     synchronized (compactionLock) {
       synchronized (syncLock) {
         try {
-          DurableFiles.createDirectories(directory);
+          disk.createDirectories(directory);
           summaryFiles.exportTo(directory);
           segments.exportTo(directory);
         } catch (IOException e) {

@@ -7,11 +7,12 @@ import dev.tidemark.base.io.DurableFiles;
 import dev.tidemark.base.io.FileWatch;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,23 +25,23 @@ public final class StoreFiles {
   private StoreFiles() {}
 
   /** Returns the sorted names in {@code directory} that end with {@code suffix}. */
-  public static List<String> listNames(Path directory, String suffix) throws IOException {
-    try (Stream<Path> files = Files.list(directory)) {
-      return files
-          .map(file -> file.getFileName().toString())
-          .filter(name -> name.endsWith(suffix))
-          .sorted()
-          .toList();
-    }
+  public static List<String> listNames(Disk disk, Path directory, String suffix)
+      throws IOException {
+    return disk.listDirectory(directory).stream()
+        .map(file -> file.getFileName().toString())
+        .filter(name -> name.endsWith(suffix))
+        .toList();
   }
 
   /**
    * Creates {@code directory} if necessary and deletes the temporary files of a crashed process.
    */
-  public static void prepareDirectory(Path directory) throws IOException {
-    DurableFiles.createDirectories(directory);
-    for (String name : listNames(directory, DurableFiles.TEMPORARY_SUFFIX)) {
-      Disk.SYSTEM.deleteFile(directory.resolve(name));
+  public static void prepareDirectory(Disk disk, Path directory) throws IOException {
+    disk.createDirectories(directory);
+    // The previous process may have died between creating the directory and syncing its parent.
+    disk.syncDirectory(Objects.requireNonNull(directory.toAbsolutePath().getParent()));
+    for (String name : listNames(disk, directory, DurableFiles.TEMPORARY_SUFFIX)) {
+      disk.deleteFile(directory.resolve(name));
     }
   }
 
@@ -56,18 +57,30 @@ public final class StoreFiles {
     }
   }
 
-  /** Adds the immutable {@code file} to {@code directory}; copies it only across file systems. */
-  public static void linkFile(Path file, Path directory) throws IOException {
-    if (Files.notExists(file)) {
+  /**
+   * Adds the immutable {@code file} to {@code directory}; copies it only if it cannot be linked.
+   */
+  public static void linkFile(Disk disk, Path file, Path directory) throws IOException {
+    if (!disk.fileExists(file)) {
       throw new DamagedRecordException("File " + file + " is missing");
     }
     Path target = directory.resolve(file.getFileName());
-    if (Files.getAttribute(file, "unix:dev").equals(Files.getAttribute(directory, "unix:dev"))) {
-      Files.createLink(target, file);
-    } else {
-      Files.copy(file, target);
-      DurableFiles.syncFile(target);
+    try {
+      disk.createLink(target, file);
+    } catch (FileAlreadyExistsException exists) {
+      throw exists;
+    } catch (FileSystemException _) {
+      // The JDK has no exception type for a link across file systems.
+      copyZeroFilled(disk, file, target);
     }
+  }
+
+  /** Creates {@code path} for writing. It must not exist. */
+  public static DiskFile createFile(Disk disk, Path path) throws IOException {
+    if (disk.fileExists(path)) {
+      throw new FileAlreadyExistsException(path.toString());
+    }
+    return disk.openFile(path, OpenFlag.WRITE, OpenFlag.CREATE);
   }
 
   /**

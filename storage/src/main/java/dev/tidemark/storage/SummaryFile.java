@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * crc32c:4 (of all that follows)  format:4  afterTid:8  lastTid:8  (partLength:4  part) ...
  * </pre>
  */
-record SummaryFile(Path path, SummaryRange range) {
+record SummaryFile(Disk disk, Path path, SummaryRange range) {
   private static final Logger logger = LoggerFactory.getLogger(SummaryFile.class);
   private static final int FORMAT = 1;
   private static final int HEADER_BYTES = 2 * Integer.BYTES + 2 * Long.BYTES;
@@ -64,7 +64,7 @@ record SummaryFile(Path path, SummaryRange range) {
       arrays.add(part);
     }
     arrays.addFirst(encodeInt(computeChecksum(arrays)));
-    Disk.SYSTEM.replaceFile(path, arrays);
+    disk.replaceFile(path, arrays);
   }
 
   /** Verifies the whole file and returns its parts, or null if it is deleted or damaged. */
@@ -112,7 +112,7 @@ record SummaryFile(Path path, SummaryRange range) {
   }
 
   private <T> @Nullable T readIfIntact(Reader<T> reader) {
-    try (DiskFile file = Disk.SYSTEM.openFile(path)) {
+    try (DiskFile file = disk.openFile(path)) {
       return reader.readFrom(file);
     } catch (NoSuchFileException _) {
       return null;

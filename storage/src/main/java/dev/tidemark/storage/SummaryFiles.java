@@ -15,17 +15,21 @@ import org.jspecify.annotations.Nullable;
 final class SummaryFiles implements SummaryStorage {
   private static final String SUFFIX = ".summary";
 
+  private final Disk disk;
   private final Path directory;
   private final Map<SummaryRange, List<StoredPart>> scannedParts = new ConcurrentHashMap<>();
 
-  SummaryFiles(Path directory) {
+  SummaryFiles(Disk disk, Path directory) {
+    this.disk = disk;
     this.directory = directory;
   }
 
   @Override
   public List<SummaryRange> listRanges() {
     try {
-      return StoreFiles.listNames(directory, SUFFIX).stream().map(SummaryFiles::parseName).toList();
+      return StoreFiles.listNames(disk, directory, SUFFIX).stream()
+          .map(SummaryFiles::parseName)
+          .toList();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -34,7 +38,7 @@ final class SummaryFiles implements SummaryStorage {
   @Override
   public void writeParts(SummaryRange range, List<byte[]> parts) {
     try {
-      new SummaryFile(getPath(range), range).writeParts(parts);
+      new SummaryFile(disk, getPath(range), range).writeParts(parts);
       scannedParts.remove(range);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -44,13 +48,13 @@ final class SummaryFiles implements SummaryStorage {
   @Override
   public @Nullable List<StoredPart> listParts(SummaryRange range) {
     return scannedParts.computeIfAbsent(
-        range, _ -> new SummaryFile(getPath(range), range).scanParts());
+        range, _ -> new SummaryFile(disk, getPath(range), range).scanParts());
   }
 
   @Override
   public void deleteRange(SummaryRange range) {
     try {
-      Disk.SYSTEM.deleteFile(getPath(range));
+      disk.deleteFile(getPath(range));
       scannedParts.remove(range);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -59,7 +63,7 @@ final class SummaryFiles implements SummaryStorage {
 
   void exportTo(Path targetDirectory) throws IOException {
     for (SummaryRange range : listRanges()) {
-      StoreFiles.linkFile(getPath(range), targetDirectory);
+      StoreFiles.linkFile(disk, getPath(range), targetDirectory);
     }
   }
 

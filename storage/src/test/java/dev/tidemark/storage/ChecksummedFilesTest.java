@@ -2,6 +2,7 @@ package dev.tidemark.storage;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.base.io.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,9 +17,10 @@ class ChecksummedFilesTest {
   void failedReadIsDamageButFailedOpenIsNot() throws IOException {
     Files.createFile(directory.resolve("entry"));
 
-    assertThatThrownBy(() -> ChecksummedFiles.readFile(directory, 1))
+    assertThatThrownBy(() -> ChecksummedFiles.readFile(Disk.SYSTEM, directory, 1))
         .isInstanceOf(DamagedRecordException.class);
-    assertThatThrownBy(() -> ChecksummedFiles.readFile(directory.resolve("entry/child"), 1))
+    assertThatThrownBy(
+            () -> ChecksummedFiles.readFile(Disk.SYSTEM, directory.resolve("entry/child"), 1))
         .isInstanceOf(IOException.class);
   }
 }

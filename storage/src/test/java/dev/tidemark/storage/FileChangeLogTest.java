@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.tidemark.base.io.Disk;
 import dev.tidemark.protocol.InvalidationRecords;
 import dev.tidemark.storage.ChangeLog.Summary;
 import java.io.IOException;
@@ -18,7 +19,8 @@ import org.junit.jupiter.api.Test;
 final class FileChangeLogTest extends ChangeLogContract {
   @Override
   ChangeLog openLog(Path logDirectory) throws IOException {
-    return new FileChangeLog(logDirectory, INITIAL_TID, 50_000, 16, 1024);
+    return FileChangeLog.open(
+        Disk.SYSTEM, logDirectory, INITIAL_TID, new FileChangeLog.Sizes(50_000, 16, 1024));
   }
 
   @Override
@@ -33,7 +35,9 @@ final class FileChangeLogTest extends ChangeLogContract {
   }
 
   private static List<Path> listFiles(Path logDirectory, String suffix) throws IOException {
-    return StoreFiles.listNames(logDirectory, suffix).stream().map(logDirectory::resolve).toList();
+    return StoreFiles.listNames(Disk.SYSTEM, logDirectory, suffix).stream()
+        .map(logDirectory::resolve)
+        .toList();
   }
 
   @Test

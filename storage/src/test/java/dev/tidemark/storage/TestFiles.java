@@ -1,5 +1,6 @@
 package dev.tidemark.storage;
 
+import dev.tidemark.base.io.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -14,7 +15,7 @@ public final class TestFiles {
   /** Copies the files of an idle store, which is the state that a killed process leaves. */
   public static Path copyDirectory(Path source, Path target) throws IOException {
     Files.createDirectories(target);
-    for (String name : StoreFiles.listNames(source, "")) {
+    for (String name : StoreFiles.listNames(Disk.SYSTEM, source, "")) {
       Files.copy(source.resolve(name), target.resolve(name));
     }
     return target;

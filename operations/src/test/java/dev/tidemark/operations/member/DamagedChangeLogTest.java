@@ -3,6 +3,7 @@ package dev.tidemark.operations.member;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.base.io.Disk;
 import dev.tidemark.client.Change;
 import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.client.TidemarkClient;
@@ -162,7 +163,7 @@ class DamagedChangeLogTest {
   private static void damageChangeLog(LocalCluster cluster, int serverIndex, long tid)
       throws IOException {
     StateDirectory state = waitForCheckpoint(cluster, serverIndex, tid);
-    for (String name : StoreFiles.listNames(state.getChangesDirectory(), ".changes")) {
+    for (String name : StoreFiles.listNames(Disk.SYSTEM, state.getChangesDirectory(), ".changes")) {
       Files.write(state.getChangesDirectory().resolve(name), new byte[100]);
     }
   }

@@ -120,7 +120,9 @@ class DamagedCopyTest {
           cluster.getDataDirectory(TestCluster.waitForPrimary(cluster)).resolve("state/changes");
       try (RandomAccessFile file =
           new RandomAccessFile(
-              changes.resolve(StoreFiles.listNames(changes, ".changes").getFirst()).toFile(),
+              changes
+                  .resolve(StoreFiles.listNames(Disk.SYSTEM, changes, ".changes").getFirst())
+                  .toFile(),
               "rw")) {
         file.write(new byte[20]);
       }

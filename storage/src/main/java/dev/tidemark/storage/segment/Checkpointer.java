@@ -1,5 +1,6 @@
 package dev.tidemark.storage.segment;
 
+import dev.tidemark.base.io.Disk;
 import dev.tidemark.base.io.DurableFiles;
 import dev.tidemark.storage.StoreFiles;
 import java.io.IOException;
@@ -40,18 +41,20 @@ final class Checkpointer {
     store.checkpointLock.lock();
     try {
       writeCheckpoint(true);
-      Set<String> names = Set.copyOf(StoreFiles.listNames(store.directory, Segment.SUFFIX));
+      Set<String> names =
+          Set.copyOf(StoreFiles.listNames(Disk.SYSTEM, store.directory, Segment.SUFFIX));
       for (Segment.State segment : manifest.segments()) {
         // A restart lists unreferenced segments whose files were already deleted.
         if (segment.liveBytes() > 0 || names.contains(Segment.formatName(segment.id()))) {
-          StoreFiles.linkFile(store.directory.resolve(Segment.formatName(segment.id())), directory);
+          StoreFiles.linkFile(
+              Disk.SYSTEM, store.directory.resolve(Segment.formatName(segment.id())), directory);
         }
       }
       for (long fileId : manifest.indexFileSizes().keySet()) {
         // The receiver's verification fails if both are missing.
         for (Path file : store.indexFiles.listCopies(fileId)) {
           if (Files.exists(file)) {
-            StoreFiles.linkFile(file, directory);
+            StoreFiles.linkFile(Disk.SYSTEM, file, directory);
           }
         }
       }

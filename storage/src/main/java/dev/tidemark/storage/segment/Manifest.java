@@ -45,8 +45,8 @@ record Manifest(
 
   /** Reads or creates the manifest, and deletes the files written after it. */
   static Manifest recoverDirectory(Path directory) throws IOException {
-    StoreFiles.prepareDirectory(directory);
-    List<String> names = StoreFiles.listNames(directory, "");
+    StoreFiles.prepareDirectory(Disk.SYSTEM, directory);
+    List<String> names = StoreFiles.listNames(Disk.SYSTEM, directory, "");
     Path file = directory.resolve(FILE_NAME);
     if (names.isEmpty()) {
       new Manifest(0, 0, 0, List.of(), Map.of(), List.of()).writeTo(directory);
@@ -140,7 +140,7 @@ record Manifest(
    * that has none. Opening at the outdated mirror would delete the data of that checkpoint.
    */
   private static void checkMirrorIsCurrent(Path directory, long lastFileId) throws IOException {
-    for (String name : StoreFiles.listNames(directory, IndexFiles.SUFFIX)) {
+    for (String name : StoreFiles.listNames(Disk.SYSTEM, directory, IndexFiles.SUFFIX)) {
       if (HexFormat.isHexDigit(name.charAt(0))
           && name.compareTo(IndexFiles.formatName(lastFileId)) > 0
           && Files.notExists(MirroredFiles.getMirror(directory.resolve(name)))) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.tidemark.base.io.Disk;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Mutation.Delete;
@@ -274,13 +275,14 @@ final class PatchChainTest {
     syncStores();
     store.close();
     Path manifest = directory.resolve(Manifest.FILE_NAME);
-    ChecksummedFiles.writeFile(manifest, 1, ChecksummedFiles.readFile(manifest, 2));
+    ChecksummedFiles.writeFile(
+        Disk.SYSTEM, manifest, 1, ChecksummedFiles.readFile(Disk.SYSTEM, manifest, 2));
 
     openStore(1 << 20, NEVER);
     applyRandomCommits(50);
     syncStores();
     assertVersionsMatch(0);
-    assertThatThrownBy(() -> ChecksummedFiles.readFile(manifest, 1))
+    assertThatThrownBy(() -> ChecksummedFiles.readFile(Disk.SYSTEM, manifest, 1))
         .hasMessageContaining("has format 2");
   }
 
@@ -349,7 +351,7 @@ final class PatchChainTest {
   }
 
   private List<Path> listPatchFiles() throws IOException {
-    List<String> names = StoreFiles.listNames(directory, Segment.SUFFIX);
+    List<String> names = StoreFiles.listNames(Disk.SYSTEM, directory, Segment.SUFFIX);
     return Manifest.readFrom(directory).segments().stream()
         .filter(Segment.State::holdsPatches)
         .map(segment -> Segment.formatName(segment.id()))

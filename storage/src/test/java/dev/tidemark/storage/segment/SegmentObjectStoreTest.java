@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.tidemark.base.io.Disk;
 import dev.tidemark.base.io.FileWatch;
 import dev.tidemark.protocol.Mutation.Delete;
 import dev.tidemark.protocol.Mutation.Put;
@@ -50,7 +51,7 @@ final class SegmentObjectStoreTest extends ObjectStoreContract {
 
   private List<Path> listFiles(String suffix) throws IOException {
     Path storeDirectory = directory.resolve("store");
-    return StoreFiles.listNames(storeDirectory, suffix).stream()
+    return StoreFiles.listNames(Disk.SYSTEM, storeDirectory, suffix).stream()
         .map(storeDirectory::resolve)
         .toList();
   }
