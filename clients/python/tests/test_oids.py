@@ -5,22 +5,33 @@ from ZODB.Connection import TransactionMetaData
 from ZODB.utils import p64, u64, z64
 
 
-def test_worker_allocates_no_oid_below_a_claim(deployment):
-    claimed_oid = 5000
-    with open_database(deployment, server_sync=True) as database:
-        manager, root = open_connection(database)
-        for _ in range(100):  # Leaves part of a block.
-            root._p_jar.new_oid()
-        # The vote claims the OID that it creates.
-        commit = TransactionMetaData()
-        database.storage.tpc_begin(commit)
-        database.storage.store(p64(claimed_oid), z64, database.storage.load(z64)[0], "", commit)
-        database.storage.tpc_vote(commit)
-        database.storage.tpc_finish(commit)
+def create_with_chosen_oid(storage, oid):
+    """The vote claims the OID that it creates."""
+    commit = TransactionMetaData()
+    storage.tpc_begin(commit)
+    storage.store(p64(oid), z64, storage.load(z64)[0], "", commit)
+    storage.tpc_vote(commit)
+    storage.tpc_finish(commit)
 
-        manager.begin()
+
+def test_running_transaction_allocates_no_oid_below_a_claim(deployment):
+    with open_database(deployment) as database:
+        _, root = open_connection(database)
+        # Leaves part of a block.
+        claimed_oid = max(u64(root._p_jar.new_oid()) for _ in range(100)) + 5000
+        create_with_chosen_oid(database.storage, claimed_oid)
+
         oid = u64(root._p_jar.new_oid())
         assert oid > claimed_oid, f"OID {oid} is below the claimed OID {claimed_oid}"
+
+
+def test_chosen_oids_within_the_agents_pool_are_each_claimed(deployment):
+    with open_database(deployment) as database:
+        first_oid = u64(database.storage.new_oid())
+        create_with_chosen_oid(database.storage, first_oid + 1)
+        create_with_chosen_oid(database.storage, first_oid + 2)
+
+        assert u64(database.storage.new_oid()) > first_oid + 2
 
 
 def test_transactions_discard_at_most_an_eighth_of_their_oids(deployment):

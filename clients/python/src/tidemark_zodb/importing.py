@@ -23,6 +23,7 @@ from tidemark_zodb.storage import TidemarkStorage
 # While this object exists, the servers refuse every other load and every commit that ignores it.
 # It holds the source's digest and the count of the records that are imported.
 _MARKER_OID = MAX_OID
+_MAX_OID_WITHOUT_MARKER = p64(2**28)
 
 _EMPTY_RECORD = pickle.dumps(object, 3) + pickle.dumps(None, 3)
 
@@ -71,8 +72,8 @@ def import_file_storage(
             issued_writes = (record for record in writes if record.oid < oid_limit)
             _check_oids_are_writable(storage, issued_writes, marker_serial)
         check_file_end(source)
-        if marker_serial == z64 and highest_oid > MAX_CLAIMED_OID:
-            # Servers accept a claim of such an OID only while the marker exists.
+        if marker_serial == z64 and highest_oid > _MAX_OID_WITHOUT_MARKER:
+            # Servers accept a claim that far only while the marker exists.
             marker_serial = _commit_batch(storage, [], z64, marker)
         written_count = 0
         for batch in _split_batches(

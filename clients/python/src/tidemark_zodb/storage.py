@@ -131,7 +131,6 @@ class TidemarkStorage:
         """Start a transaction. Return the changed OIDs, or None to drop every object in memory."""
         self._reads_snapshots = True
         self._abort_commits()
-        self._oids.discard_block()
         connection = find_caller(Connection, "newTransaction")
         if connection is not None and not self._snapshots.was_polled:
             check_connection_is_wrapped(connection, self._load_stored_root)

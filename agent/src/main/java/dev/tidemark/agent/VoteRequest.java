@@ -13,6 +13,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,13 +74,10 @@ record VoteRequest(
         channel.in.readBoolean());
   }
 
-  /** Returns the highest OID that the commit creates, or 0. */
-  long findHighestCreatedOid() {
+  LongStream streamCreatedOids() {
     return writes.stream()
         .filter(write -> write.readTid() == 0 && write.oid() != ImportMarker.OID)
-        .mapToLong(ObjectWrite::oid)
-        .max()
-        .orElse(0);
+        .mapToLong(ObjectWrite::oid);
   }
 
   /** Returns the OIDs that are to be deleted without ever having existed, but that have existed. */

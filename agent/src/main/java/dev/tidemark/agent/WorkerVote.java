@@ -40,7 +40,7 @@ final class WorkerVote implements AutoCloseable {
         snapshot.checkContinuation(token, transaction);
       }
       request.addTo(transaction, client);
-      issuedOids.claimOids(request.findHighestCreatedOid());
+      issuedOids.claimOids(request.streamCreatedOids());
       transaction.observeCommitIds(id -> commitId = id).vote();
       voted = transaction;
       return commitId;

@@ -1,6 +1,7 @@
 package dev.tidemark.client;
 
 import dev.tidemark.client.core.ClientCore;
+import dev.tidemark.client.core.OidClaim;
 import dev.tidemark.client.core.ReservationPlan;
 import dev.tidemark.client.core.SnapshotPoint;
 import dev.tidemark.client.core.WritableSnapshot;
@@ -135,7 +136,14 @@ final class BlockingClient implements TidemarkClient {
 
   @Override
   public long claimOids(long highestOid) {
-    return Futures.await(core.claimOids(highestOid));
+    OidClaim claim = Futures.await(core.claimOids(highestOid));
+    try {
+      Thread.sleep(claim.remainingDelay());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new TidemarkException("Interrupted before the claim took effect; repeat it", e);
+    }
+    return claim.previousNextOid();
   }
 
   @Override

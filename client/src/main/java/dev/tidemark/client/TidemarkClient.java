@@ -144,11 +144,12 @@ public interface TidemarkClient extends AutoCloseable {
 
   /**
    * Ensures that no later allocation returns an OID at or below {@code highestOid}, for an import
-   * that keeps its OIDs. {@code claimOids(0)} changes nothing and tells where a scan ends. The last
-   * quarter of the 2^40 OIDs cannot be claimed. Other clients learn of a claim as they do of a
-   * commit: within their lease, or at their next {@link #beginLatest}.
+   * that keeps its OIDs. {@code claimOids(0)} changes nothing and tells where a scan ends. The call
+   * takes 3.3 s if another client may still hold a block with such an OID.
    *
    * @return the lowest OID that had not been issued before this call
+   * @throws RefusedException for the last quarter of the 2^40 OIDs; and, after the database's first
+   *     commit, for an OID that a restore would not skip: over about 2^29 above the next one
    */
   long claimOids(long highestOid);
 

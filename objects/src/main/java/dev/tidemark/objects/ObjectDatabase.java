@@ -1,6 +1,5 @@
 package dev.tidemark.objects;
 
-import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import java.util.List;
@@ -207,19 +206,25 @@ public final class ObjectDatabase {
 
   /** Returns the position at which a scan of all objects starts, at the current snapshot. */
   public ScanPosition planScan() {
-    long snapshotTid = client.read(ReadTransaction::getSnapshotTid);
-    return new ScanPosition(snapshotTid, 0, client.claimOids(0));
+    return ObjectScan.planScan(client);
   }
 
   /** Opens a scan of the objects of {@code type} from {@code position}. Close it when done. */
   public <T> ObjectScan<T> openScan(ScanPosition position, Class<T> type) {
     TypeFilter filter = codec.createFilter(type);
-    return new ObjectScan<>(beginAt(position.snapshotTid()), position, type, filter);
+    ObjectSnapshot snapshot = new ObjectSnapshot(this, ObjectScan.beginSnapshot(client, position));
+    return new ObjectScan<>(snapshot, position, type, filter);
   }
 
   /** Opens a feed of the objects of {@code type} that changed after {@code tid}, until now. */
   public <T> ChangeFeed<T> changesSince(long tid, Class<T> type) {
+    return changesSince(new FeedPosition(tid, null), type);
+  }
+
+  /** Like {@link #changesSince(long, Class)}, but also refuses a position of any other history. */
+  public <T> ChangeFeed<T> changesSince(FeedPosition position, Class<T> type) {
     TypeFilter filter = codec.createFilter(type);
-    return new ChangeFeed<>(new ObjectSnapshot(this, client.beginRead()), tid, type, filter);
+    ObjectSnapshot snapshot = new ObjectSnapshot(this, position.beginCheckedRead(client));
+    return new ChangeFeed<>(snapshot, position.tid(), type, filter);
   }
 }

@@ -2,6 +2,8 @@ package dev.tidemark.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.testkit.EmbeddedServer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -125,21 +127,31 @@ class BatchWorkTest {
 
   @Test
   void scanSkipsUnusedOids() {
-    ObjectDatabase sparse = SERVER.openDatabase(Outlier.class);
-    sparse.run(tx -> tx.create(new Outlier(1)));
-    sparse.getClient().claimOids(1L << 36);
-    sparse.run(tx -> tx.create(new Outlier(2)));
-    sparse.getClient().claimOids(1L << 37);
+    try (EmbeddedServer server = EmbeddedServer.start();
+        TidemarkClient client = server.createClientBuilder().connect()) {
+      long lowOid = client.allocateOids(1);
+      client.claimOids(1L << 37);
+      ObjectDatabase sparse = ObjectDatabase.open(client, Outlier.class);
+      Ref<Outlier> template = sparse.run(tx -> tx.create(new Outlier(1)));
+      copyObject(client, template.oid(), lowOid);
+      sparse.run(tx -> tx.set(template, new Outlier(2)));
+      copyObject(client, template.oid(), 1L << 36);
+      sparse.run(tx -> tx.delete(template));
 
-    try (ObjectScan<Outlier> scan = sparse.openScan(sparse.planScan(), Outlier.class)) {
-      assertThat(
-              Stream.generate(scan::readBatch)
-                  .takeWhile(items -> !items.isEmpty())
-                  .flatMap(List::stream))
-          .map(item -> item.value().number())
-          .containsExactly(1, 2);
-      assertThat(scan.getPosition().isFinished()).isTrue();
+      try (ObjectScan<Outlier> scan = sparse.openScan(sparse.planScan(), Outlier.class)) {
+        assertThat(
+                Stream.generate(scan::readBatch)
+                    .takeWhile(items -> !items.isEmpty())
+                    .flatMap(List::stream))
+            .map(item -> item.value().number())
+            .containsExactly(1, 2);
+        assertThat(scan.getPosition().isFinished()).isTrue();
+      }
     }
+  }
+
+  private static void copyObject(TidemarkClient client, long sourceOid, long targetOid) {
+    client.run(tx -> tx.create(targetOid, tx.load(sourceOid)));
   }
 
   @Test

@@ -107,29 +107,30 @@ public final class ClientCore {
           "OID count is " + count + "; it must be from 1 to " + Limits.MAX_COMMIT_OBJECTS);
     }
     // Without a lease, the client may have missed a claim.
-    long firstOid =
-        session.findLeasedGeneration() == null ? OidPool.NONE : session.oidPool.take(count);
+    long firstOid = session.lease.coversOidPool() ? session.oidPool.take(count) : OidPool.NONE;
     return firstOid != OidPool.NONE
         ? CompletableFuture.completedFuture(firstOid)
         : session.submit(new OidAllocation(session, count));
   }
 
-  /** Issues every OID up to {@code highestOid}, and returns the lowest that was still unissued. */
-  public CompletableFuture<Long> claimOids(long highestOid) {
+  /** Issues every OID up to {@code highestOid}. */
+  public CompletableFuture<OidClaim> claimOids(long highestOid) {
     Snapshot.checkOid(highestOid);
     return call(AllocateOids.QUERY, OidBlock.class)
         .thenCompose(
             unissued -> {
               if (highestOid == 0) {
-                return CompletableFuture.completedFuture(unissued.firstOid());
+                return CompletableFuture.completedFuture(
+                    new OidClaim(unissued.firstOid(), Duration.ZERO));
               }
               // A claim of issued OIDs is logged too, since other clients' pools may hold them.
               int count = unissued.firstOid() > highestOid ? 0 : 1;
-              return call(new AllocateOids(count, highestOid), OidBlock.class)
+              return call(new AllocateOids(count, highestOid, session.clientId), OidBlock.class)
                   .thenApply(
-                      _ -> {
+                      claimed -> {
                         session.oidPool.discardOidsBelow(highestOid + 1);
-                        return unissued.firstOid();
+                        return new OidClaim(
+                            unissued.firstOid(), Duration.ofMillis(claimed.waitMillis()));
                       });
             });
   }

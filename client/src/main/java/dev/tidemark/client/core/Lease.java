@@ -1,6 +1,7 @@
 package dev.tidemark.client.core;
 
 import dev.tidemark.base.concurrent.Scheduler;
+import dev.tidemark.protocol.OidPools;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +13,9 @@ final class Lease {
   /** Above the error of reading two clocks. */
   private static final long MAX_UNCOUNTED_NANOS = 10_000_000;
 
-  private record Grant(Generation generation, long deadlineNanos) {}
+  private static final long OID_POOL_NANOS = computeSafeNanos(OidPools.LEASE);
+
+  private record Grant(Generation generation, long pingNanos) {}
 
   private final Scheduler scheduler;
   private final long durationNanos;
@@ -21,14 +24,23 @@ final class Lease {
 
   Lease(Scheduler scheduler, Duration duration) {
     this.scheduler = scheduler;
-    // The margin allows for a time daemon that slews the monotonic clock: chrony does so by up to
-    // 8.3%.
-    this.durationNanos = duration.toNanos() / 100 * 91;
+    this.durationNanos = computeSafeNanos(duration);
     this.wallOffsetNanos = scheduler.getWallOffsetNanos();
   }
 
   /** Returns the generation in which the lease is valid now, or null if there is none. */
   @Nullable Generation findGeneration() {
+    return findGeneration(durationNanos);
+  }
+
+  /**
+   * Returns whether the client may use its pool of OIDs. A claim does not wait for a long lease.
+   */
+  boolean coversOidPool() {
+    return findGeneration(Math.min(durationNanos, OID_POOL_NANOS)) != null;
+  }
+
+  private @Nullable Generation findGeneration(long validNanos) {
     // Before the grant, which is revoked before a new offset is accepted.
     long knownOffsetNanos = wallOffsetNanos;
     Grant current = grant;
@@ -36,7 +48,7 @@ final class Lease {
     long wallNanos = scheduler.getWallNanos();
     long nowNanos = scheduler.getNanos();
     boolean suspended = wallNanos - nowNanos - knownOffsetNanos > MAX_UNCOUNTED_NANOS;
-    return current != null && !suspended && nowNanos - current.deadlineNanos() < 0
+    return current != null && !suspended && nowNanos - current.pingNanos() < validNanos
         ? current.generation()
         : null;
   }
@@ -46,14 +58,14 @@ final class Lease {
    * Returns whether that period includes {@code nowNanos}.
    */
   boolean renew(Generation generation, long pingNanos, long nowNanos) {
-    grant = new Grant(generation, pingNanos + durationNanos);
+    grant = new Grant(generation, pingNanos);
     return nowNanos - pingNanos < durationNanos;
   }
 
   /** Gives the rest of the current period to {@code generation}. */
   void transferTo(Generation generation) {
     Grant current = grant;
-    grant = current == null ? null : new Grant(generation, current.deadlineNanos());
+    grant = current == null ? null : new Grant(generation, current.pingNanos());
   }
 
   /** Allocates nothing. */
@@ -71,5 +83,10 @@ final class Lease {
       onSuspend.run();
     }
     wallOffsetNanos = offsetNanos;
+  }
+
+  /** Allows for a time daemon that slews the monotonic clock: chrony does so by up to 8.3%. */
+  private static long computeSafeNanos(Duration duration) {
+    return duration.toNanos() / 100 * 91;
   }
 }

@@ -14,6 +14,7 @@ final class OidAllocation extends Operation<Long> implements Link.ReplyHandler {
   private static final int MAX_POOLED_OIDS = 1024;
 
   private final int count;
+  private boolean refilling;
 
   OidAllocation(Session session, int count) {
     super(session, session.options.unavailableTimeout());
@@ -22,13 +23,18 @@ final class OidAllocation extends Operation<Long> implements Link.ReplyHandler {
 
   @Override
   void start(Link link) {
-    long firstOid = session.oidPool.take(count);
+    boolean leased = session.lease.coversOidPool();
+    long firstOid = leased ? session.oidPool.take(count) : OidPool.NONE;
     if (firstOid != OidPool.NONE) {
       complete(firstOid);
     } else if (count > MAX_POOLED_OIDS) {
       link.sendRequest(new AllocateOids(count, 0), this);
+    } else if (!leased) {
+      link.sendRequest(new AllocateOids(count, 0, session.clientId), this);
     } else if (!session.oidPool.joinRefill(this)) {
-      link.sendRequest(new AllocateOids(session.oidPool.startRefill(count), 0), this);
+      refilling = true;
+      link.sendRequest(
+          new AllocateOids(session.oidPool.startRefill(count), 0, session.clientId), this);
     }
   }
 
@@ -53,7 +59,8 @@ final class OidAllocation extends Operation<Long> implements Link.ReplyHandler {
   }
 
   private void restartWaiters() {
-    if (count <= MAX_POOLED_OIDS) {
+    if (refilling) {
+      refilling = false;
       session.oidPool.endRefill().forEach(Operation::restart);
     }
   }

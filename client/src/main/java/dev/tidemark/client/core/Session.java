@@ -55,7 +55,7 @@ final class Session {
   private final CacheMaintenance maintenance = new CacheMaintenance(this);
   private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
-  private final long clientId;
+  final long clientId;
 
   private volatile boolean detached;
   private long lastTickNanos;

@@ -90,7 +90,7 @@ abstract class ScriptedSession {
             "test",
             List.of("a:1", "b:1"),
             true,
-            LEASE,
+            getLease(),
             UNAVAILABLE_TIMEOUT,
             COMMIT_TIMEOUT,
             Duration.ofHours(8),
@@ -134,6 +134,10 @@ abstract class ScriptedSession {
     Ancestor ancestor = new Ancestor(DATABASE, 5, 7, new OidRange(100, 200));
     return new Identity(
         new ClusterIdentity(DATABASE, new UUID(3, 3), List.of(ancestor)), false, List.of());
+  }
+
+  Duration getLease() {
+    return LEASE;
   }
 
   Duration getRebalanceInterval() {

@@ -3,12 +3,13 @@ package dev.tidemark.operations.backup;
 import static dev.tidemark.operations.CommandOutcome.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.base.io.DurableFiles;
 import dev.tidemark.base.io.FileTrees;
 import dev.tidemark.client.HistoryDivergedException;
+import dev.tidemark.client.ReadTransaction;
+import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.TidemarkClientBuilder;
 import dev.tidemark.operations.CommandOutcome;
@@ -21,7 +22,6 @@ import dev.tidemark.server.node.ClusterDirectory;
 import dev.tidemark.server.node.DirectoryLock;
 import dev.tidemark.server.node.StateDirectory;
 import dev.tidemark.server.node.TidemarkServer;
-import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.testkit.EmbeddedServer;
 import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.ConnectionHandler;
@@ -249,14 +249,13 @@ class RestoreTest {
   }
 
   @Test
-  @ExpectedFailure(bug = 54, message = "the restored cluster's first OID")
   void oidsClaimedAfterTheBackupAreNotIssued() {
-    long claimedOid = 1L << 38;
+    long claimedOid;
     try (EmbeddedServer server = EmbeddedServer.start();
         TidemarkClient client = server.createClientBuilder().connect()) {
       storeRoot(server);
       runBackup(server);
-      client.claimOids(claimedOid);
+      claimedOid = claimAsFarAsPermitted(client);
     }
     runRestore().assertSuccess();
     try (EmbeddedServer server = EmbeddedServer.start(restored, Map.of());
@@ -395,7 +394,6 @@ class RestoreTest {
   }
 
   @Test
-  @ExpectedFailure(bug = 54, message = "the second restore's first OID")
   void twoRestoresIssueDifferentOids() {
     createBackup();
     runRestore().assertSuccess();
@@ -404,8 +402,7 @@ class RestoreTest {
     try (EmbeddedServer server = EmbeddedServer.start(restored, Map.of());
         TidemarkClient client = server.createClientBuilder().connect()) {
       firstOid = client.allocateOids(1);
-      lastOid = firstOid + (1L << 32);
-      client.claimOids(lastOid);
+      lastOid = claimAsFarAsPermitted(client);
     }
     runRestore("--force").assertSuccess();
     try (EmbeddedServer server = EmbeddedServer.start(restored, Map.of());
@@ -440,8 +437,7 @@ class RestoreTest {
   }
 
   @Test
-  @ExpectedFailure(bug = 54, message = "the TID of the other restore")
-  void tidOfARestoreFromAnotherCopyIsRefused(@TempDir Path otherCluster) throws IOException {
+  void independentRestoresShareTidsButNotEpochs(@TempDir Path otherCluster) throws IOException {
     createBackup();
     runCommand(new RestoreCommand(), "--input=" + backup, "--directory=" + otherCluster)
         .assertSuccess();
@@ -457,12 +453,27 @@ class RestoreTest {
         TidemarkClient otherClient = otherBuilder.connect();
         TidemarkClient client = builder.connect()) {
       long otherTid = storeRoot(otherClient);
-      storeRoot(client);
+      assertThat(storeRoot(client)).isEqualTo(otherTid);
 
-      assertThat(catchThrowable(() -> client.beginAt(otherTid).close()))
-          .as("the TID of the other restore")
-          .isInstanceOf(HistoryDivergedException.class);
+      try (ReadTransaction other = otherClient.beginAt(otherTid);
+          ReadTransaction own = client.beginAt(otherTid)) {
+        assertThat(own.findEpochId(otherTid)).isPresent().isNotEqualTo(other.findEpochId(otherTid));
+      }
     }
+  }
+
+  /** Claims in ever smaller steps, from 2^38 OIDs down, and returns the highest claimed OID. */
+  private static long claimAsFarAsPermitted(TidemarkClient client) {
+    long claimedOid = client.claimOids(0) - 1;
+    for (long stepOids = 1L << 38; stepOids > 1 << 20; stepOids /= 2) {
+      try {
+        client.claimOids(claimedOid + stepOids);
+        claimedOid += stepOids;
+      } catch (RefusedException refusal) {
+        assertThat(refusal).hasMessageContaining("a restore of an earlier backup");
+      }
+    }
+    return claimedOid;
   }
 
   private static TidemarkClientBuilder createServer(Path directory) {

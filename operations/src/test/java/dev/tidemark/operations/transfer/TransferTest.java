@@ -75,8 +75,9 @@ class TransferTest {
   @Test
   void transfersAndVerifiesSparseOidsInFewParts() throws IOException {
     long highOid = 1L << 38;
-    long firstOid = createObjects(40_000);
+    long firstOid = writer.allocateOids(40_000);
     writer.claimOids(highOid);
+    createObjects(firstOid, 40_000);
     writer.run(transaction -> transaction.create(highOid, DATA, firstOid));
     writer.run(transaction -> transaction.delete(firstOid + 1));
 
@@ -301,9 +302,10 @@ class TransferTest {
 
   @Test
   void resumedImportDeletesOnlyTheOidsAllocatedBeforeItsFirstRun() throws IOException {
-    long deletedOid = createObjects(1);
-    writer.run(transaction -> transaction.delete(deletedOid));
+    long deletedOid = writer.allocateOids(1);
     writer.claimOids(1L << 36);
+    createObjects(deletedOid, 1);
+    writer.run(transaction -> transaction.delete(deletedOid));
     createObjects(1);
     runExport().assertSuccess();
     assertThat(reader.allocateOids(1)).isEqualTo(deletedOid);
@@ -514,7 +516,10 @@ class TransferTest {
   }
 
   private long createObjects(int count) {
-    long firstOid = writer.allocateOids(count);
+    return createObjects(writer.allocateOids(count), count);
+  }
+
+  private long createObjects(long firstOid, int count) {
     writer.run(
         transaction -> {
           for (int index = 0; index < count; index++) {

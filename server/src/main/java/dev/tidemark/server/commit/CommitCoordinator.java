@@ -3,7 +3,6 @@ package dev.tidemark.server.commit;
 import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.ErrorCode;
-import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message.Abort;
 import dev.tidemark.protocol.Message.AllocateOids;
 import dev.tidemark.protocol.Message.ApplyProgress;
@@ -11,7 +10,6 @@ import dev.tidemark.protocol.Message.Barrier;
 import dev.tidemark.protocol.Message.BarrierProposed;
 import dev.tidemark.protocol.Message.Done;
 import dev.tidemark.protocol.Message.Finish;
-import dev.tidemark.protocol.Message.OidBlock;
 import dev.tidemark.protocol.Message.OutcomeUnknown;
 import dev.tidemark.protocol.Message.PrimaryReply;
 import dev.tidemark.protocol.Message.PrimaryRequest;
@@ -27,7 +25,6 @@ import dev.tidemark.replication.Member;
 import dev.tidemark.server.ServerEnvironment;
 import dev.tidemark.server.state.Command;
 import dev.tidemark.server.state.Entry;
-import dev.tidemark.server.state.ImportGuard;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.server.state.Timeline;
 import dev.tidemark.storage.DamagedRecordException;
@@ -58,7 +55,7 @@ final class CommitCoordinator implements PrimaryEndpoint {
   private final CommitMemory memory;
   private final OidBudget oidBudget = new OidBudget();
   private final Map<Integer, Long> loggedHeapBytesByMemberId = new HashMap<>();
-  private final IndexPageBudget indexPageBudget;
+  private final OidIssuer oidIssuer;
   private final FormatLevelReports formatLevels = new FormatLevelReports();
   private final Votes votes;
   private final HorizonPolicy horizonPolicy;
@@ -73,7 +70,8 @@ final class CommitCoordinator implements PrimaryEndpoint {
     this.proposer = new Proposer(term, context);
     this.diskBudget =
         new DiskBudget(() -> context.environment().log().listVoterIds(), scheduler.getNanos());
-    this.indexPageBudget = new IndexPageBudget(context, memory);
+    IndexPageBudget indexPageBudget = new IndexPageBudget(context, memory);
+    this.oidIssuer = new OidIssuer(context, proposer, oidBudget, indexPageBudget);
     this.votes = new Votes(context, proposer, diskBudget, oidBudget, indexPageBudget, memory);
     this.lastTickNanos = scheduler.getNanos();
     this.horizonPolicy = new HorizonPolicy(context.settings(), lastTickNanos);
@@ -111,7 +109,7 @@ final class CommitCoordinator implements PrimaryEndpoint {
       case Reserve reserve -> votes.reserve(reserve, request.getReservedLocks(), reply);
       case RenewReservation renewal -> votes.renewReservation(renewal.reservationId(), reply);
       case QueryOutcome query -> queryOutcome(query.commitId(), reply);
-      case AllocateOids allocation -> allocateOids(allocation, reply);
+      case AllocateOids allocation -> oidIssuer.allocateOids(allocation, reply);
       case Barrier barrier -> {
         logBarrier(barrier);
         reply.accept(new BarrierProposed(context.clock().getClusterMicros()));
@@ -144,6 +142,7 @@ final class CommitCoordinator implements PrimaryEndpoint {
     ReplicatedState state = context.state().get();
     proposer.continueAfter(state.getLastTid());
     votes.startAfter(state.getLastTid());
+    oidIssuer.startAt(state.getNextOid());
     List<Member> members = context.environment().log().getMembers();
     state.getHeapBytesByMemberId().forEach((id, bytes) -> memory.recordHeap(id, bytes, members));
     memory.recordHeap(context.environment().memberId(), context.settings().heapBytes(), members);
@@ -179,31 +178,6 @@ final class CommitCoordinator implements PrimaryEndpoint {
       return new Refused(ErrorCode.NOT_SAVED, "The commit was not saved");
     }
     return tid > 0 ? new Saved(tid) : new OutcomeUnknown();
-  }
-
-  private void allocateOids(AllocateOids allocation, Consumer<PrimaryReply> reply) {
-    Refused refusal =
-        ImportGuard.findRefusal(allocation, context.environment().store(), context.state().get());
-    if (refusal == null) {
-      refusal = indexPageBudget.findClaimRefusal(allocation.minimumOid());
-    }
-    if (refusal == null) {
-      refusal = oidBudget.acquireOids(allocation.count());
-    }
-    if (refusal != null) {
-      reply.accept(refusal);
-      return;
-    }
-    LongConsumer answer =
-        firstOid ->
-            reply.accept(
-                firstOid > 0
-                    ? new OidBlock(firstOid, allocation.count())
-                    : new Refused(
-                        ErrorCode.INVALID_REQUEST, "OIDs end at " + (Limits.END_CLIENT_OID - 1)));
-    proposer.propose(
-        new Command.AllocateOids(allocation.count(), allocation.minimumOid()),
-        whenApplied(answer, reply));
   }
 
   private void logBarrier(Barrier barrier) {
@@ -260,8 +234,7 @@ final class CommitCoordinator implements PrimaryEndpoint {
     return whenApplied(_ -> action.run(), reply);
   }
 
-  private static Proposer.Completion whenApplied(
-      LongConsumer action, Consumer<PrimaryReply> reply) {
+  static Proposer.Completion whenApplied(LongConsumer action, Consumer<PrimaryReply> reply) {
     return new Proposer.Completion() {
       @Override
       public void onApplied(long result) {

@@ -1,10 +1,10 @@
 package dev.tidemark.testkit.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.TidemarkClient;
-import dev.tidemark.client.Transaction;
-import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.testkit.EmbeddedServer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,32 +13,33 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ClaimedOidsTest {
   @ParameterizedTest
   @ValueSource(longs = {10, 5000})
-  void claimReachesOtherClientsWithTheirNextLease(long claimedOid) {
+  void noClientAllocatesAnOidBelowAClaim(long claimedOid) {
     try (EmbeddedServer server = EmbeddedServer.start();
         TidemarkClient allocating = server.createClientBuilder().connect();
         TidemarkClient claiming = server.createClientBuilder().connect()) {
       allocating.allocateOids(1);
       claiming.claimOids(claimedOid);
 
-      try (Transaction transaction = allocating.beginLatest()) {
-        assertThat(transaction.create(new byte[1])).isGreaterThan(claimedOid);
-      }
+      assertThat(allocating.allocateOids(1)).isGreaterThan(claimedOid);
     }
   }
 
-  /** A lease renewal between the claim and the allocation makes the test pass. */
   @Test
-  @ExpectedFailure(bug = 74, message = "OID allocated after another client's claim", race = true)
-  void noClientAllocatesAnOidBelowAClaim() {
+  void onlyAClaimBeforeTheFirstCommitMayExceedTheMargin() {
+    long firstOid = 1L << 38;
     try (EmbeddedServer server = EmbeddedServer.start();
-        TidemarkClient allocating = server.createClientBuilder().connect();
-        TidemarkClient claiming = server.createClientBuilder().connect()) {
-      allocating.allocateOids(1);
-      claiming.claimOids(5000);
+        TidemarkClient client = server.createClientBuilder().connect()) {
+      client.claimOids(firstOid - 1);
+      long createdOid = client.run(tx -> tx.create(new byte[1]));
+      assertThat(createdOid).isEqualTo(firstOid);
+      client.claimOids(firstOid + 500_000_000);
 
-      assertThat(allocating.allocateOids(1))
-          .as("OID allocated after another client's claim")
-          .isGreaterThan(5000);
+      // Neither steps nor a new term gain another margin.
+      server.restart();
+      assertThatThrownBy(() -> client.claimOids(firstOid + 1_000_000_000))
+          .isInstanceOf(RefusedException.class)
+          .hasMessageContaining("a restore of an earlier backup would issue");
+      assertThat(client.allocateOids(1)).isGreaterThan(firstOid + 500_000_000);
     }
   }
 }
