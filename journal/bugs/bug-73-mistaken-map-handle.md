@@ -1,4 +1,4 @@
-# Bug 73: one mistaken map handle does permanent damage (partly open)
+# Bug 73: one mistaken map handle does permanent damage (open for maps of 0.3 and older)
 
 **Found by** an independent model-written test of commits.
 
@@ -15,7 +15,12 @@ removal now throws.
 **Cost.** An exported root has one or two more references. `ObjectVersion` has a `kind`. Removing a key that is too long for the handle
 loads its path.
 
-**Open.** The write with the wrong size is still saved. A size in the root's data is unreadable for clients of 0.2, whose `NodeCodec`
+**The size in the root (0.4).** Clients and members of 0.3 are refused since then, which removed the obstacles below. A new action creates a root whose data ends with its
+`maxNodeBytes`, 6 to 9 bytes that exports carry along. The old action keeps its code, so old logs give the same nodes. The primary compares the size where it reads the root anyway, and
+refuses any other, also a smaller one, which would fragment the leaves. The kind was already in the root's envelope and in exports. Existing roots get no size: taking it from
+the next write would make one wrong handle permanent.
+
+**Open in 0.3.** The write with the wrong size was still saved. A size in the root's data is unreadable for clients of 0.2, whose `NodeCodec`
 accepts one shape. One in its envelope makes servers of 0.2 and 0.3 compute different roots from one log during a rolling upgrade.
 Existing maps and earlier exports have neither the size nor, in an export, the kind, and equal bytes can come from either handle.
 
@@ -32,5 +37,6 @@ would still miss every existing map and, with this encoding, sizes within one do
 not delete it.
 
 **Tests.** `MapHandoverTest.nodesOfALargerHandleAreTakenOver` and `removalOfAStoredKeyAboveTheHandlesLimitIsNotIgnored`;
-`UncachedMapOperationsTest.importedMapKeepsItsKindAfterAWriteThroughAWrongHandle`. Expected failure:
-`CommitAdmissionTest.handleWithAnotherNodeSizeIsRefused`.
+`UncachedMapOperationsTest.importedMapKeepsItsKindAfterAWriteThroughAWrongHandle`. For the size,
+`CommitAdmissionTest.handleWithAnotherNodeSizeIsRefused` and `MapHandoverTest.copiedRootKeepsItsNodeSize`. Expected failure:
+`MapHandoverTest.rootWithoutAnExportedKindSurvivesAWrongHandle`.

@@ -85,6 +85,20 @@ class MapHandoverTest {
   }
 
   @Test
+  void copiedRootKeepsItsNodeSize() {
+    MapHandle original = client.run(tx -> tx.createMap(4096));
+    long copyOid = client.run(tx -> tx.create(tx.load(original.rootOid())));
+
+    assertThatThrownBy(() -> database.run(tx -> openSet(copyOid).add(tx, 1)))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("has maxNodeBytes=4096");
+    try (Transaction tx = client.beginLatest()) {
+      tx.openMap(new MapHandle(copyOid, 4096), NodeCache.NONE).put(TreeEntry.ofKey(new byte[1]));
+      tx.commit();
+    }
+  }
+
+  @Test
   void nodesOfALargerHandleAreTakenOver() {
     addAsPlainWrites(IntStream.range(0, 200), 4096);
     assertThat(loadNode(rootOid).getSizeBytes()).isGreaterThan(NODE_BYTES);

@@ -49,7 +49,7 @@ class CommitAdmissionTest {
   @ParameterizedTest
   @ValueSource(ints = {4096, 256})
   void storedLeavesAreChargedWhateverNodeSizeTheHandleHas(int handleNodeBytes) {
-    createMap(200_000);
+    createMap(200_000, MapWrite.Action.CREATE_WITHOUT_LIMIT);
 
     Refused refusal =
         assertRefused(
@@ -366,7 +366,7 @@ class CommitAdmissionTest {
     client.commit(createObject(2, 1));
     client.commit(createWrite(ROOT_OID, 4096, map -> map.put(createLink(1, targetOids))));
     client.commit(new Write(2, Write.BLIND, null));
-    client.commit(createMaps(3, 1));
+    client.commit(createWrite(3, 4096, map -> map.reset(MapWrite.Action.CREATE)));
     Consumer<MapChanges> reset = map -> map.reset(action);
     Consumer<MapChanges> put = map -> map.put(createLink(1, targetOids));
     Write removal = createWrite(ROOT_OID, 4096, reset);
@@ -458,13 +458,26 @@ class CommitAdmissionTest {
   }
 
   @Test
-  @ExpectedFailure(bug = 73, message = "a write with another maxNodeBytes")
   void handleWithAnotherNodeSizeIsRefused() {
-    client.commit(createWrite(ROOT_OID, 256, map -> map.reset(MapWrite.Action.CREATE)));
+    Consumer<MapChanges> clear = map -> map.reset(MapWrite.Action.CLEAR);
+    client.commit(createWrite(ROOT_OID, 512, map -> map.reset(MapWrite.Action.CREATE)));
 
-    assertThat(client.call(client.createCommit(createPuts(4096, IntStream.range(0, 50)))))
-        .as("a write with another maxNodeBytes")
-        .isNotInstanceOf(Saved.class);
+    // The root keeps its limit when it splits, and when the map is cleared.
+    for (Write write :
+        List.of(
+            createPuts(512, IntStream.range(0, 500)),
+            createWrite(ROOT_OID, 512, clear),
+            createPuts(512, IntStream.of(1)))) {
+      for (int otherBytes : new int[] {256, 4096}) {
+        assertThat(
+                assertRefused(
+                        ErrorCode.INVALID_REQUEST, createPuts(otherBytes, IntStream.range(0, 50)))
+                    .reason())
+            .contains("maxNodeBytes=512", "maxNodeBytes=" + otherBytes);
+        assertRefused(ErrorCode.INVALID_REQUEST, createWrite(ROOT_OID, otherBytes, clear));
+      }
+      client.commit(write);
+    }
   }
 
   private static TreeEntry createLink(int key, long[] targetOids) {
@@ -497,7 +510,11 @@ class CommitAdmissionTest {
 
   /** Creates a map of entries of 44 bytes. */
   private void createMap(int keyCount) {
-    client.commit(createWrite(ROOT_OID, 4096, map -> map.reset(MapWrite.Action.CREATE)));
+    createMap(keyCount, MapWrite.Action.CREATE);
+  }
+
+  private void createMap(int keyCount, MapWrite.Action creation) {
+    client.commit(createWrite(ROOT_OID, 4096, map -> map.reset(creation)));
     for (int start = 0; start < keyCount; start += 10_000) {
       client.commit(createPuts(4096, IntStream.range(start, Math.min(keyCount, start + 10_000))));
     }
@@ -537,7 +554,7 @@ class CommitAdmissionTest {
     TreeEntry child = new TreeEntry(new byte[0], new byte[0], new long[] {childOid});
     KeyOperations put =
         KeyOperations.of(List.of(new KeyOperations.Operation(KeyOperations.Kind.PUT, child)));
-    return new TreeNode(level, new byte[0], null, new byte[0], new int[1])
+    return new TreeNode(level, new byte[0], null, new byte[0], new int[1], 0)
         .applyOperations(put, 0, Math.min(level, 1));
   }
 }

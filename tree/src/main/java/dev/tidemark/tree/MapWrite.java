@@ -35,15 +35,16 @@ public record MapWrite(
   /** Stored by position, so new actions go last. All but {@link #UPDATE} write every key. */
   public enum Action {
     UPDATE,
-    /** Makes the object the root of an empty map. */
-    CREATE,
-
+    /** Like {@link #CREATE}, for a root that states no limit. The logs of 0.3 and older have it. */
+    CREATE_WITHOUT_LIMIT,
     CLEAR,
     /** Deletes every node, the root included. */
-    DELETE;
+    DELETE,
+    /** Makes the object the root of an empty map, which stores {@code maxNodeBytes}. */
+    CREATE;
 
     public boolean isCreate() {
-      return this == CREATE;
+      return this == CREATE || this == CREATE_WITHOUT_LIMIT;
     }
   }
 

@@ -12,6 +12,8 @@ import java.util.Arrays;
  * <pre>
  * tag 55799  [1, "tidemark.TreeNode", {"level": int, "low": bytes, "high": bytes or null, "entries": bytes}]
  * </pre>
+ *
+ * <p>A root that states {@link TreeNode#maxNodeBytes} has a last field, {@code "max": int}.
  */
 public final class NodeCodec {
   /** No tree is higher. Version 0.2 took over trees of level 64, whose roots could then split. */
@@ -28,7 +30,8 @@ public final class NodeCodec {
   private static final byte[] LOW_FIELD = toBytes("\143low");
   private static final byte[] HIGH_FIELD = toBytes("\144high");
   private static final byte[] ENTRIES_FIELD = toBytes("\147entries");
-  private static final int MAX_FIXED_BYTES = 64 + 4 * MAX_HEAD_BYTES;
+  private static final byte[] MAX_FIELD = toBytes("\143max");
+  private static final int MAX_FIXED_BYTES = 68 + 5 * MAX_HEAD_BYTES;
 
   private NodeCodec() {}
 
@@ -50,6 +53,9 @@ public final class NodeCodec {
       putBytes(output.put(HIGH_FIELD), highKey);
     }
     putBytes(output.put(ENTRIES_FIELD), node.data());
+    if (node.maxNodeBytes() != TreeNode.UNKNOWN_NODE_BYTES) {
+      putHead(output.put(MAX_FIELD), UNSIGNED_TYPE, node.maxNodeBytes());
+    }
     output.put(END_OF_MAP);
     return Arrays.copyOf(output.array(), output.position());
   }
@@ -69,10 +75,17 @@ public final class NodeCodec {
         highKey = getBytes(input.position(input.position() - 1));
       }
       byte[] data = getBytes(skipExpected(input, ENTRIES_FIELD));
+      int maxNodeBytes = TreeNode.UNKNOWN_NODE_BYTES;
+      if (input.remaining() > 1) {
+        maxNodeBytes = getHead(skipExpected(input, MAX_FIELD), UNSIGNED_TYPE);
+        if (maxNodeBytes < NodeLimits.MIN_NODE_BYTES || maxNodeBytes > NodeLimits.MAX_NODE_BYTES) {
+          throw createException();
+        }
+      }
       if (level > MAX_LEVEL || input.get() != END_OF_MAP || input.hasRemaining()) {
         throw createException();
       }
-      return TreeNode.of(level, lowKey, highKey, data);
+      return TreeNode.of(level, lowKey, highKey, data).withMaxNodeBytes(maxNodeBytes);
     } catch (BufferUnderflowException e) {
       throw new MalformedTreeException("it is truncated", e);
     }

@@ -24,14 +24,19 @@ public final class TreeChecker {
     this.visitor = visitor;
   }
 
-  /** Reads every node, and throws a {@link MalformedTreeException} at the first invalid one. */
+  /**
+   * Reads every node, and throws a {@link MalformedTreeException} at the first invalid one.
+   *
+   * @param maxNodeBytes the limit, unless the root states one
+   */
   public static void checkTree(NodeSource source, long rootOid, int maxNodeBytes, Visitor visitor) {
     TreeNode root = source.getNode(rootOid);
     checkCondition(
         root.lowKey().length == 0 && root.highKey() == null,
         rootOid,
         "the root does not cover all keys");
-    new TreeChecker(source, maxNodeBytes, visitor).checkNode(rootOid, root);
+    int limitBytes = root.acceptsNodeBytes(maxNodeBytes) ? maxNodeBytes : root.maxNodeBytes();
+    new TreeChecker(source, limitBytes, visitor).checkNode(rootOid, root);
   }
 
   private void checkNode(long oid, TreeNode node) {

@@ -21,14 +21,35 @@ import org.jspecify.annotations.Nullable;
  * @param highKey null if the range has no upper bound
  * @param data the concatenated {@link TreeEntry entries}, in key order
  * @param offsets where each entry starts in {@code data}, and then where the last ends
+ * @param maxNodeBytes the map's limit in a root, and otherwise {@link #UNKNOWN_NODE_BYTES}, as in
+ *     the root of a map that version 0.3 or older created. Derived nodes do not inherit it
  */
 public record TreeNode(
-    int level, byte[] lowKey, byte @Nullable [] highKey, byte[] data, int[] offsets) {
+    int level,
+    byte[] lowKey,
+    byte @Nullable [] highKey,
+    byte[] data,
+    int[] offsets,
+    int maxNodeBytes) {
+  public static final int UNKNOWN_NODE_BYTES = 0;
+
   /** The root of a tree without entries. */
   public static final TreeNode EMPTY = of(0, KeyInterval.ALL.lowKey(), null, new byte[0]);
 
   public static TreeNode of(int level, byte[] lowKey, byte @Nullable [] highKey, byte[] data) {
-    return new TreeNode(level, lowKey, highKey, data, TreeEntry.findOffsets(data, 0));
+    return new TreeNode(
+        level, lowKey, highKey, data, TreeEntry.findOffsets(data, 0), UNKNOWN_NODE_BYTES);
+  }
+
+  public TreeNode withMaxNodeBytes(int limitBytes) {
+    return limitBytes == maxNodeBytes
+        ? this
+        : new TreeNode(level, lowKey, highKey, data, offsets, limitBytes);
+  }
+
+  /** Returns whether this root admits the writes of a handle with {@code handleNodeBytes}. */
+  public boolean acceptsNodeBytes(int handleNodeBytes) {
+    return maxNodeBytes == UNKNOWN_NODE_BYTES || maxNodeBytes == handleNodeBytes;
   }
 
   public boolean isLeaf() {
@@ -336,7 +357,7 @@ public record TreeNode(
     }
 
     TreeNode buildNode(int level, byte[] lowKey, byte @Nullable [] highKey) {
-      return new TreeNode(level, lowKey, highKey, output.array(), offsets);
+      return new TreeNode(level, lowKey, highKey, output.array(), offsets, UNKNOWN_NODE_BYTES);
     }
   }
 }

@@ -42,10 +42,12 @@ public final class TreeUpdate {
     TreeUpdate update = new TreeUpdate(store, remainder, write.maxNodeBytes());
     switch (write.action()) {
       case UPDATE -> {}
-      case CREATE -> store.setNode(rootOid, TreeNode.EMPTY);
+      case CREATE_WITHOUT_LIMIT -> store.setNode(rootOid, TreeNode.EMPTY);
+      case CREATE -> store.setNode(rootOid, TreeNode.EMPTY.withMaxNodeBytes(write.maxNodeBytes()));
       case CLEAR -> {
-        update.deleteDescendants(store.getNode(rootOid));
-        store.setNode(rootOid, TreeNode.EMPTY);
+        TreeNode root = store.getNode(rootOid);
+        update.deleteDescendants(root);
+        store.setNode(rootOid, TreeNode.EMPTY.withMaxNodeBytes(root.maxNodeBytes()));
       }
       case DELETE -> {
         update.deleteDescendants(store.getNode(rootOid));
@@ -68,7 +70,8 @@ public final class TreeUpdate {
 
   private void updateRoot(long rootOid) {
     int end = operations.getCount();
-    TreeNode root = applyOperations(store.getNode(rootOid), 0, end);
+    TreeNode storedRoot = store.getNode(rootOid);
+    TreeNode root = applyOperations(storedRoot, 0, end);
     if (root == null) {
       return;
     }
@@ -88,7 +91,7 @@ public final class TreeUpdate {
       root = store.getNode(childOid);
       store.deleteNode(childOid);
     }
-    store.setNode(rootOid, root);
+    store.setNode(rootOid, root.withMaxNodeBytes(storedRoot.maxNodeBytes()));
   }
 
   /**

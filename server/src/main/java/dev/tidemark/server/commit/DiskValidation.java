@@ -82,6 +82,10 @@ final class DiskValidation {
         continue;
       }
       StoredMapValidation validation = createMapValidation(map);
+      Refused refusal = validation.findWrongNodeBytes();
+      if (refusal != null) {
+        return refusal;
+      }
       Conflict conflict = belowKeyFloor ? validation.findNewerLeaf(context.overwrites()) : null;
       if (conflict == null && !footprint.readsVerified()) {
         conflict = validation.findCacheFault();

@@ -94,6 +94,13 @@ record MapFootprint(long rootOid, boolean uncached, MapWrite write, long[] keyId
         && write.operations().conflictsWith(other.write.operations());
   }
 
+  /** Returns whether it writes nothing, or the stored root accepts its {@code maxNodeBytes}. */
+  boolean matchesNodeBytes(NodeSource nodes) {
+    return write.isReadOnly()
+        || write.action().isCreate()
+        || nodes.getNode(rootOid).acceptsNodeBytes(write.maxNodeBytes());
+  }
+
   /** Returns whether {@code nodes} hold the entries on which its operations are based. */
   boolean matchesReads(NodeSource nodes) {
     for (MapWrite.KeyRead read : write.reads()) {

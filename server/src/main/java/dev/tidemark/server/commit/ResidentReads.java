@@ -52,7 +52,9 @@ final class ResidentReads {
         if (map.write().reads().isEmpty() && map.keyIds().length == 0) {
           continue;
         }
-        if (!isOwnedRoot(store, map.rootOid(), publishedTid) || !map.matchesReads(nodes)) {
+        if (!isOwnedRoot(store, map.rootOid(), publishedTid)
+            || !map.matchesNodeBytes(nodes)
+            || !map.matchesReads(nodes)) {
           return false;
         }
         store.readRequiredNodes(publishedTid, map.rootOid(), map.write(), /* blocking= */ false);

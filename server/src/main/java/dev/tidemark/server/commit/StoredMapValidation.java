@@ -1,6 +1,8 @@
 package dev.tidemark.server.commit;
 
+import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message.Conflict;
+import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.server.state.NodeCachingStore;
 import dev.tidemark.server.state.RecentOverwrites;
 import dev.tidemark.tree.KeyInterval;
@@ -48,6 +50,18 @@ final class StoredMapValidation {
     long newestTid =
         leafOids.longStream().map(oid -> Math.abs(store.getCurrentTid(oid))).max().orElse(0);
     return newestTid > snapshotTid ? createConflict(newestTid, false) : null;
+  }
+
+  @Nullable Refused findWrongNodeBytes() {
+    return map.matchesNodeBytes(nodes)
+        ? null
+        : new Refused(
+            ErrorCode.INVALID_REQUEST,
+            "Map %s has maxNodeBytes=%s, but its handle has maxNodeBytes=%s"
+                .formatted(
+                    map.rootOid(),
+                    nodes.getNode(map.rootOid()).maxNodeBytes(),
+                    write.maxNodeBytes()));
   }
 
   /** None of the written keys changed after the snapshot, so the client must have read these. */

@@ -13,6 +13,7 @@ final class ChangedNode implements PendingVersions.PendingVersion {
   private final long rootOid;
   private final boolean uncached;
   private final int level;
+  private final int maxNodeBytes;
   private final byte[] lowKey;
   private final byte @Nullable [] highKey;
   private final byte[] data;
@@ -24,6 +25,7 @@ final class ChangedNode implements PendingVersions.PendingVersion {
     rootOid = map.rootOid();
     uncached = map.uncached();
     level = node.level();
+    maxNodeBytes = node.maxNodeBytes();
     lowKey = node.lowKey();
     highKey = node.highKey();
     data = node.data();
@@ -36,8 +38,8 @@ final class ChangedNode implements PendingVersions.PendingVersion {
 
   TreeNode createNode() {
     return offsets == null
-        ? TreeNode.of(level, lowKey, highKey, data)
-        : new TreeNode(level, lowKey, highKey, data, offsets);
+        ? TreeNode.of(level, lowKey, highKey, data).withMaxNodeBytes(maxNodeBytes)
+        : new TreeNode(level, lowKey, highKey, data, offsets, maxNodeBytes);
   }
 
   @Override

@@ -12,7 +12,8 @@ class NodeTableTest {
 
   @Test
   void evictedNodesCountWhileTheyLinkToSmallerPredecessors() {
-    TreeNode filled = new TreeNode(0, new byte[0], null, new byte[48_000], new int[] {0, 48_000});
+    TreeNode filled =
+        new TreeNode(0, new byte[0], null, new byte[48_000], new int[] {0, 48_000}, 0);
     NodeTable table = new NodeTable(CAPACITY_BYTES);
     List<CachedNode> nodes = new ArrayList<>();
     for (long oid = 1; oid <= 2_000; oid++) {
