@@ -533,7 +533,7 @@ public final class DurableLog implements AutoCloseable {
   }
 
   private void savePurgePoint() {
-    long sequence = files.getList().segments().getFirst().sequence();
+    long sequence = files.getFirstSequence();
     try {
       if (sequence != stateFile.getFirstSegmentSequence()) {
         FullDisks.writeWhenSpace(

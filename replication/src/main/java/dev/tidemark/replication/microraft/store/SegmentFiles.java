@@ -126,6 +126,11 @@ final class SegmentFiles {
     return list;
   }
 
+  /** Synchronized, because the list is empty within an {@link #addSegment} that starts the log. */
+  synchronized long getFirstSequence() {
+    return list.segments().getFirst().sequence();
+  }
+
   int getSegmentBytes() {
     return segmentBytes;
   }
