@@ -44,7 +44,9 @@ class BlockingReadTransaction implements ReadTransaction {
 
   @Override
   public Optional<UUID> findEpochId(long tid) {
-    return Optional.ofNullable(Futures.await(snapshot.findEpoch(tid)).epochId());
+    try (var _ = enterCall()) {
+      return Optional.ofNullable(Futures.await(snapshot.findEpoch(tid)).epochId());
+    }
   }
 
   @Override
