@@ -68,7 +68,7 @@ final class MapHandover {
             Envelope.streamReferencedOids(Compression.expand(root)));
     uncached = exportedKind.isRoot() ? exportedKind.isUncached() : uncached;
     Long2LongOpenHashMap plainTids = new Long2LongOpenHashMap();
-    // No map stores its limit, so a write through another handle may have left larger nodes.
+    // If the root states no limit, a write through another handle may have left larger nodes.
     TreeChecker.checkTree(
         oid -> loadNode(oid, plainTids),
         rootOid,
